@@ -109,11 +109,11 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
     int row = index - (endIndexes[chunkIndex] - records.getRowCount());
     return new RecordFailure(
         records.getId(row),
-        records.origin().revision(),
+        records.getRevision(row),
         chunk.errors().get(row),
         JsonText.formatRow(records.batch(), row),
         Keys.encodeKey(records.keys(), row),
-        records.origin().ingestTimeNanos());
+        records.getIngestTimeNanos(row));
   }
 
   private static long getOverheadBytes(Schema schema) {

@@ -9,6 +9,7 @@ import dev.penstock.operator.state.StateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,44 +45,14 @@ public interface Junction {
   boolean evictExpired(StateContext state);
 
   /**
-   * Runs the steps and routes, and adds the windows of one sweep to the outputs of the last record.
-   * {@code state} is null exactly if the junction is stateless.
+   * Runs the steps and routes. {@code state} is null exactly if the junction is stateless. With a
+   * window or sort, this is only for a store that passes no barrier, as in a preview. The outputs
+   * of one sweep then follow those of the last record.
    */
   Output process(Records input, @Nullable StateContext state);
 
-  /** As {@link #process}, for a caller that runs each sweep with {@link #emitIdleWindows}. */
-  Output processWithoutSweep(Records input, StateContext state);
-
-  /**
-   * Emits and removes up to {@code maxRowCount} open windows of this junction's logic whose epoch
-   * is below {@code state.epoch()}, marked partial, and runs the later steps on them. It skips the
-   * keys whose windows hold only the records of another partition. Returns null when none is left.
-   * Every output has origin row 0 and an id suffix that starts with {@code suffixPrefix}.
-   */
-  @Nullable Output flushWindows(FlushRequest request, StateContext state, int maxRowCount);
-
-  /** As above, at a barrier after which the destinations continue. */
-  default @Nullable Output flushWindows(
-      Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
-    return flushWindows(
-        new FlushRequest(origin, suffixPrefix, false, Set.of(), Set.of()), state, maxRowCount);
-  }
-
-  /**
-   * The flush at one partition's barrier.
-   *
-   * @param endsOrder whether no destination continues, so that a sort may accept older records
-   *     again
-   * @param unaffectedPartitionIds the partitions outside the scope, whose windows may stay open
-   * @param continuingPartitionIds the partitions that emit the split windows of their own keys
-   *     later
-   */
-  record FlushRequest(
-      Origin origin,
-      String suffixPrefix,
-      boolean endsOrder,
-      Set<Long> unaffectedPartitionIds,
-      Set<Long> continuingPartitionIds) {}
+  /** Returns null unless a step is a {@code window} or a {@code sort}. */
+  @Nullable Holder getHolder();
 
   /**
    * Returns the shortest ingest time after which state expires or a window is idle, or {@link
@@ -90,9 +61,9 @@ public interface Junction {
   long getTimeoutNanos();
 
   /** Returns whether a step is a {@code window} or a {@code sort}. */
-  boolean hasWindow();
-
-  boolean hasOpenWindows(StateContext state);
+  default boolean hasWindow() {
+    return getHolder() != null;
+  }
 
   /**
    * Returns whether an expression runs in the interpreter or matches a regular expression. Its cost
@@ -100,11 +71,47 @@ public interface Junction {
    */
   boolean isInterpreted();
 
-  /**
-   * Advances ingest time without a record, and runs one step of the sweep for windows that are due
-   * or idle. Returns the output for at most {@code maxKeyCount} keys, or null if it found none.
-   */
-  @Nullable Output emitIdleWindows(SweepRequest request, StateContext state, int maxKeyCount);
+  // BEGIN SHIMS: replaced by Holder.
+  default Output processWithoutSweep(Records input, StateContext state) {
+    return process(input, state);
+  }
+
+  default @Nullable Output flushWindows(FlushRequest request, StateContext state, int maxRowCount) {
+    return flushWindows(request.origin, "", state, maxRowCount);
+  }
+
+  default @Nullable Output flushWindows(
+      Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
+    Holder holder = getHolder();
+    Holder.Emission emission =
+        holder == null ? null : holder.drain(state, origin.ingestTimeNanos(), maxRowCount);
+    if (emission == null || emission.runs().isEmpty()) {
+      return null;
+    }
+    Output run = emission.runs().getFirst();
+    return new Output(
+        run.records.withOrigin(origin).withOriginRows(new int[run.records.getRowCount()]),
+        run.routes,
+        emission.failures());
+  }
+
+  /** Replaced by {@link Holder#drain}. */
+  record FlushRequest(
+      Origin origin,
+      String suffixPrefix,
+      boolean endsOrder,
+      Set<Long> unaffectedPartitionIds,
+      Set<Long> continuingPartitionIds) {}
+
+  default boolean hasOpenWindows(StateContext state) {
+    Holder holder = getHolder();
+    return holder != null && holder.holdsRecords(state);
+  }
+
+  default @Nullable Output emitIdleWindows(
+      SweepRequest request, StateContext state, int maxKeyCount) {
+    return null;
+  }
 
   /**
    * One step of a sweep, at the ingest time of {@code origin}.
@@ -134,44 +141,75 @@ public interface Junction {
     }
   }
 
+  // END SHIMS
+
   /**
    * The content of a junction's open windows.
    *
    * @param logicHash see {@link StateLineage.WindowEncoding}
    * @param recordFields the fields that a window keeps of its first record
+   * @param keepsOnChange whether the step has {@code onChange: keep}
+   * @param hasLaterState whether a stateful step follows it in the junction
    */
-  record WindowFormat(long logicHash, List<Field> recordFields, List<Field> aggregateFields) {}
+  record WindowFormat(
+      long logicHash,
+      List<Field> recordFields,
+      List<Field> aggregateFields,
+      boolean keepsOnChange,
+      boolean hasLaterState) {}
 
   /**
    * Where a stateful junction keeps state.
    *
    * @param stateId changes only with {@code resetState}; state under another id is not visible
-   * @param epoch records of different epochs never share a window
+   * @param streamRevision the revision of the latest barrier in the stream of a {@link Holder}
    * @param oldestPendingNanos a lower bound on the ingest time of the inputs that are still to
    *     come; 0 suspends eviction
-   * @param partitionEpochs returns the epoch of a partition's next records, or {@link
-   *     #ENDED_EPOCH}; null if all partitions pass a barrier together
-   * @param inputPartitionIds the partitions from which further entries will come
+   * @param hasEnded tests whether a partition's flow through the junction has ended
+   * @param inputPartitionIds the partitions from which further entries will come; empty if all
+   *     inputs arrive in the order of ingest time
    * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
-   * @param separatesLargeFields whether every replica can read windows whose records are in another
-   *     table
+   * @param streamPartitionId the partition that a {@link Holder} emits to
    */
   record StateContext(
       StateStore store,
       long stateId,
-      long epoch,
+      long streamRevision,
       long oldestPendingNanos,
-      @Nullable LongUnaryOperator partitionEpochs,
+      LongPredicate hasEnded,
       Set<Long> inputPartitionIds,
       long otherIngestorsNanos,
-      boolean separatesLargeFields) {
-    /** The epoch of a partition whose flow through the junction has ended. */
+      long streamPartitionId) {
+    // BEGIN SHIMS
     public static final long ENDED_EPOCH = -1;
 
-    /** Creates the context of a junction that has no lagging input. */
-    public StateContext(StateStore store, long stateId, long epoch) {
-      this(store, stateId, epoch, Long.MAX_VALUE, null, Set.of(), Long.MAX_VALUE, true);
+    public StateContext(
+        StateStore store,
+        long stateId,
+        long epoch,
+        long oldestPendingNanos,
+        @Nullable LongUnaryOperator epochs,
+        Set<Long> inputPartitionIds,
+        long otherIngestorsNanos,
+        boolean unused) {
+      this(
+          store,
+          stateId,
+          Math.max(0, epoch),
+          oldestPendingNanos,
+          id -> epochs != null && epochs.applyAsLong(id) == ENDED_EPOCH,
+          inputPartitionIds,
+          otherIngestorsNanos,
+          0L);
+    }
+
+    // END SHIMS
+
+    /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
+    public StateContext(StateStore store, long stateId, long streamRevision) {
+      this(
+          store, stateId, streamRevision, Long.MAX_VALUE, _ -> false, Set.of(), Long.MAX_VALUE, 0L);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Provenance;
 import dev.penstock.core.data.Records;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -53,7 +54,10 @@ public final class RecordMerger {
             batch,
             originRows,
             keyIndex < 0 ? records.keys().selectRange(from, to) : batch.columns().get(keyIndex),
-            records.suffixes() == null ? null : records.suffixes().selectRange(from, to)),
+            records.suffixes() == null ? null : records.suffixes().selectRange(from, to),
+            records.provenance() == null
+                ? null
+                : new Provenance(records.provenance().batch().selectRange(from, to))),
         output.routes() == null ? null : Arrays.copyOfRange(output.routes(), from, to),
         List.of());
   }
@@ -79,12 +83,7 @@ public final class RecordMerger {
       end += added.length;
       offsets[row + 1] = end;
     }
-    return new Records(
-        records.origin(),
-        records.batch(),
-        records.originRows(),
-        records.keys(),
-        new BytesColumn(offsets, data, null));
+    return records.withSuffixes(new BytesColumn(offsets, data, null));
   }
 
   /** Merges one or more parts of the same origin and schema, by origin row and then list order. */
@@ -155,11 +154,13 @@ public final class RecordMerger {
     List<Batch> batches = new ArrayList<>();
     List<Column> keys = new ArrayList<>();
     boolean hasSuffixes = false;
+    boolean hasProvenance = false;
     for (Records part : parts) {
       rowCounts[batches.size()] = part.getRowCount();
       batches.add(part.batch());
       keys.add(part.keys());
       hasSuffixes |= part.suffixes() != null;
+      hasProvenance |= part.provenance() != null;
     }
     Batch batch = Batch.concatenate(batches);
     int[] originRows = new int[batch.rowCount()];
@@ -175,7 +176,14 @@ public final class RecordMerger {
         batch,
         originRows,
         keyIndex < 0 ? Column.concatenate(keys, rowCounts) : batch.columns().get(keyIndex),
-        hasSuffixes ? concatenateSuffixes(parts, rowCounts) : null);
+        hasSuffixes ? concatenateSuffixes(parts, rowCounts) : null,
+        hasProvenance ? concatenateProvenance(parts) : null);
+  }
+
+  private static Provenance concatenateProvenance(List<Records> parts) {
+    return new Provenance(
+        Batch.concatenate(
+            parts.stream().map(part -> Provenance.fromRecords(part).batch()).toList()));
   }
 
   private static BytesColumn concatenateSuffixes(List<Records> parts, int[] rowCounts) {

@@ -54,13 +54,12 @@ class DeltaSizeTest {
     JunctionFixture fixture =
         new JunctionFixture("{steps: [{window: {time: 'time', size: '1m'}}]}");
     for (int statusLength : new int[] {1, 100_000}) {
-      fixture.epoch++;
       for (int key = 0; key < KEY_COUNT; key++) {
         fixture.processRows(List.of(createRow("m" + key, 0, statusLength)));
       }
     }
 
-    assertThat(fixture.flushWindows(4096)).hasSize(KEY_COUNT);
+    assertThat(fixture.drain(4096)).hasSize(KEY_COUNT);
     assertThat(fixture.maxDeltaBytes).isLessThan(MAX_DELTA_BYTES);
   }
 

@@ -87,8 +87,7 @@ class EventTimeTest {
     assertThat(process(fixture, new long[] {17}, "value"))
         .containsExactly("default 9", "default 12", "default 16");
     assertThat(fixture.junction.getOutputSchema()).isEqualTo(JunctionFixture.SCHEMA);
-    fixture.epoch++;
-    assertThat(fixture.flushWindows(10, "value")).singleElement().asString().endsWith(" 17");
+    assertThat(fixture.drain(10, "value")).singleElement().asString().endsWith(" 17");
   }
 
   @Test

@@ -27,8 +27,7 @@ final class HeldRecordSizeTest {
       fixture.promoteFollower();
     }
     if (endsWithBarrier) {
-      fixture.epoch++;
-      lines.addAll(fixture.flushWindows(7, "status"));
+      lines.addAll(fixture.drain(7, "status"));
     } else {
       fixture.ingestTimeNanos += 200 * SECOND;
       lines.addAll(

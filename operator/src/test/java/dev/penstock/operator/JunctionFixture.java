@@ -39,24 +39,25 @@ final class JunctionFixture {
           .build();
 
   final List<RecordFailure> failures = new ArrayList<>();
+
+  /** The outputs so far, for a junction downstream. */
+  final List<Records> outputs = new ArrayList<>();
+
   Junction junction;
   StateStore store = StateStore.create();
   StateStore follower = StateStore.create();
-  long epoch;
-  long revision = 1;
-  long partitionId = 1;
 
-  /** The partition that is still in the previous epoch, or 0. */
-  long laggingPartitionId;
+  /** The revision of the inputs, and of the stream of a window or sort. */
+  long revision = 1;
+
+  long partitionId = 1;
 
   /** See {@link Junction.StateContext#otherIngestorsNanos}. */
   long otherIngestorsNanos = Long.MAX_VALUE;
 
-  /** The id suffix of each input. */
-  String idSuffix = "";
-
   boolean stopsCalls;
   int stoppedCallCount;
+  int reorderedCount;
   int maxDeltaBytes;
   long ingestTimeNanos = 1_000_000 * SECOND;
   private long recordNumber;
@@ -88,32 +89,90 @@ final class JunctionFixture {
             batch,
             batch.columns().getFirst());
     recordNumber += rows.size();
-    return formatOutput(
-        runUntilFinished(() ->
-            junction.process(
-                RecordMerger.appendSuffix(input, idSuffix),
-                junction.isStateful() ? createContext() : null)),
+    return processRecords(input, fields);
+  }
+
+  /** Processes and removes the {@link #outputs} of {@code upstream}. */
+  List<String> processOutputs(JunctionFixture upstream, String... fields) {
+    List<String> lines = new ArrayList<>();
+    for (Records input : upstream.outputs) {
+      lines.addAll(processRecords(input.withBatch(input.batch().project(SCHEMA)), fields));
+    }
+    upstream.outputs.clear();
+    return lines;
+  }
+
+  private List<String> processRecords(Records input, String... fields) {
+    Holder holder = junction.getHolder();
+    if (holder == null) {
+      return formatOutput(
+          runUntilFinished(
+              () -> junction.process(input, junction.isStateful() ? createContext() : null)),
+          fields);
+    }
+    List<String> lines =
+        formatEmission(
+            runUntilFinished(() -> holder.processRecords(input, createContext())), fields);
+    Holder.SweepRequest request =
+        new Holder.SweepRequest(input.origin(), input.getRowCount(), true);
+    lines.addAll(
+        formatEmission(
+            runUntilFinished(() -> holder.emitDue(request, createContext(), Integer.MAX_VALUE)),
+            fields));
+    return lines;
+  }
+
+  /** Starts the next revision. */
+  void passBarrier(boolean splits) {
+    junction.getHolder().passBarrier(createContext(), revision + 1, splits);
+    revision++;
+    replicateDelta();
+  }
+
+  /** Starts the next revision with a change upstream. */
+  void changeInput(boolean splits) {
+    Holder.recordInputChange(store, revision + 1, ingestTimeNanos);
+    passBarrier(splits);
+  }
+
+  long getOldestHeldRevision() {
+    return junction.getHolder().getOldestHeldRevision(createContext());
+  }
+
+  List<String> drain(int maxRowCount, String... fields) {
+    return emitAll(
+        () -> junction.getHolder().drain(createContext(), ingestTimeNanos, maxRowCount),
+        maxRowCount,
         fields);
   }
 
-  List<String> flushWindows(int maxRowCount, String... fields) {
+  List<String> emitOldParts(int maxRowCount, String... fields) {
+    return emitAll(
+        () -> junction.getHolder().emitOldParts(createContext(), ingestTimeNanos, maxRowCount),
+        maxRowCount,
+        fields);
+  }
+
+  private List<String> emitAll(Supplier<Holder.Emission> step, int maxRowCount, String... fields) {
     List<String> lines = new ArrayList<>();
-    for (List<String> next; (next = flushNextWindows(maxRowCount, fields)) != null; ) {
-      assertThat(next).hasSizeLessThanOrEqualTo(maxRowCount);
-      lines.addAll(next);
+    for (Holder.Emission next; (next = runUntilFinished(step)) != null; ) {
+      assertThat(next.getRowCount()).isLessThanOrEqualTo(maxRowCount);
+      lines.addAll(formatEmission(next, fields));
     }
     return lines;
   }
 
-  /** Runs one step of a flush, and returns null at its end. */
-  List<String> flushNextWindows(int maxRowCount, String... fields) {
-    Origin origin = new Origin(partitionId, recordNumber, revision, ingestTimeNanos);
-    Junction.Output output = junction.flushWindows(origin, "/r", createContext(), maxRowCount);
-    return output == null ? null : formatOutput(output, fields);
+  private List<String> formatEmission(Holder.Emission emission, String... fields) {
+    replicateDelta();
+    failures.addAll(emission.failures());
+    reorderedCount += emission.reorderedCount();
+    List<String> lines = new ArrayList<>();
+    emission.runs().forEach(run -> lines.addAll(formatOutput(run, fields)));
+    return lines;
   }
 
   /** Stops {@code call} at later and later points, as the engine may, until it finishes. */
-  private Junction.Output runUntilFinished(Supplier<Junction.Output> call) {
+  private <T> T runUntilFinished(Supplier<T> call) {
     for (long maxCost = stopsCalls ? 1000 : Long.MAX_VALUE; ; maxCost *= 2) {
       try {
         return new WorkMeter(_ -> true, maxCost)
@@ -128,7 +187,7 @@ final class JunctionFixture {
   void evictExpired() {
     Junction.StateContext context =
         new Junction.StateContext(
-            store, 7, epoch, ingestTimeNanos, null, Set.of(), Long.MAX_VALUE, true);
+            store, 7, revision, ingestTimeNanos, _ -> false, Set.of(), Long.MAX_VALUE, 0);
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -147,23 +206,22 @@ final class JunctionFixture {
   }
 
   private Junction.StateContext createContext() {
-    return otherIngestorsNanos == Long.MAX_VALUE
-        ? new Junction.StateContext(store, 7, epoch)
-        : new Junction.StateContext(
-            store,
-            7,
-            epoch,
-            otherIngestorsNanos,
-            id -> id == laggingPartitionId ? epoch - 1 : epoch,
-            Set.of(1L, 2L),
-            otherIngestorsNanos,
-            true);
+    return new Junction.StateContext(
+        store,
+        7,
+        revision,
+        otherIngestorsNanos,
+        _ -> false,
+        otherIngestorsNanos == Long.MAX_VALUE ? Set.of() : Set.of(1L, 2L),
+        otherIngestorsNanos,
+        9);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {
     replicateDelta();
     failures.addAll(output.failures());
     Records records = output.records();
+    outputs.add(records);
     List<String> lines = new ArrayList<>();
     for (int row = 0; row < records.getRowCount(); row++) {
       StringBuilder line =
@@ -173,7 +231,7 @@ final class JunctionFixture {
                   junction.getRouteNames().get(output.routes() == null ? 0 : output.routes()[row]));
       for (String field : fields) {
         line.append(' ')
-            .append(records.batch().getValue(row, junction.getOutputSchema().indexOf(field)));
+            .append(records.batch().getValue(row, records.batch().schema().indexOf(field)));
       }
       lines.add(line.toString());
     }

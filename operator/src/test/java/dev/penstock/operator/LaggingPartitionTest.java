@@ -50,34 +50,31 @@ class LaggingPartitionTest {
   }
 
   @Test
-  void makesNoPartitionTheOwnerOfAKeyThatItHasOnlyFlushed() {
-    JunctionFixture sort = new JunctionFixture(SORT);
-    processTimes(sort, 1, 1, 0, 1);
-    processTimes(sort, 2, 2, 1, 2);
-    sort.partitionId = 3;
-    sort.epoch++;
-    assertThat(sort.flushWindows(10)).hasSize(2);
-
-    processTimes(sort, 1, 3, 2, 20, 100);
-
-    assertThat(processTimes(sort, 2, 4, 4, 21, 100)).containsExactly(20, 21);
-  }
-
-  @Test
   void completesAChainedWindowWithTheRecordsThatAnotherPartitionReleased() {
     JunctionFixture sort = new JunctionFixture(SORT);
     processTimes(sort, 2, 1, 0, 1, 20);
     processTimes(sort, 2, 3, 0, 70, 200);
-    long[] releasedAt9 = processTimes(sort, 1, 9, 2, 200);
-    long[] releasedAt4 = processTimes(sort, 2, 4, 9, 201);
-    long[] releasedAt10 = processTimes(sort, 2, 10, 10, 202);
-    long[] releasedAt11 = processTimes(sort, 1, 11, 10, 203);
+    processTimes(sort, 1, 9, 2, 200);
+    processTimes(sort, 2, 10, 10, 202);
 
-    JunctionFixture window = new JunctionFixture(WINDOW);
-    assertThat(processTimes(window, 2, 4, 4, releasedAt4)).isEmpty();
-    assertThat(processTimes(window, 1, 9, 9, releasedAt9)).isEmpty();
-    assertThat(processTimes(window, 2, 10, 10, releasedAt10)).isEmpty();
-    assertThat(processTimes(window, 1, 11, 11, releasedAt11)).containsExactly(21);
+    assertThat(parseValues(new JunctionFixture(WINDOW).processOutputs(sort, "value")))
+        .containsExactly(21);
+  }
+
+  @Test
+  void keepsAChainedWindowOpenForAPartitionThatHasNotReachedItUpstream() {
+    JunctionFixture first =
+        new JunctionFixture("{steps: [{window: {time: 'time', size: '1s', idleTimeout: '10s'}}]}");
+    JunctionFixture second = new JunctionFixture(WINDOW);
+    processTimes(first, 2, 1, 1, 1);
+    processTimes(first, 1, 2, 2, 70);
+    assertThat(processTimes(first, 2, 20, 20, 20)).containsExactly(1, 70);
+    assertThat(processTimes(first, 2, 40, 40, 30)).containsExactly(20);
+    assertThat(second.processOutputs(first)).isEmpty();
+
+    assertThat(processTimes(first, 2, 41, 41, 65, 66)).containsExactly(30, 65);
+
+    assertThat(parseValues(second.processOutputs(first, "value"))).containsExactly(51);
   }
 
   @Test
@@ -91,49 +88,17 @@ class LaggingPartitionTest {
   }
 
   @Test
-  void completesNoWindowOnTheOutputsOfABarrierThatOvertookAnother() {
+  void completesNoWindowOnTheOutputsOfADrain() {
+    JunctionFixture sort = new JunctionFixture(SORT);
     JunctionFixture window = new JunctionFixture(WINDOW);
-    window.idSuffix = "/r2p0/p.sort/i0";
-    assertThat(processTimes(window, 2, 4, 4, 20, 70)).isEmpty();
-    assertThat(processTimes(window, 1, 5, 5, 1)).isEmpty();
+    processTimes(sort, 1, 1, 1, 55, 62);
+    sort.drain(10);
+    processTimes(sort, 1, 2, 2, 58);
+    assertThat(window.processOutputs(sort)).isEmpty();
 
-    window.idSuffix = "/w0";
-    assertThat(processTimes(window, 1, 6, 6, 80)).containsExactly(21);
-  }
+    processTimes(sort, 1, 3, 3, 63, 80);
 
-  @Test
-  void failsTheHeldRecordsThatALaggingBarrierHasOvertaken() {
-    JunctionFixture sort = new JunctionFixture(SORT);
-    sort.epoch = 1;
-    sort.processRows(List.of(createReading("m", 1, 1), createReading("m", 3, 3)));
-    sort.epoch = 0;
-    sort.processRows(List.of(createReading("m", 0, 0), createReading("m", 2, 2)));
-    sort.epoch = 1;
-
-    assertThat(parseValues(sort.flushWindows(10, "value"))).containsExactly(0, 2);
-    assertThat(parseValues(sort.processRows(List.of(createReading("m", 99, 99)), "value")))
-        .containsExactly(3);
-    assertThat(sort.failures)
-        .singleElement()
-        .asString()
-        .contains("already released", "\"value\":1");
-  }
-
-  @Test
-  void releasesNoRecordBeforeOneThatAwaitsALaggingFlush() {
-    JunctionFixture sort = new JunctionFixture(SORT);
-    processTimes(sort, 1, 1, 1, 6);
-    processTimes(sort, 2, 2, 2, 7);
-    sort.epoch++;
-    sort.laggingPartitionId = 2;
-    processTimes(sort, 1, 3, 3, 8, 50);
-
-    // By now 8 is complete, and 50 is idle.
-    assertThat(processTimes(sort, 1, 4000, 4000, 100)).isEmpty();
-    sort.laggingPartitionId = 0;
-
-    assertThat(processTimes(sort, 1, 4001, 4001, 200)).containsExactly(6, 7, 8, 50, 100);
-    assertThat(sort.failures).isEmpty();
+    assertThat(parseValues(window.processOutputs(sort, "value"))).containsExactly(55 + 58);
   }
 
   /** Processes readings whose values are their event times, and returns the outputs' values. */

@@ -104,12 +104,10 @@ public final class OperatorBenchmark {
     }
     System.out.print("deltaBytesPerRow=" + deltaBytes / RUN_COUNT / ROW_COUNT);
     printNanosPerKey("checkpoint", keyCount, store.startCheckpoint(false)::readNext, 128 << 10);
-    Junction.StateContext nextEpoch = new Junction.StateContext(store, 1, 1);
-    printNanosPerKey(
-        "flush",
-        keyCount,
-        rowCount -> junction.flushWindows(new Origin(1, 0, 1, 0), "", nextEpoch, rowCount),
-        4096);
+    if (junction.hasWindow()) {
+      printNanosPerKey(
+          "drain", keyCount, rowCount -> junction.getHolder().drain(state, 0, rowCount), 4096);
+    }
     System.out.println();
     store.close();
     standby.close();

@@ -60,9 +60,8 @@ class SizeLimitTest {
     for (int key = 100; key < 300; key++) {
       fixture.processRows(List.of(createReading(Integer.toString(key), 0, 0)));
     }
-    fixture.epoch++;
 
-    assertThat(fixture.flushWindows(4096)).hasSize(200);
+    assertThat(fixture.drain(4096)).hasSize(200);
     assertThat(fixture.failures).isEmpty();
   }
 

@@ -211,11 +211,11 @@ public final class Chunk {
                     ? null
                     : new RecordFailure(
                         records.getId(row),
-                        records.origin().revision(),
+                        records.getRevision(row),
                         error,
                         JsonText.formatRow(records.batch(), row),
                         Keys.encodeKey(records.keys(), row),
-                        records.origin().ingestTimeNanos()));
+                        records.getIngestTimeNanos(row)));
       }
     }
   }

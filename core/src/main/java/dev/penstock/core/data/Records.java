@@ -9,9 +9,24 @@ import org.jspecify.annotations.Nullable;
  * @param originRows for each row, its row in the entry; never decreasing
  * @param keys for each row, the ingestor's key, whatever steps have done to the key field
  * @param suffixes for each row, the text appended to its id: empty, or starting with {@code /}
+ * @param provenance null if {@code origin} gives each row's id and revision
  */
 public record Records(
-    Origin origin, Batch batch, int[] originRows, Column keys, @Nullable BytesColumn suffixes) {
+    Origin origin,
+    Batch batch,
+    int[] originRows,
+    Column keys,
+    @Nullable BytesColumn suffixes,
+    @Nullable Provenance provenance) {
+  /** Occurs in an id only in the segment that names a window, such as {@code /w~3k}. */
+  public static final char WINDOW_SEPARATOR = '~';
+
+  /** Creates rows whose ids and revision follow from {@code origin}. */
+  public Records(
+      Origin origin, Batch batch, int[] originRows, Column keys, @Nullable BytesColumn suffixes) {
+    this(origin, batch, originRows, keys, suffixes, null);
+  }
+
   /** Returns the records of a partition entry. */
   public static Records of(Origin origin, Batch batch, Column keys) {
     int[] originRows = new int[batch.rowCount()];
@@ -23,7 +38,8 @@ public record Records(
   public long getSizeBytes() {
     return batch.getSizeBytes()
         + (batch.columns().contains(keys) ? 0 : keys.getSizeBytes(getRowCount()))
-        + (suffixes == null ? 0 : suffixes.getSizeBytes(getRowCount()));
+        + (suffixes == null ? 0 : suffixes.getSizeBytes(getRowCount()))
+        + (provenance == null ? 0 : provenance.batch().getSizeBytes());
   }
 
   public int getRowCount() {
@@ -32,12 +48,67 @@ public record Records(
 
   /** Returns the {@code _id} of {@code row}. */
   public String getId(int row) {
-    return origin.getRecordId(originRows[row]) + (suffixes == null ? "" : suffixes.getString(row));
+    return Origin.getIdPrefix(getPartitionId(row)) + getRecordNumber(row) + getSuffix(row);
+  }
+
+  /** Returns the partition in the id of {@code row}. */
+  public long getPartitionId(int row) {
+    return provenance == null ? origin.partitionId() : provenance.getPartitionId(row);
+  }
+
+  /** Returns the record number in the id of {@code row}. */
+  public long getRecordNumber(int row) {
+    return provenance == null
+        ? origin.firstRecordNumber() + originRows[row]
+        : provenance.getRecordNumber(row);
+  }
+
+  /** Returns the text after the record number in the id of {@code row}. */
+  public String getSuffix(int row) {
+    return suffixes == null ? "" : suffixes.getString(row);
+  }
+
+  /** Returns the part of the suffix that follows the last window, or all of it without a window. */
+  public String getPathSuffix(int row) {
+    String suffix = getSuffix(row);
+    int start = suffix.indexOf('/', suffix.lastIndexOf(WINDOW_SEPARATOR));
+    return start < 0 ? "" : suffix.substring(start);
+  }
+
+  /** Returns the {@code _revision} of {@code row}. */
+  public long getRevision(int row) {
+    return provenance == null ? origin.revision() : provenance.getRevision(row);
+  }
+
+  /** Returns the ingest time of {@code row}, or that at which a window or sort has emitted it. */
+  public long getIngestTimeNanos(int row) {
+    return provenance == null ? origin.ingestTimeNanos() : provenance.getIngestTimeNanos(row);
+  }
+
+  /** Returns the latest ingest time of the origin and the rows. */
+  public long getLatestIngestTimeNanos() {
+    long latestNanos = origin.ingestTimeNanos();
+    for (int row = 0; provenance != null && row < getRowCount(); row++) {
+      latestNanos = Math.max(latestNanos, provenance.getIngestTimeNanos(row));
+    }
+    return latestNanos;
   }
 
   /** Returns the same rows with other fields. */
   public Records withBatch(Batch replacement) {
-    return new Records(origin, replacement, originRows, keys, suffixes);
+    return new Records(origin, replacement, originRows, keys, suffixes, provenance);
+  }
+
+  public Records withOrigin(Origin replacement) {
+    return new Records(replacement, batch, originRows, keys, suffixes, provenance);
+  }
+
+  public Records withOriginRows(int[] replacement) {
+    return new Records(origin, batch, replacement, keys, suffixes, provenance);
+  }
+
+  public Records withSuffixes(BytesColumn replacement) {
+    return new Records(origin, batch, originRows, keys, replacement, provenance);
   }
 
   /** Returns the rows {@code rows[0..count)}, in that order. */
@@ -54,6 +125,7 @@ public record Records(
         selected,
         selectedOriginRows,
         keyIndex < 0 ? keys.selectRows(rows, count) : selected.columns().get(keyIndex),
-        suffixes == null ? null : suffixes.selectRows(rows, count));
+        suffixes == null ? null : suffixes.selectRows(rows, count),
+        provenance == null ? null : new Provenance(provenance.batch().selectRows(rows, count)));
   }
 }

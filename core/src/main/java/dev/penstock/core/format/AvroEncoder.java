@@ -79,7 +79,7 @@ final class AvroEncoder implements Encoder {
 
   private static void writeRecord(Records records, int row, OutputBuffer output) {
     writeString(records.getId(row), output);
-    output.writeSignedVarint(records.origin().revision());
+    output.writeSignedVarint(records.getRevision(row));
     writeFields(records.batch(), row, output);
   }
 

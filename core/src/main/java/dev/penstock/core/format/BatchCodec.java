@@ -6,6 +6,7 @@ import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Provenance;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.nio.ByteBuffer;
@@ -42,6 +43,8 @@ public final class BatchCodec {
   private static final int KEYS_AS_BYTES = 0;
   private static final int KEYS_AS_LONGS = 1;
   private static final int KEYS_IN_FIRST_FIELD = 2;
+  private static final int SUFFIXES_FLAG = 1;
+  private static final int PROVENANCE_FLAG = 2;
 
   private BatchCodec() {}
 
@@ -140,6 +143,10 @@ public final class BatchCodec {
 
   static void writeBatch(Batch batch, OutputBuffer output) {
     output.writeUnsignedVarint(batch.rowCount());
+    writeColumns(batch, output);
+  }
+
+  private static void writeColumns(Batch batch, OutputBuffer output) {
     for (int i = 0; i < batch.schema().size(); i++) {
       FieldType type = batch.schema().getField(i).type();
       ColumnCodec.write(batch.columns().get(i), type, batch.rowCount(), output);
@@ -149,6 +156,10 @@ public final class BatchCodec {
   static Batch readBatch(BinaryInput input, Schema schema, int maxValueCount) {
     int rowCount = input.readBounded("rowCount", maxValueCount / Math.max(1, schema.size()));
     input.countRows(rowCount);
+    return readColumns(input, schema, rowCount);
+  }
+
+  private static Batch readColumns(BinaryInput input, Schema schema, int rowCount) {
     List<Column> columns = new ArrayList<>(schema.size());
     for (Field field : schema.fields()) {
       columns.add(ColumnCodec.read(input, field, rowCount));
@@ -171,9 +182,14 @@ public final class BatchCodec {
     }
     PackedLongs.write(increments, increments.length, false, output);
     BytesColumn suffixes = records.suffixes();
-    output.writeByte(suffixes == null ? 0 : 1);
+    Provenance provenance = records.provenance();
+    output.writeByte(
+        (suffixes == null ? 0 : SUFFIXES_FLAG) | (provenance == null ? 0 : PROVENANCE_FLAG));
     if (suffixes != null) {
       ColumnCodec.write(suffixes, FieldType.STRING, increments.length, output);
+    }
+    if (provenance != null) {
+      writeColumns(provenance.batch(), output);
     }
   }
 
@@ -196,11 +212,16 @@ public final class BatchCodec {
       }
       originRows[row] = (int) originRow;
     }
+    int flags = input.readBounded("identityFlags", SUFFIXES_FLAG | PROVENANCE_FLAG);
     BytesColumn suffixes =
-        input.readBounded("hasSuffixes", 1) == 0
+        (flags & SUFFIXES_FLAG) == 0
             ? null
             : (BytesColumn) ColumnCodec.read(input, SUFFIX_FIELD, batch.rowCount());
-    return new Records(origin, batch, originRows, keyReader.apply(batch), suffixes);
+    Provenance provenance =
+        (flags & PROVENANCE_FLAG) == 0
+            ? null
+            : new Provenance(readColumns(input, Provenance.SCHEMA, batch.rowCount()));
+    return new Records(origin, batch, originRows, keyReader.apply(batch), suffixes, provenance);
   }
 
   private static Column readKeys(BinaryInput input, Batch batch) {

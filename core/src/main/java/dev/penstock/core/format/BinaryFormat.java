@@ -3,11 +3,13 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The {@code binary} format. A body is the bytes {@code PB}, a version, a flag that is 1 if rows
@@ -118,7 +120,7 @@ public final class BinaryFormat implements Format {
       public void encodeBody(List<Records> parts, OutputBuffer output) {
         writeHeader(true, encodedSchema, output);
         for (Records part : parts) {
-          BatchCodec.writeRecordsWithoutKeys(part, output);
+          writeBlocks(part, output);
         }
       }
 
@@ -128,6 +130,42 @@ public final class BinaryFormat implements Format {
         BatchCodec.writeBatch(batch, output);
       }
     };
+  }
+
+  /** A block has one partition and revision, so rows with their own ids can need several. */
+  private static void writeBlocks(Records records, OutputBuffer output) {
+    if (records.provenance() == null) {
+      BatchCodec.writeRecordsWithoutKeys(records, output);
+      return;
+    }
+    for (int start = 0, end; start < records.getRowCount(); start = end) {
+      end = start + 1;
+      while (end < records.getRowCount()
+          && records.getPartitionId(end) == records.getPartitionId(start)
+          && records.getRevision(end) == records.getRevision(start)
+          && Math.abs(records.getRecordNumber(end) - records.getRecordNumber(start))
+              < Integer.MAX_VALUE / 2) {
+        end++;
+      }
+      BatchCodec.writeRecordsWithoutKeys(selectBlock(records, start, end), output);
+    }
+  }
+
+  private static Records selectBlock(Records records, int start, int end) {
+    long firstNumber =
+        IntStream.range(start, end).mapToLong(records::getRecordNumber).min().orElseThrow();
+    return new Records(
+        new Origin(
+            records.getPartitionId(start),
+            firstNumber,
+            records.getRevision(start),
+            records.origin().ingestTimeNanos()),
+        records.batch().selectRange(start, end),
+        IntStream.range(start, end)
+            .map(row -> (int) (records.getRecordNumber(row) - firstNumber))
+            .toArray(),
+        records.keys().selectRange(start, end),
+        records.suffixes() == null ? null : records.suffixes().selectRange(start, end));
   }
 
   private static Records readRecords(BinaryInput input, Schema schema, int maxValueCount) {

@@ -123,29 +123,28 @@ abstract class DelimitedEncoder implements Encoder {
   }
 
   final void writeRecords(Records records, int startRow, int endRow, OutputBuffer output) {
-    IdentityText identity = getIdentityText(records.origin());
     Tile tile = new Tile(records.batch(), records.suffixes(), startRow, endRow, output);
     while (tile.reserveNextRows()) {
-      tile.appendIds(records, identity.idPrefix);
-      tile.appendLiteral(identity.revisionText);
+      if (records.provenance() == null) {
+        tile.appendSharedIdentity(records);
+      } else {
+        tile.appendRowIdentities(records);
+      }
       tile.finishRows();
       output.drainContent();
     }
   }
 
-  private IdentityText getIdentityText(Origin origin) {
+  private IdentityText getIdentityText(long partitionId, long revision) {
     IdentityText text = recentIdentityText;
-    if (text == null
-        || text.partitionId != origin.partitionId()
-        || text.revision != origin.revision()) {
+    if (text == null || text.partitionId != partitionId || text.revision != revision) {
       String quote = syntax.quoteLength() == 0 ? "" : "\"";
       text =
           new IdentityText(
-              origin.partitionId(),
-              origin.revision(),
-              new Literal(syntax.beforeId() + quote + Origin.getIdPrefix(origin.partitionId())),
-              new Literal(
-                  syntax.beforeRevision() + origin.revision() + (types.length == 0 ? "" : ",")));
+              partitionId,
+              revision,
+              new Literal(syntax.beforeId() + quote + Origin.getIdPrefix(partitionId)),
+              new Literal(syntax.beforeRevision() + revision + (types.length == 0 ? "" : ",")));
       recentIdentityText = text;
     }
     return text;
@@ -213,22 +212,42 @@ abstract class DelimitedEncoder implements Encoder {
       }
     }
 
-    void appendIds(Records records, Literal idPrefix) {
+    /** Appends the ids and the revision of rows that have no provenance. */
+    void appendSharedIdentity(Records records) {
       byte[] target = output.getArray();
-      long firstRecordNumber = records.origin().firstRecordNumber();
+      Origin origin = records.origin();
+      IdentityText identity = getIdentityText(origin.partitionId(), origin.revision());
       int[] originRows = records.originRows();
       for (int i = 0; i < count; i++) {
-        int position = idPrefix.write(target, ends[i]);
-        ends[i] =
-            writeQuote(
-                target,
-                ValueWriter.writeInt(
-                    firstRecordNumber + originRows[firstRow + i], target, position));
-        if (suffixes != null && suffixes.getLength(firstRow + i) > 0) {
-          // A suffix may need escapes or quotes, so the whole id is written again as a string.
-          byte[] id = records.getId(firstRow + i).getBytes(StandardCharsets.UTF_8);
-          ends[i] = writeString(id, 0, id.length, target, starts[i] + syntax.beforeId().length());
-        }
+        appendId(
+            records,
+            i,
+            identity.idPrefix,
+            origin.firstRecordNumber() + originRows[firstRow + i],
+            target);
+      }
+      appendLiteral(identity.revisionText);
+    }
+
+    void appendRowIdentities(Records records) {
+      byte[] target = output.getArray();
+      for (int i = 0, row = firstRow; i < count; i++, row++) {
+        IdentityText identity =
+            getIdentityText(records.getPartitionId(row), records.getRevision(row));
+        appendId(records, i, identity.idPrefix, records.getRecordNumber(row), target);
+        ends[i] = identity.revisionText.write(target, ends[i]);
+      }
+    }
+
+    private void appendId(
+        Records records, int index, Literal idPrefix, long recordNumber, byte[] target) {
+      int position = idPrefix.write(target, ends[index]);
+      ends[index] = writeQuote(target, ValueWriter.writeInt(recordNumber, target, position));
+      if (suffixes != null && suffixes.getLength(firstRow + index) > 0) {
+        // A suffix may need escapes or quotes, so the whole id is written again as a string.
+        byte[] id = records.getId(firstRow + index).getBytes(StandardCharsets.UTF_8);
+        ends[index] =
+            writeString(id, 0, id.length, target, starts[index] + syntax.beforeId().length());
       }
     }
 

@@ -6,7 +6,6 @@ import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.LongColumn;
-import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
@@ -94,7 +93,7 @@ final class InfluxEncoder implements Encoder {
       output.writeBytes(BEFORE_ID);
       writeQuoted(records.getId(row).getBytes(StandardCharsets.UTF_8), output);
       output.writeBytes(BEFORE_REVISION);
-      writeFixedWidth(FieldType.INT, records.origin().revision(), values, output);
+      writeFixedWidth(FieldType.INT, records.getRevision(row), values, output);
       separator = ',';
     }
     for (int field = 0; field < labels.length; field++) {
@@ -136,7 +135,7 @@ final class InfluxEncoder implements Encoder {
    * get one time only if they have one ingest interval and are a multiple of its length apart.
    */
   private long createUniqueTime(Records records, int row) {
-    return Math.floorDiv(records.origin().ingestTimeNanos(), INGEST_INTERVAL_NANOS)
+    return Math.floorDiv(records.getIngestTimeNanos(row), INGEST_INTERVAL_NANOS)
             * INGEST_INTERVAL_NANOS
         + (windows.followsWindow()
             ? computeTimeOffset(records, row)
@@ -153,10 +152,8 @@ final class InfluxEncoder implements Encoder {
 
   /** Returns a counter of the partition's records, whose start depends on {@code seed}. */
   private static long computeCounter(Records records, int row, int seed) {
-    Origin origin = records.origin();
-    long start = ((origin.partitionId() + seed) * 0x9E3779B97F4A7C15L) >>> 40;
-    return Math.floorMod(
-        start + origin.firstRecordNumber() + records.originRows()[row], INGEST_INTERVAL_NANOS);
+    long start = ((records.getPartitionId(row) + seed) * 0x9E3779B97F4A7C15L) >>> 40;
+    return Math.floorMod(start + records.getRecordNumber(row), INGEST_INTERVAL_NANOS);
   }
 
   private static void writeQuoted(byte[] text, OutputBuffer output) {

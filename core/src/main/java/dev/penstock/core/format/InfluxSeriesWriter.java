@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class InfluxSeriesWriter {
   static final byte[] DEFAULT_MEASUREMENT = "penstock".getBytes(StandardCharsets.UTF_8);
 
-  /** The parts of an id's suffix that differ for each window, and would each start a series. */
+  /** The parts that differ for each window in the ids that releases before 0.4.0 have stored. */
   private static final Pattern WINDOW_POSITIONS =
       Pattern.compile("(?:/[wih]\\d+|(?<=/r\\d{1,19})p\\d+|/[\\w-]*\\.-?\\d+\\.-?\\d+)(?=/|$)");
 
@@ -90,7 +90,7 @@ final class InfluxSeriesWriter {
     }
     if (records.suffixes() != null) {
       String suffix =
-          WINDOW_POSITIONS.matcher(records.suffixes().getString(row)).replaceAll("")
+          WINDOW_POSITIONS.matcher(records.getPathSuffix(row)).replaceAll("")
               + windows.formatPhase(records, row);
       // Without an event time, the records of a message get one timestamp.
       if (hasEventTime) {

@@ -61,12 +61,15 @@ final class InfluxWindows {
     if (!isTimeWindowBound) {
       return overlapNanos > 0 && boundField < 0;
     }
-    return partialField >= 0
-        ? Boolean.TRUE.equals(records.batch().getValue(row, partialField))
+    if (partialField >= 0) {
+      return Boolean.TRUE.equals(records.batch().getValue(row, partialField));
+    }
+    return records.provenance() != null
+        ? records.provenance().isPartial(row)
         : hasSuffix(records, row, LATE_SUFFIX) || hasSuffix(records, row, IDLE_SUFFIX);
   }
 
   private static boolean hasSuffix(Records records, int row, Pattern suffix) {
-    return records.suffixes() != null && suffix.matcher(records.suffixes().getString(row)).find();
+    return suffix.matcher(records.getPathSuffix(row)).find();
   }
 }

@@ -1,5 +1,9 @@
 package dev.penstock.engine.program;
 
+import com.google.common.collect.Iterables;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Column;
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -7,6 +11,7 @@ import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.BatchLimit;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
@@ -36,6 +41,9 @@ public final class FlowEvaluator implements AutoCloseable {
   private static final long MAX_PART_BYTES = 32 << 20;
   private static final long MAX_RECORD_BYTES = 96 << 20;
   private static final int MAX_FLUSH_ROW_COUNT = Short.MAX_VALUE;
+
+  /** Scratch state passes no barrier, so all windows have this revision. */
+  private static final long STREAM_REVISION = 1;
 
   private final List<UndoLog> undoLogs = new ArrayList<>();
   private final Function<FlowNode, Junction> junctions;
@@ -120,35 +128,50 @@ public final class FlowEvaluator implements AutoCloseable {
     for (Program program : programs) {
       FlowNode node = program.getNode();
       StateStore store = stores.get(node.nodeKey());
-      if (store == null) {
+      Holder holder = store == null ? null : junctions.apply(node).getHolder();
+      if (store != null && holder != null) {
+        drainHolder(node, holder, store, origin, consumer);
+      }
+    }
+  }
+
+  private void drainHolder(
+      FlowNode node,
+      Holder holder,
+      StateStore store,
+      Origin origin,
+      Consumer<Map<Long, Junction.Output>> consumer) {
+    PartSize size = new PartSize();
+    size.shrinkFrom((long) MAX_FLUSH_ROW_COUNT * BatchLimit.DIVISOR);
+    Junction.StateContext state = new Junction.StateContext(store, node.stateId(), STREAM_REVISION);
+    Records noRecords =
+        Records.of(
+            origin,
+            Batch.fromRows(junctions.apply(node).getOutputSchema(), List.of()),
+            Column.createNulls(FieldType.STRING, 0));
+    while (true) {
+      int rowCount = (int) size.getMaxCount();
+      Holder.Emission emission;
+      try {
+        emission =
+            this.<Holder.@Nullable Emission>runAtomically(
+                rowCount,
+                () ->
+                    runWithUndoLog(
+                        store, () -> holder.drain(state, origin.ingestTimeNanos(), rowCount)));
+      } catch (BatchLimit.ExceededException _) {
+        size.shrinkFrom(rowCount);
         continue;
       }
-      PartSize size = new PartSize();
-      size.shrinkFrom((long) MAX_FLUSH_ROW_COUNT * BatchLimit.DIVISOR);
-      Junction.StateContext state = new Junction.StateContext(store, node.stateId(), 1);
-      for (int index = 0; ; ) {
-        String suffix = "/p" + index;
-        int rowCount = (int) size.getMaxCount();
-        Junction.Output output;
-        try {
-          output =
-              this.<Junction.@Nullable Output>runAtomically(
-                  rowCount,
-                  () ->
-                      runWithUndoLog(
-                          store,
-                          () ->
-                              junctions.apply(node).flushWindows(origin, suffix, state, rowCount)));
-        } catch (BatchLimit.ExceededException _) {
-          size.shrinkFrom(rowCount);
-          continue;
-        }
-        if (output == null) {
-          break;
-        }
-        evaluateOutput(node, output, consumer);
-        index++;
+      if (emission == null) {
+        return;
       }
+      // With one stream revision, there is at most one run.
+      Junction.Output run =
+          Iterables.getOnlyElement(
+              emission.runs(), new Junction.Output(noRecords, null, List.of()));
+      evaluateOutput(
+          node, new Junction.Output(run.records(), run.routes(), emission.failures()), consumer);
     }
   }
 
@@ -246,7 +269,14 @@ public final class FlowEvaluator implements AutoCloseable {
         hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
     Junction.StateContext state =
         new Junction.StateContext(
-            store, node.stateId(), 0, Long.MAX_VALUE, null, Set.of(), otherIngestorsNanos, true);
+            store,
+            node.stateId(),
+            STREAM_REVISION,
+            Long.MAX_VALUE,
+            _ -> false,
+            Set.of(),
+            otherIngestorsNanos,
+            0);
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

@@ -5,6 +5,8 @@ import java.util.Objects;
 
 /** Reads what a {@link ByteWriter} wrote. Not thread-safe. */
 public final class ByteReader {
+  private static final byte[] NO_BYTES = {};
+
   private final byte[] data;
   private int position;
 
@@ -43,7 +45,7 @@ public final class ByteReader {
   public byte[] readSizedBytes() {
     int length = readLength();
     int offset = skipBytes(length);
-    return Arrays.copyOfRange(data, offset, offset + length);
+    return length == 0 ? NO_BYTES : Arrays.copyOfRange(data, offset, offset + length);
   }
 
   /** Returns the offset of the first skipped byte. */

@@ -1,61 +1,88 @@
 package dev.penstock.operator.state;
 
-import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Counts a table's open windows by the partition that they come from. It reads the header that
- * every value of a window table starts with: a version byte, the number of windows, a byte of
- * flags, two longs, and the id of a partition. One thread writes, and any may read.
+ * Counts a table's open windows by the stream revision at which they opened. It reads the header
+ * that every value of a window table starts with: a version byte, the number of windows, and pairs
+ * of a revision and a count that add up to that number. One thread writes, and any may read.
  */
 public final class OpenWindowCounts {
-  /** The flag of a value whose windows all come from the partition in its header. */
-  public static final int SINGLE_PARTITION_FLAG = 2;
+  /** Values of this version, which releases before 0.4.0 have stored, have no pairs. */
+  public static final int VERSION_WITHOUT_REVISIONS = 1;
 
-  /** Stands for the partition of a key whose windows come from several. */
+  /** The revision of the windows in such a value. */
+  public static final long UNKNOWN_REVISION = 0;
+
   public static final long SEVERAL_PARTITIONS = 0;
 
-  private final Map<Long, AtomicLong> counts = new ConcurrentHashMap<>();
+  private final NavigableMap<Long, AtomicLong> counts = new ConcurrentSkipListMap<>();
 
-  // Consecutive writes mostly belong to one partition.
-  private long lastPartitionId = -1;
+  // Consecutive writes mostly belong to one revision. Only its count can be 0.
+  private long lastRevision = -1;
   private AtomicLong lastCount = new AtomicLong();
+
+  /** The offset of the next varint in the header that is being read. */
+  private int position;
 
   /** Adds the windows of the value at {@code offset} if {@code sign} is 1, or subtracts them. */
   void addWindows(UnsafeBuffer page, int offset, int sign) {
-    long windowCount = readVarint(page, offset + 1);
-    int flagsOffset = offset + 2;
-    while (page.getByte(flagsOffset - 1) < 0) {
-      flagsOffset++;
+    position = offset + 1;
+    long remainingCount = readVarint(page);
+    if (page.getByte(offset) == VERSION_WITHOUT_REVISIONS) {
+      addCount(UNKNOWN_REVISION, sign * remainingCount);
+      return;
     }
-    long partitionId =
-        (page.getByte(flagsOffset) & SINGLE_PARTITION_FLAG) == 0
-            ? SEVERAL_PARTITIONS
-            : readVarint(page, flagsOffset + 1 + 2 * Long.BYTES);
-    if (partitionId != lastPartitionId) {
-      if (lastCount.getPlain() == 0) {
-        counts.remove(lastPartitionId);
+    while (remainingCount > 0) {
+      long revision = readVarint(page);
+      long count = readVarint(page);
+      addCount(revision, sign * count);
+      remainingCount -= count;
+    }
+  }
+
+  /** Returns the lowest revision of an open window, or {@link Long#MAX_VALUE}. */
+  public long getOldestRevision() {
+    return getOldestRevisionFrom(0);
+  }
+
+  /** As {@link #getOldestRevision}, among the revisions from {@code minRevision} on. */
+  public long getOldestRevisionFrom(long minRevision) {
+    for (Map.Entry<Long, AtomicLong> count : counts.tailMap(minRevision).entrySet()) {
+      if (count.getValue().get() != 0) {
+        return count.getKey();
       }
-      lastPartitionId = partitionId;
-      lastCount = counts.computeIfAbsent(partitionId, _ -> new AtomicLong());
     }
-    lastCount.setRelease(lastCount.getPlain() + sign * windowCount);
+    return Long.MAX_VALUE;
   }
 
   Map<Long, Long> copyCounts() {
-    Map<Long, Long> copy = new HashMap<>();
-    counts.forEach((partitionId, count) -> copy.put(partitionId, count.get()));
+    Map<Long, Long> copy = new TreeMap<>();
+    counts.forEach((revision, count) -> copy.put(revision, count.get()));
     return copy;
   }
 
-  private static long readVarint(UnsafeBuffer page, int offset) {
+  private void addCount(long revision, long addedCount) {
+    if (revision != lastRevision) {
+      if (lastCount.getPlain() == 0) {
+        counts.remove(lastRevision);
+      }
+      lastRevision = revision;
+      lastCount = counts.computeIfAbsent(revision, _ -> new AtomicLong());
+    }
+    lastCount.setRelease(lastCount.getPlain() + addedCount);
+  }
+
+  private long readVarint(UnsafeBuffer page) {
     long value = 0;
-    for (int i = 0; ; i++) {
-      byte next = page.getByte(offset + i);
-      value |= (next & 0x7FL) << (7 * i);
+    for (int shift = 0; ; shift += 7) {
+      byte next = page.getByte(position++);
+      value |= (next & 0x7FL) << shift;
       if (next >= 0) {
         return value;
       }

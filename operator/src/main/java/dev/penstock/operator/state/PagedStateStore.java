@@ -110,7 +110,7 @@ public final class PagedStateStore implements StateStore {
   @Override
   public void retainTables(Set<String> tableNames) {
     for (String name : List.copyOf(tables.keySet())) {
-      if (!tableNames.contains(name)) {
+      if (!tableNames.contains(name) && !name.equals(StreamHistory.TABLE_NAME)) {
         removeTable(name);
         delta.writeDrop(name);
       }
@@ -175,7 +175,10 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public List<TableUsage> getTableUsages() {
-    return tables.values().stream().map(StateTable::getUsage).toList();
+    return tables.values().stream()
+        .filter(table -> !table.getName().equals(StreamHistory.TABLE_NAME))
+        .map(StateTable::getUsage)
+        .toList();
   }
 
   @Override

@@ -36,7 +36,7 @@ public interface StateStore {
    */
   CheckpointPass startCheckpoint(boolean isIncremental);
 
-  /** Drops every other table, and records that in the delta. */
+  /** Drops the tables of all other steps, and records that in the delta. */
   void retainTables(Set<String> tableNames);
 
   /** Returns the approximate size of a whole checkpoint pass. */
@@ -72,7 +72,7 @@ public interface StateStore {
   /**
    * What one table holds.
    *
-   * @param openWindowCounts by partition id, or {@link OpenWindowCounts#SEVERAL_PARTITIONS}
+   * @param openWindowCounts by the stream revision at their opening; see {@link OpenWindowCounts}
    */
   record TableUsage(String tableName, long keyCount, Map<Long, Long> openWindowCounts) {
     /** Returns whether the table holds the state of that name, such as {@code state.total}. */

@@ -1,8 +1,6 @@
 package dev.penstock.operator.state;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +50,12 @@ public final class StateTable {
   private final boolean holdsWindows;
   private final OpenWindowCounts windowCounts = new OpenWindowCounts();
   private final DeferredKeys deferredKeys = new DeferredKeys();
-  private final Map<String, Long> scanPositions = new HashMap<>();
   private final byte[] valueBuffer = new byte[VALUE_BUFFER_BYTES];
   private @Nullable TableCompaction compaction;
   private long keyCount;
   private long sizeBytes;
   private long openKeyCount;
+  private long openScanPosition;
 
   StateTable(String name, DeltaWriter delta, PagedStateStore store) {
     this.store = store;
@@ -154,6 +152,14 @@ public final class StateTable {
     return findAddress(KeyIndex.hashBytes(key, 0, key.length), key, 0, key.length);
   }
 
+  public String getName() {
+    return name;
+  }
+
+  public OpenWindowCounts getWindowCounts() {
+    return windowCounts;
+  }
+
   public DeferredKeys getDeferredKeys() {
     return deferredKeys;
   }
@@ -199,15 +205,23 @@ public final class StateTable {
   }
 
   /**
-   * Visits a bounded number of entries with open windows from {@code position} on, in hash order,
-   * which no write changes. Returns the position to continue from. If {@code visitor} returns
-   * false, the scan stops, and the next call visits that entry again.
+   * Continues a cyclic {@link #scanEntries} of the entries with open windows. Its position is not
+   * replicated.
    */
-  public long scanOpenEntries(long position, IntPredicate visitor) {
-    return scanDirectory(openDirectory, position, visitor);
+  public void scanOpenEntries(IntPredicate visitor) {
+    UndoLog undoLog = store.getUndoLog();
+    if (undoLog != null) {
+      long previous = openScanPosition;
+      undoLog.addInverse(_ -> openScanPosition = previous);
+    }
+    openScanPosition = scanDirectory(openDirectory, openScanPosition, visitor) % END;
   }
 
-  /** As {@link #scanOpenEntries}, for all entries. */
+  /**
+   * Visits a bounded number of entries from {@code position} on, in hash order, which no write
+   * changes. Returns the position to continue from. If {@code visitor} returns false, the scan
+   * stops, and the next call visits that entry again.
+   */
   long scanEntries(long position, IntPredicate visitor) {
     return scanDirectory(directory, position, visitor);
   }
@@ -227,29 +241,6 @@ public final class StateTable {
       }
     }
     return end;
-  }
-
-  /** Returns the position of an unfinished scan, or 0. Positions are not replicated. */
-  public long getScanPosition(String scanName) {
-    return scanPositions.getOrDefault(scanName, 0L);
-  }
-
-  /**
-   * Returns whether an unfinished scan with {@code namePrefix} will not visit {@code key} again.
-   */
-  public boolean hasScanPassedKey(String namePrefix, byte[] key) {
-    long keyPosition = Integer.toUnsignedLong(KeyIndex.hashBytes(key, 0, key.length));
-    return scanPositions.entrySet().stream()
-        .anyMatch(scan -> scan.getKey().startsWith(namePrefix) && scan.getValue() > keyPosition);
-  }
-
-  public void setScanPosition(String scanName, long position) {
-    UndoLog undoLog = store.getUndoLog();
-    if (undoLog != null) {
-      long previous = getScanPosition(scanName);
-      undoLog.addInverse(_ -> scanPositions.put(scanName, previous));
-    }
-    scanPositions.compute(scanName, (_, _) -> position == 0 ? null : position);
   }
 
   TableCheckpoint startCheckpoint(boolean isIncremental) {

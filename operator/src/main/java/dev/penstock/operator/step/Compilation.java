@@ -198,6 +198,12 @@ final class Compilation {
     hiddenNames.add(field.name());
   }
 
+  /** Hides the fields that {@code visibleSchema} lacks. */
+  void hideOtherFields(Schema visibleSchema) {
+    schema.fields().forEach(field -> hiddenNames.add(field.name()));
+    visibleSchema.fields().forEach(field -> hiddenNames.remove(field.name()));
+  }
+
   void removeFields(Set<String> names) {
     schema =
         new Schema(

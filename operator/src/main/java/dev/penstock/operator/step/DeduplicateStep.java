@@ -69,8 +69,9 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes)
     KeyIndex keys = new KeyIndex(encodeFields(input.batch()), input.getRowCount());
     StateTable table = declaration.openTable(attempt.getState());
     TableLookup lookup = new TableLookup(table, keys);
-    long nowNanos = input.origin().ingestTimeNanos();
-    long expiredUntilNanos = declaration.getExpiredUntilNanos(attempt.getState(), input.origin());
+    long nowNanos = input.getLatestIngestTimeNanos();
+    long expiredUntilNanos =
+        declaration.getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     long cutoffNanos = attempt.getEvictionTimeNanos() - declaration.expiryNanos();
     PassHistory history = new PassHistory(declaration, attempt.getState(), cutoffNanos);
     int[] rows = new int[keys.getGroupCount()];

@@ -3,8 +3,8 @@ package dev.penstock.operator.step;
 import dev.penstock.operator.WorkMeter;
 
 /**
- * Bounds one step of a sweep or a flush: the windows that it emits, and the entries that it
- * rewrites for them. A step exceeds the bound by at most one key. Used once.
+ * Bounds one step of a sweep: the windows that it emits, and the entries that it rewrites for them.
+ * A step exceeds the bound by at most one key. Used once.
  */
 final class EmissionBudget {
   private static final long MAX_BYTES = 2 << 20;

@@ -53,7 +53,7 @@ record ExplodeStep(String property, Schema outputSchema, ListExpression values, 
     long[] positions = new long[totalCount];
     ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, totalCount);
     for (int row = 0, next = 0; row < input.getRowCount(); row++) {
-      String suffix = Rows.getSuffix(input, row);
+      String suffix = input.getSuffix(row);
       long keyBytes = input.keys() instanceof BytesColumn keys ? keys.getLength(row) : Long.BYTES;
       AllocationBudget.chargeBytes(
           elements.counts()[row]
@@ -70,12 +70,7 @@ record ExplodeStep(String property, Schema outputSchema, ListExpression values, 
     }
     Records copies = input.selectRows(rows, totalCount);
     return Rows.putColumns(
-        new Records(
-            copies.origin(),
-            copies.batch(),
-            copies.originRows(),
-            copies.keys(),
-            (BytesColumn) suffixes.build()),
+        copies.withSuffixes((BytesColumn) suffixes.build()),
         outputSchema,
         indexes,
         List.of(elements.values().toColumn(totalCount), new LongColumn(positions, null)));

@@ -2,44 +2,48 @@ package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StateTable;
-import java.util.ArrayList;
+import dev.penstock.operator.state.StreamHistory;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 
-/** One step of the search for windows that no record of their key emits. Used once. */
+/**
+ * One step of the search for windows that no record of their key emits. Input partitions lag
+ * independently, so only the ingest time of a key's own partition shows that it is silent. Used
+ * once.
+ */
 final class IdleSweep {
   private static final int MAX_DEFERRED_KEY_COUNT = 4096;
 
   private final WindowStep step;
   private final Origin origin;
-  private final Junction.SweepRequest request;
+  private final Holder.SweepRequest request;
   private final Junction.StateContext state;
   private final StateTable table;
   private final WindowCloser closer;
-  private final List<WindowLayout.Emission> emissions = new ArrayList<>();
+  private final EmittedWindows emitted;
   private final EmissionBudget budget = new EmissionBudget();
   private int remainingKeyCount;
 
   IdleSweep(
       WindowStep step,
-      Junction.SweepRequest request,
+      Holder.SweepRequest request,
       int maxKeyCount,
-      Junction.StateContext state) {
+      Junction.StateContext state,
+      StreamHistory history) {
     this.step = step;
     this.request = request;
     this.state = state;
-    origin = request.origin();
+    origin = request.inputOrigin();
     remainingKeyCount = maxKeyCount;
     table = step.declaration().openTable(state);
-    closer = new WindowCloser(step, state, origin);
+    closer = new WindowCloser(step, state, history, origin.partitionId(), origin.ingestTimeNanos());
+    emitted = new EmittedWindows(step, state, history);
   }
 
   /** Examines the deferred keys, and a part of the table in proportion to the request's rows. */
   Records emitWindows() {
-    DeferredKeys deferred = table.getDeferredKeys();
     for (int i = 0; i < MAX_DEFERRED_KEY_COUNT && !isFull(); i++) {
       byte[] key = table.pollDeferredKey(origin.partitionId(), closer.progressNanos);
       if (key == null) {
@@ -60,8 +64,10 @@ final class IdleSweep {
           visitEntry(address, false);
           return true;
         });
-    deferred.finishBatch(state.inputPartitionIds());
-    return step.takeRecords(origin, emissions, state);
+    step.finishBatch(state);
+    Records rows = emitted.buildRows(origin, origin.ingestTimeNanos());
+    emitted.deleteLargeFields();
+    return rows;
   }
 
   private boolean isFull() {
@@ -69,29 +75,26 @@ final class IdleSweep {
   }
 
   private void visitEntry(int address, boolean isDeferred) {
+    long nowNanos = origin.ingestTimeNanos();
     long lastNanos = table.getTimeNanos(address);
     long idleNanos = step.timing().idleNanos();
-    boolean isSilent = origin.ingestTimeNanos() - lastNanos >= idleNanos;
-    if (!isSilent && !isDeferred && !KeyWindows.hasDueWindow(table, address)) {
+    boolean isSilent = nowNanos - lastNanos >= idleNanos;
+    if (!isSilent
+        && !isDeferred
+        && !KeyWindowsCodec.mayHaveDueWindow(
+            table, address, nowNanos - step.timing().maxHoldNanos())) {
       return;
     }
-    KeyWindows entry = KeyWindows.readEntry(table, address, state);
+    KeyWindows entry = KeyWindowsCodec.readEntry(table, address, state);
     byte[] key = table.copyKey(address);
-    long ownerId = closer.getOwnerId(entry, entry.partitionId);
-    if (ownerId == origin.partitionId()) {
-      emitEntry(address, entry, key, closer.isIdle(lastNanos));
-    } else if (hasFlowEnded(ownerId)) {
-      // Another partition's clock proves less than that of the key's own.
-      if (Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()) - lastNanos
-          >= 2 * idleNanos) {
-        emitEntry(address, entry, key, true);
-      }
+    if (entry.partitionId == origin.partitionId()) {
+      emitEntry(address, entry, key, closer.progressNanos);
+    } else if (state.inputPartitionIds().isEmpty() || hasFlowEnded(entry.partitionId)) {
+      emitEntry(address, entry, key, Math.min(closer.progressNanos, state.oldestPendingNanos()));
       return;
     }
-    // Only the outputs of one partition are ordered, so the key's owner must emit its windows.
-    if (isSilent && entry.windows.stream().anyMatch(closer.createEmissionFilter(entry))) {
-      long dueNanos = Math.max(lastNanos + idleNanos, entry.getEarliestEmissionNanos(ownerId));
-      table.getDeferredKeys().addKey(ownerId, key, dueNanos);
+    if (isSilent && entry.windows.stream().anyMatch(closer::isEmittable)) {
+      table.getDeferredKeys().addKey(entry.partitionId, key, lastNanos + idleNanos);
     } else {
       closer.deferCompletion(entry, table.getDeferredKeys(), () -> key);
     }
@@ -99,26 +102,19 @@ final class IdleSweep {
 
   /** A partition can lack a lane for a moment, so the log must show the end of its flow too. */
   private boolean hasFlowEnded(long partitionId) {
-    LongUnaryOperator epochs = state.partitionEpochs();
-    return !state.inputPartitionIds().contains(partitionId)
-        && (epochs == null || epochs.applyAsLong(partitionId) == Junction.StateContext.ENDED_EPOCH);
+    return !state.inputPartitionIds().contains(partitionId) && state.hasEnded().test(partitionId);
   }
 
-  private void emitEntry(int address, KeyWindows entry, byte[] key, boolean isIdle) {
-    List<OpenWindow> windows = closer.removeCompleteWindows(entry);
-    if (isIdle) {
-      windows.addAll(closer.splitIdleWindows(entry));
-    }
+  private void emitEntry(int address, KeyWindows entry, byte[] key, long progressNanos) {
+    List<OpenWindow> windows =
+        closer.removeDueWindows(entry, table.getTimeNanos(address), progressNanos);
     if (!windows.isEmpty()) {
-      budget.chargeRewrite(entry.replaceEntry(table, address, step.layout().aggregates()));
+      budget.chargeRewrite(KeyWindowsCodec.replaceEntry(entry, step, table, address));
       remainingKeyCount--;
     }
     for (OpenWindow window : windows) {
-      String suffix = request.suffixPrefix() + "/i" + emissions.size() + window.sourceSuffix;
       budget.chargeWindow(window, key);
-      emissions.add(
-          new WindowLayout.Emission(
-              window, key, entry.fixedWidthKey, request.originRow(), suffix, false));
+      emitted.addWindow(window, entry, key, 0, false);
     }
   }
 }

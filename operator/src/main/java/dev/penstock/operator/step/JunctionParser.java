@@ -11,6 +11,7 @@ import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,30 @@ public final class JunctionParser {
   /** {@code isPlanned} adds the checks that stored revisions need not pass. */
   public Junction parseJunction(
       JsonNode definition, Schema inputSchema, boolean isPlanned, String pipeline) {
+    return parseSteps(
+        definition, createCompilation(definition, inputSchema, pipeline), isPlanned, false);
+  }
+
+  /** Compiles the steps of {@code logic} from its window or sort on, and its routes. */
+  private StepHolder parseHolder(HolderLogic logic, String pipeline) {
+    Compilation compilation = createCompilation(logic.definition(), logic.inputSchema(), pipeline);
+    compilation.hideOtherFields(logic.visibleSchema());
+    return Objects.requireNonNull(
+        parseSteps(logic.definition(), compilation, false, true).getHolder());
+  }
+
+  private Compilation createCompilation(JsonNode definition, Schema inputSchema, String pipeline) {
+    return new Compilation(
+        expressions,
+        inputSchema,
+        StateLineage.readFromLogic(definition),
+        ExpressionVersion.readFromLogic(definition),
+        pipeline);
+  }
+
+  private StepJunction parseSteps(
+      JsonNode definition, Compilation compilation, boolean isPlanned, boolean startsAtWindow) {
     Property root = new Property("", definition);
-    Compilation compilation =
-        new Compilation(
-            expressions,
-            inputSchema,
-            StateLineage.readFromLogic(definition),
-            ExpressionVersion.readFromLogic(definition),
-            pipeline);
     List<Step> steps = new ArrayList<>();
     Set<String> stateNames = new HashSet<>();
     boolean hasWindow = false;
@@ -56,6 +73,9 @@ public final class JunctionParser {
           property.getChild("window").isPresent() || property.getChild("sort").isPresent();
       if (holdsRecords && ++holdingStepCount > 1) {
         compilation.addProblem(property, "A junction has at most one window or sort");
+      }
+      if (startsAtWindow && holdingStepCount == 0) {
+        continue;
       }
       hasWindow |= property.getChild("window").isPresent();
       WorkMeter.chargeCost((long) STEP_COST_PER_FIELD * compilation.getSchema().size());
@@ -84,11 +104,13 @@ public final class JunctionParser {
     if (routes.names().size() > 1) {
       steps.add(routes);
     }
+    String pipeline = compilation.getPipeline();
     return new StepJunction(
         steps,
         routes.names(),
         compilation.isInterpreted(),
-        DropStep.createProjection(stepsSchema, compilation.getVisibleSchema()));
+        DropStep.createProjection(stepsSchema, compilation.getVisibleSchema()),
+        logic -> parseHolder(logic, pipeline));
   }
 
   /** Returns the {@code window} or {@code sort} step in a junction's logic, if it has one. */
@@ -123,8 +145,8 @@ public final class JunctionParser {
       case "drop" -> DropStep.parseStep(body, compilation);
       case "state" -> StateStep.parseStep(body, compilation);
       case "deduplicate" -> DeduplicateStep.parseStep(body, compilation);
-      case "window" -> WindowStep.parseWindow(body, compilation, formatLogic(definition));
-      case "sort" -> WindowStep.parseSort(body, compilation, formatLogic(definition));
+      case "window" -> WindowStep.parseWindow(body, compilation, definition);
+      case "sort" -> WindowStep.parseSort(body, compilation, definition);
       case "explode" -> ExplodeStep.parseStep(body, compilation);
       case "lookup" -> LookupStep.parseStep(body, compilation, tables, isPlanned);
       default ->
@@ -133,7 +155,8 @@ public final class JunctionParser {
     };
   }
 
-  private static String formatLogic(JsonNode definition) {
+  /** Returns a canonical form of all the junction's steps and routes. */
+  static String formatLogic(JsonNode definition) {
     return formatCanonically(definition.path("steps"))
         + formatCanonically(definition.path("routes"));
   }

@@ -4,6 +4,7 @@ import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far each partition has advanced one key's event time. A key has this only while its watermark
@@ -13,6 +14,7 @@ import java.util.List;
 final class KeyProgress {
   /** One partition's records of the key. */
   static final class Source {
+    /** Negated for the progress that all inputs of that partition's window or sort have made. */
     final long partitionId;
 
     /** The greatest event time, minus the lateness. */
@@ -56,14 +58,47 @@ final class KeyProgress {
   }
 
   void advanceSource(long partitionId, long watermarkNanos, long nowNanos) {
-    for (Source source : sources) {
-      if (source.partitionId == partitionId) {
-        source.watermarkNanos = Math.max(source.watermarkNanos, watermarkNanos);
-        source.lastNanos = Math.max(source.lastNanos, nowNanos);
-        return;
+    Source source = findSource(partitionId);
+    if (source == null) {
+      sources.add(new Source(partitionId, watermarkNanos, nowNanos));
+    } else {
+      source.watermarkNanos = Math.max(source.watermarkNanos, watermarkNanos);
+      source.lastNanos = Math.max(source.lastNanos, nowNanos);
+    }
+  }
+
+  /**
+   * Notes that an input of the window or sort that feeds {@code partitionId} is behind its latest
+   * row, and last sent the key at {@code lastNanos}. That input has reached the earlier rows.
+   */
+  void addLaggingInput(long partitionId, long lastNanos) {
+    Source source = findSource(partitionId);
+    boolean startsLag = findSource(-partitionId) == null;
+    advanceSource(
+        -partitionId,
+        startsLag && source != null ? source.watermarkNanos : Long.MIN_VALUE,
+        lastNanos);
+  }
+
+  /** Notes that all those inputs have reached the latest row of {@code partitionId}. */
+  void advanceLaggingInput(long partitionId, long watermarkNanos, long nowNanos) {
+    Source lagging = findSource(-partitionId);
+    if (lagging != null) {
+      advanceSource(-partitionId, watermarkNanos, nowNanos);
+      Source source = findSource(partitionId);
+      if (source == null || lagging.watermarkNanos >= source.watermarkNanos) {
+        sources.remove(lagging);
       }
     }
-    sources.add(new Source(partitionId, watermarkNanos, nowNanos));
+  }
+
+  private @Nullable Source findSource(long partitionId) {
+    for (Source source : sources) {
+      if (source.partitionId == partitionId) {
+        return source;
+      }
+    }
+    return null;
   }
 
   long getMaxWatermarkNanos() {

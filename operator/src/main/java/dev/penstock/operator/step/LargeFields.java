@@ -6,7 +6,6 @@ import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.StateTable;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Stores the large records of open windows in a table of their own. Each batch rewrites a key's
@@ -39,25 +38,22 @@ record LargeFields(StateDeclaration declaration, Junction.StateContext state) {
     }
   }
 
-  /** Reads the fields of the windows that are being emitted. */
-  void loadFields(List<WindowLayout.Emission> emissions) {
-    for (WindowLayout.Emission emission : emissions) {
-      Reference reference = emission.window().fieldsReference;
-      if (reference != null) {
-        StateTable table = declaration.openFieldsTable(state);
-        byte[] value = table.readValue(table.findAddress(createKey(emission.key(), reference)));
-        emission.window().encodedFields = Arrays.copyOf(value, reference.sizeBytes());
-      }
+  /** Returns the encoded fields of {@code window}, wherever they are stored. */
+  byte[] loadFields(OpenWindow window, byte[] key) {
+    Reference reference = window.fieldsReference;
+    if (reference == null) {
+      return window.encodedFields;
     }
+    StateTable table = declaration.openFieldsTable(state);
+    return Arrays.copyOf(
+        table.readValue(table.findAddress(createKey(key, reference))), reference.sizeBytes());
   }
 
-  void deleteFields(List<WindowLayout.Emission> emissions) {
-    for (WindowLayout.Emission emission : emissions) {
-      Reference reference = emission.window().fieldsReference;
-      if (reference != null) {
-        StateTable table = declaration.openFieldsTable(state);
-        table.deleteEntry(table.findAddress(createKey(emission.key(), reference)));
-      }
+  void deleteFields(OpenWindow window, byte[] key) {
+    Reference reference = window.fieldsReference;
+    if (reference != null) {
+      StateTable table = declaration.openFieldsTable(state);
+      table.deleteEntry(table.findAddress(createKey(key, reference)));
     }
   }
 

@@ -1,49 +1,84 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.data.Provenance;
 import dev.penstock.operator.state.ByteReader;
+import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.StreamHistory;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A window of one key while a batch is processed. */
+/** A window of one key, or a record that a sort holds, while a batch is processed. */
 final class OpenWindow {
+  private static final byte[] NO_BYTES = {};
+
   final long logicHash;
-  long epoch;
+
+  /** The revision of the junction's stream when the first record arrived. */
+  long streamRevision;
+
   final long startNanos;
   final long endNanos;
   boolean partial;
   long recordCount;
 
-  /** The partition of all its records; 0 if there are several, or if that is unknown. */
+  // The id of the first record.
   long partitionId;
+  long recordNumber;
+  byte[] idSuffix = NO_BYTES;
 
-  /** Whether a sort releases this record after a newer one of its key. Not stored. */
-  boolean isOutOfOrder;
+  /** The index of this window among those that contain its first record. */
+  int slideIndex;
 
-  /** The {@link SourceSuffix} of a window that is being emitted. Not stored. */
-  String sourceSuffix = "";
+  /** The {@code _revision} of a held record; 0 if it takes that of its emission. */
+  long recordRevision;
+
+  /** The ingest time at which a held record arrived. */
+  long arrivalNanos;
+
+  /** Whether a held record is a partial window of an earlier step. */
+  boolean isPartialRecord;
+
+  /** See {@link Provenance.Row#laggingInputNanos}. Set at the emission, and not stored. */
+  long laggingInputNanos = Provenance.NO_PROGRESS;
 
   /** The ingest time from which a {@link WindowCloser} may complete the window, or 0. */
   long dueNanos;
 
-  /**
-   * The fields of the first record. With a {@link #fieldsReference}, empty until they are loaded.
-   */
-  byte[] encodedFields = {};
+  /** The fields of the first record. Empty with a {@link #fieldsReference}. */
+  byte[] encodedFields = NO_BYTES;
 
   LargeFields.@Nullable Reference fieldsReference;
 
   /** Only the logic that opened the window can decode its aggregates. */
-  byte[] encodedAggregates = {};
+  byte[] encodedAggregates = NO_BYTES;
 
   /** The decoded aggregates, which replace {@link #encodedAggregates} once they are needed. */
   Aggregate.Accumulator @Nullable [] accumulators;
 
-  OpenWindow(long logicHash, long epoch, long startNanos, long endNanos) {
+  OpenWindow(long logicHash, long streamRevision, long startNanos, long endNanos) {
     this.logicHash = logicHash;
-    this.epoch = epoch;
+    this.streamRevision = streamRevision;
     this.startNanos = startNanos;
     this.endNanos = endNanos;
+  }
+
+  /** Returns the range whose logic emits this window, or null if that is the current logic. */
+  StreamHistory.@Nullable ClosedRange findClosedRange(StreamHistory history) {
+    StreamHistory.ClosedRange range = history.findRange(streamRevision);
+    return range != null && range.logicHash() == logicHash ? range : null;
+  }
+
+  /** Replaces the content of {@code output} with the stored form of the aggregates. */
+  void encodeAggregates(List<Aggregate> aggregates, ByteWriter output) {
+    output.clear();
+    if (accumulators == null) {
+      output.writeBytes(encodedAggregates, 0, encodedAggregates.length);
+      return;
+    }
+    for (int i = 0; i < accumulators.length; i++) {
+      aggregates.get(i).writeAccumulator(accumulators[i], output);
+    }
   }
 
   int getFieldBytes() {

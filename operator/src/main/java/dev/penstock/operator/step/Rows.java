@@ -1,7 +1,6 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -27,12 +26,6 @@ final class Rows {
       result[indexes[i]] = columns.get(i);
     }
     return records.withBatch(new Batch(schema, records.getRowCount(), Arrays.asList(result)));
-  }
-
-  /** Returns the id suffix of {@code row}. */
-  static String getSuffix(Records records, int row) {
-    BytesColumn suffixes = records.suffixes();
-    return suffixes == null ? "" : suffixes.getString(row);
   }
 
   /** Writes a value so that equal values, and only those, have equal bytes. */

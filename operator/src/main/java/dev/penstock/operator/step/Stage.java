@@ -1,7 +1,10 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
 import dev.penstock.operator.BatchLimit;
+import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.WorkMeter;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +49,11 @@ final class Stage {
   private final List<Step> transactionalSteps;
   private final int stateCount;
 
-  Stage(List<Step> steps) {
+  /** Whether the last field of the input is {@link WindowLayout#LATE_FIELD}. */
+  private final boolean followsWindow;
+
+  Stage(List<Step> steps, boolean followsWindow) {
+    this.followsWindow = followsWindow;
     this.steps = List.copyOf(steps);
     stateCount = steps.stream().mapToInt(step -> step.getStateDeclarations().size()).sum();
     int statelessCount = 0;
@@ -57,15 +65,31 @@ final class Stage {
     transactionalSteps = List.copyOf(steps.subList(statelessCount, steps.size()));
   }
 
-  /** Returns the output, and puts the error of each failed row of {@code input} in errors. */
+  /** Returns the output, and adds the rows of {@code input} that fail to {@code failures}. */
   Records runSteps(
+      Records input,
+      Junction.@Nullable StateContext state,
+      long evictionTimeNanos,
+      List<FailedRecords.Chunk> failures) {
+    NavigableMap<Integer, String> errors = new TreeMap<>();
+    Records output = evaluateRows(input, state, evictionTimeNanos, errors);
+    if (!errors.isEmpty()) {
+      List<Field> fields = input.batch().schema().fields();
+      Schema reported = new Schema(fields.subList(0, fields.size() - (followsWindow ? 1 : 0)));
+      failures.addAll(
+          FailedRecords.createChunks(input.withBatch(input.batch().project(reported)), errors));
+    }
+    return output;
+  }
+
+  /** Returns the output, and puts the error of each failed row of {@code input} in errors. */
+  private Records evaluateRows(
       Records input,
       Junction.@Nullable StateContext state,
       long evictionTimeNanos,
       NavigableMap<Integer, String> errors) {
     int[] indexes = createRange(0, input.getRowCount());
-    Records records =
-        new Records(input.origin(), input.batch(), indexes, input.keys(), input.suffixes());
+    Records records = input.withOriginRows(indexes);
     BatchLimit limit = BatchLimit.findCurrent();
     Records prefix = runStatelessSteps(records, limit, errors);
     if (prefix == null) {
@@ -81,8 +105,7 @@ final class Stage {
     for (int row = 0; row < originRows.length; row++) {
       originRows[row] = input.originRows()[records.originRows()[row]];
     }
-    return new Records(
-        input.origin(), records.batch(), originRows, records.keys(), records.suffixes());
+    return records.withOriginRows(originRows);
   }
 
   /** Returns null if the record exceeds a size limit. */

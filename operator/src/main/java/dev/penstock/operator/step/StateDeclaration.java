@@ -26,6 +26,14 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
   /** An eviction without records examines as many keys as a batch of this size. */
   private static final int EVICTION_ROW_COUNT = 16_384;
 
+  /** Records the ingest time of {@code origin}, and returns the time to evict by. */
+  static long advanceEvictionTime(Origin origin, Junction.StateContext state) {
+    return state.oldestPendingNanos() == 0
+        ? 0
+        : getStore(state)
+            .advanceEvictionTime(Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()));
+  }
+
   List<String> getTableNames(long stateId) {
     String tableName = getTableName(stateId);
     return List.of(
@@ -49,9 +57,8 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     return getStore(state).openTable(getTableName(state.stateId()));
   }
 
-  /** Returns the time at or before which an entry has expired for the records of {@code origin}. */
-  long getExpiredUntilNanos(Junction.StateContext state, Origin origin) {
-    long nowNanos = origin.ingestTimeNanos();
+  /** Returns the time at or before which an entry has expired for a record of {@code revision}. */
+  long getExpiredUntilNanos(Junction.StateContext state, long revision, long nowNanos) {
     long untilNanos = expiryNanos == Long.MAX_VALUE ? Long.MIN_VALUE : nowNanos - expiryNanos;
     StateTable table =
         getStore(state).findTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
@@ -63,7 +70,7 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     long openRevision = horizon.readLong();
     long earlierExpiryNanos = horizon.readLong();
     // A lagging partition's records can precede the horizon's segment, or its barrier.
-    return origin.revision() < openRevision
+    return revision < openRevision
         ? untilNanos
         : Math.max(
             untilNanos, Math.min(table.getTimeNanos(address), nowNanos - earlierExpiryNanos));

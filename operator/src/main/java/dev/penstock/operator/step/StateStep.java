@@ -104,9 +104,11 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
       initial = variable.initial().evaluateBatch(input.batch());
       oldValues = allOldValues.get(index);
       update = new Evaluation(variable.update(), input.batch(), allOldValues);
-      nowNanos = input.origin().ingestTimeNanos();
+      nowNanos = input.getLatestIngestTimeNanos();
       expiredUntilNanos =
-          variable.declaration().getExpiredUntilNanos(attempt.getState(), input.origin());
+          variable
+              .declaration()
+              .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     }
 
     void loadValue(int row, int group, int previousRow) {

@@ -1,16 +1,17 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.LongColumn;
+import dev.penstock.core.data.Provenance;
 import dev.penstock.core.data.Records;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
+import dev.penstock.operator.state.StreamHistory;
 import dev.penstock.operator.state.TableLookup;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** One run of a {@link WindowStep}. Each key's entry is decoded and encoded once. */
 final class WindowBatch {
@@ -20,15 +21,12 @@ final class WindowBatch {
   /** A key with more open windows stores its large records in {@link LargeFields}. */
   private static final int MAX_INLINE_WINDOW_COUNT = 2;
 
-  /** Starts the id suffix of a window that a barrier has split upstream. */
-  private static final Pattern FLUSH_SUFFIX = Pattern.compile("/r[0-9]+p[0-9]+/");
-
   private final WindowStep step;
   private final WindowTiming timing;
   private final List<Aggregate> aggregates;
   private final Records input;
   private final Attempt attempt;
-  private final long epoch;
+  private final StreamHistory history;
   private final long nowNanos;
   private final long expiredUntilNanos;
   private final WindowCloser closer;
@@ -40,10 +38,7 @@ final class WindowBatch {
   private final Vector[] arguments;
   private final List<Vector> keptFields;
   private final ByteWriter scratch = new ByteWriter(128);
-  private final List<WindowLayout.Emission> emissions = new ArrayList<>();
-
-  /** The number of windows that the current row has emitted. */
-  private int emittedCount;
+  private final EmittedWindows emitted;
 
   /** The boundaries around the latest event time, which the next rows mostly share. */
   private long[] boundaries = {0, 0};
@@ -55,11 +50,15 @@ final class WindowBatch {
     int rowCount = input.getRowCount();
     timing = step.timing();
     aggregates = step.layout().aggregates();
-    epoch = attempt.getState().epoch();
-    nowNanos = input.origin().ingestTimeNanos();
-    expiredUntilNanos = step.declaration().getExpiredUntilNanos(attempt.getState(), input.origin());
+    history = StreamHistory.read(attempt.getState().store());
+    emitted = new EmittedWindows(step, attempt.getState(), history);
+    nowNanos = input.getLatestIngestTimeNanos();
+    expiredUntilNanos =
+        step.declaration()
+            .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     AllocationBudget.chargeBytes(input.getSizeBytes());
-    closer = new WindowCloser(step, attempt.getState(), input.origin());
+    closer =
+        new WindowCloser(step, attempt.getState(), history, input.origin().partitionId(), nowNanos);
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
     lookup = new TableLookup(table, keys);
@@ -78,17 +77,14 @@ final class WindowBatch {
 
   Records processRows() {
     for (int row = 0; row < input.getRowCount() && attempt.getErrors().isEmpty(); row++) {
-      emittedCount = 0;
       int group = keys.getGroup(row);
       if (keys.getFirstRow(group) == row) {
         entries[group] = loadEntry(lookup.getAddress(group), row);
       }
       addRow(entries[group], row);
     }
-    LargeFields largeFields = new LargeFields(step.declaration(), attempt.getState());
-    largeFields.loadFields(emissions);
-    attempt.deferWrite(() -> storeEntries(largeFields));
-    return step.layout().buildRecords(input.origin(), emissions);
+    attempt.deferWrite(this::storeEntries);
+    return emitted.buildRows(input.origin(), nowNanos);
   }
 
   private KeyWindows loadEntry(int address, int row) {
@@ -96,29 +92,19 @@ final class WindowBatch {
     KeyWindows entry =
         address == StateTable.ABSENT
             ? new KeyWindows()
-            : KeyWindows.readEntry(table, address, attempt.getState());
+            : KeyWindowsCodec.readEntry(table, address, attempt.getState());
     // One call may emit all of a key's windows, so their size must stay bounded.
     AllocationBudget.chargeBytes(entry.countReferencedBytes());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
-    if (entry.emittedPartitionId == 0
-        && closer.hasOtherIngestors(entry)
-        && entry.mayHaveEmitted()) {
-      // Until now, the junction had only one ingestor.
-      entry.emittedPartitionId = entry.partitionId;
-    }
-    if (entry.progress != null) {
-      emitWindows(closer.removeCompleteWindows(entry), row);
-    }
-    if (closer.isIdle(lastNanos)) {
-      emitWindows(closer.splitIdleWindows(entry), row);
-    }
+    emitWindows(entry, closer.removeOldParts(entry), row);
+    emitWindows(entry, closer.removeDueWindows(entry, lastNanos, closer.progressNanos), row);
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       entry = new KeyWindows();
     }
     if (step.inheritsTable() && entry.stateId != attempt.getState().stateId()) {
       entry.resetWatermark(attempt.getState().stateId());
     }
-    long partitionId = input.origin().partitionId();
+    entry.applyInputChanges(history, timing);
     if (entry.progress != null) {
       entry.progress.sources.removeIf(closer::hasEnded);
     } else if (closer.hasOtherIngestors(entry) || timing.isSort()) {
@@ -128,11 +114,7 @@ final class WindowBatch {
         entry.progress.advanceSource(entry.partitionId, entry.watermarkNanos, lastNanos);
       }
     }
-    entry.singlePartition =
-        closer.getOwnerId(entry, partitionId) == partitionId
-            && (entry.windows.isEmpty()
-                || (entry.singlePartition && entry.partitionId == partitionId));
-    entry.partitionId = partitionId;
+    entry.partitionId = input.origin().partitionId();
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
     return entry;
   }
@@ -143,6 +125,10 @@ final class WindowBatch {
       failRow(row, times.isNull(row) ? "null" : "out of range");
       return;
     }
+    Provenance provenance = input.provenance();
+    if (provenance != null) {
+      entry.markIncomplete(provenance.getIncompleteUntilNanos(row));
+    }
     boolean isSkewed = timeNanos > nowNanos + timing.maxSkewNanos();
     WindowBoundaries rule = timing.boundaries();
     if (rule != null) {
@@ -150,21 +136,32 @@ final class WindowBatch {
     } else if (isSkewed) {
       failRow(row, "more than maxClockSkew after the ingest time");
     } else if (entry.hasReleasedAfter(timeNanos)) {
-      failRow(row, SortOrderStep.REASON);
+      failRow(row, "before that of a record which the sort has already released for this key");
     } else {
-      entry.insertWindow(createWindow(entry, timeNanos, timeNanos + 1, encodeFields(row)));
+      holdRecord(entry, row, timeNanos);
     }
-    if (!isSkewed && !isUnorderedFlush(row)) {
-      advanceWatermark(entry, row, timeNanos);
+    long laggingInputNanos = provenance == null ? 0 : provenance.getLaggingInputNanos(row);
+    if (!isSkewed && laggingInputNanos != Provenance.NO_PROGRESS) {
+      advanceWatermark(
+          entry,
+          row,
+          laggingInputNanos != 0 && nowNanos - laggingInputNanos < timing.idleNanos()
+              ? laggingInputNanos
+              : 0);
     }
   }
 
-  /**
-   * A barrier waits for neither the lateness nor another partition, so its windows prove nothing
-   * about earlier ones.
-   */
-  private boolean isUnorderedFlush(int row) {
-    return input.suffixes() != null && FLUSH_SUFFIX.matcher(Rows.getSuffix(input, row)).lookingAt();
+  /** Holds the row in a sort, or emits it if a newer record has left early. */
+  private void holdRecord(KeyWindows entry, int row, long timeNanos) {
+    OpenWindow held = createWindow(entry, row, timeNanos, timeNanos + 1, encodeFields(row));
+    held.recordRevision = input.getRevision(row);
+    held.arrivalNanos = nowNanos;
+    held.isPartialRecord = input.provenance() != null && input.provenance().isPartial(row);
+    if (timeNanos < entry.drainedUntilNanos) {
+      emitWindow(entry, held, row, true);
+    } else {
+      entry.insertWindow(held);
+    }
   }
 
   /**
@@ -186,30 +183,28 @@ final class WindowBatch {
     for (int i = 0; i < count; i++) {
       long endNanos = boundaries[count + i];
       boolean late = isSkewed || endNanos <= entry.watermarkNanos;
-      OpenWindow window = late ? null : entry.findWindow(step.logicHash(), epoch, boundaries[i]);
+      OpenWindow window = late ? null : entry.findWindow(step.logicHash(), boundaries[i]);
       if (window == null) {
         fields = fields == null ? encodeFields(row) : fields;
         if (count > 1) {
           AllocationBudget.chargeBytes(WINDOW_BYTES + (long) fields.length);
         }
-        window = createWindow(entry, boundaries[i], endNanos, fields);
+        window = createWindow(entry, row, boundaries[i], endNanos, fields);
+        window.slideIndex = i;
+        window.partial = window.startNanos < entry.splitUntilNanos;
         if (!late) {
-          entry.addWindow(window);
+          entry.insertWindow(window);
         }
       }
       addValues(window, row);
       if (late) {
-        window.partial = true;
-        emitWindow(window, row, i == 0 ? "/late" : "/late" + i, true);
+        emitWindow(entry, window, row, true);
       }
     }
   }
 
   private void addValues(OpenWindow window, int row) {
     window.recordCount++;
-    if (window.partitionId != input.origin().partitionId()) {
-      window.partitionId = 0;
-    }
     Aggregate.Accumulator[] accumulators = window.decodeAccumulators(aggregates);
     for (int i = 0; i < arguments.length; i++) {
       if (!aggregates.get(i).addValue(accumulators[i], arguments[i], row, times.getLong(row))) {
@@ -218,38 +213,48 @@ final class WindowBatch {
     }
   }
 
-  private void advanceWatermark(KeyWindows entry, int row, long timeNanos) {
-    boolean followsRecords = !closer.hasOtherIngestors(entry) && !timing.isSort();
+  /** {@code laggingInputNanos} is 0 unless the key must wait for an input further upstream. */
+  private void advanceWatermark(KeyWindows entry, int row, long laggingInputNanos) {
+    long timeNanos = times.getLong(row);
+    boolean followsRecords =
+        !closer.hasOtherIngestors(entry) && !timing.isSort() && laggingInputNanos == 0;
     if (followsRecords) {
       entry.watermarkNanos =
           Math.max(entry.watermarkNanos, Math.min(timeNanos, nowNanos) - timing.latenessNanos());
     }
-    if (entry.progress == null && timeNanos <= nowNanos) {
+    if (followsRecords && entry.progress == null && timeNanos <= nowNanos) {
       if (entry.windows.size() > 1 && entry.windows.getFirst().startNanos < entry.watermarkNanos) {
-        emitWindows(
-            entry.removeWindows(
-                open -> open.endNanos <= entry.watermarkNanos && closer.isEmittable(open)),
-            row);
+        emitWindows(entry, closer.removeCompleteWindows(entry, nowNanos), row);
       }
       return;
     }
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
-    String suffix = closer.hasOtherIngestors(entry) ? Rows.getSuffix(input, row) : "";
-    for (long sourceId : SourceSuffix.parseSources(suffix, entry.partitionId)) {
-      progress.advanceSource(sourceId, timeNanos - timing.latenessNanos(), nowNanos);
+    long watermarkNanos = timeNanos - timing.latenessNanos();
+    if (laggingInputNanos == 0) {
+      progress.advanceLaggingInput(entry.partitionId, watermarkNanos, nowNanos);
+    } else {
+      progress.addLaggingInput(entry.partitionId, laggingInputNanos);
     }
-    closer.markDueWindows(entry, timeNanos - timing.latenessNanos());
-    emitWindows(closer.removeCompleteWindows(entry), row);
+    progress.advanceSource(entry.partitionId, watermarkNanos, nowNanos);
+    closer.markDueWindows(entry, watermarkNanos);
+    emitWindows(entry, closer.removeCompleteWindows(entry, closer.progressNanos), row);
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
       entry.progress = null;
     }
   }
 
-  private OpenWindow createWindow(KeyWindows entry, long startNanos, long endNanos, byte[] fields) {
-    OpenWindow window = new OpenWindow(step.logicHash(), epoch, startNanos, endNanos);
+  private OpenWindow createWindow(
+      KeyWindows entry, int row, long startNanos, long endNanos, byte[] fields) {
+    OpenWindow window =
+        new OpenWindow(step.logicHash(), attempt.getState().streamRevision(), startNanos, endNanos);
     window.encodedFields = fields;
-    window.partitionId = entry.partitionId;
+    window.partitionId = input.getPartitionId(row);
+    window.recordNumber = input.getRecordNumber(row);
+    if (input.suffixes() != null) {
+      window.idSuffix = input.getSuffix(row).getBytes(StandardCharsets.UTF_8);
+      AllocationBudget.chargeBytes(window.idSuffix.length);
+    }
     if (entry.progress != null) {
       closer.markIfDue(window, entry.progress);
     }
@@ -266,32 +271,26 @@ final class WindowBatch {
     attempt.failRow(input, row, step.property(), "the event time is " + description);
   }
 
-  private void emitWindows(List<OpenWindow> windows, int row) {
-    for (OpenWindow window : windows) {
-      emitWindow(window, row, "/w" + emittedCount++ + window.sourceSuffix, false);
+  private void emitWindows(KeyWindows entry, List<OpenWindow> windows, int row) {
+    for (int i = 0; i < windows.size(); i++) {
+      emitWindow(entry, windows.get(i), row, false);
     }
   }
 
-  private void emitWindow(OpenWindow window, int row, String suffix, boolean late) {
-    emissions.add(
-        new WindowLayout.Emission(
-            window,
-            keys.copyKey(keys.getGroup(row)),
-            input.keys() instanceof LongColumn,
-            input.originRows()[row],
-            Rows.getSuffix(input, row) + suffix,
-            late));
+  private void emitWindow(KeyWindows entry, OpenWindow window, int row, boolean isLate) {
+    emitted.addWindow(
+        window, entry, keys.copyKey(keys.getGroup(row)), input.originRows()[row], isLate);
   }
 
-  private void storeEntries(LargeFields largeFields) {
-    largeFields.deleteFields(emissions);
+  private void storeEntries() {
+    emitted.deleteLargeFields();
+    LargeFields largeFields = new LargeFields(step.declaration(), attempt.getState());
     ByteWriter value = new ByteWriter(256);
     for (int group = 0; group < entries.length; group++) {
-      if (entries[group].windows.size() > MAX_INLINE_WINDOW_COUNT
-          && attempt.getState().separatesLargeFields()) {
+      if (entries[group].windows.size() > MAX_INLINE_WINDOW_COUNT) {
         largeFields.storeFields(entries[group], keys.copyKey(group));
       }
-      entries[group].writeEntry(value, scratch, aggregates);
+      KeyWindowsCodec.writeEntry(entries[group], step, value, scratch);
       lookup.putEntry(group, nowNanos, value);
       if (entries[group].progress != null) {
         int keyGroup = group;

@@ -1,15 +1,11 @@
 package dev.penstock.operator.step;
 
-import com.google.common.base.Suppliers;
-import dev.penstock.core.data.Origin;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.DeferredKeys;
+import dev.penstock.operator.state.StreamHistory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -19,48 +15,41 @@ import java.util.function.Supplier;
  * <p>A window becomes <i>due</i> when a record's event time passes it, but not before its end in
  * ingest time, so a fast clock closes no window early. It is complete once every ingestor has been
  * read up to that ingest time, so a record that lags inside the graph is never missed.
- *
- * <p>Only the outputs of one partition are ordered, so a key's windows keep leaving through the
- * partition that emitted the last ones, its <i>owner</i>. A change can make another one emit them.
- * A window downstream relies on the order of ingest time, so that partition holds them while it is
- * behind the last emission.
  */
 final class WindowCloser {
   /** Beyond this many open windows, a key's oldest ones stop waiting and are partial. */
   private static final int MAX_WINDOW_COUNT = 4096;
-
-  /** Bounds the length of an id. */
-  private static final int MAX_NAMED_SOURCE_COUNT = 32;
 
   /** The sweep finds a key that has longer to wait. */
   private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final WindowStep step;
   private final Junction.StateContext state;
+  private final StreamHistory history;
   private final long partitionId;
   private final long nowNanos;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
 
-  private final Supplier<Boolean> hasLaggingPartition;
-
-  WindowCloser(WindowStep step, Junction.StateContext state, Origin origin) {
+  WindowCloser(
+      WindowStep step,
+      Junction.StateContext state,
+      StreamHistory history,
+      long partitionId,
+      long nowNanos) {
     this.step = step;
     this.state = state;
-    partitionId = origin.partitionId();
-    nowNanos = origin.ingestTimeNanos();
+    this.history = history;
+    this.partitionId = partitionId;
+    this.nowNanos = nowNanos;
     progressNanos = Math.min(nowNanos, state.otherIngestorsNanos());
-    hasLaggingPartition =
-        Suppliers.memoize(() -> state.inputPartitionIds().stream().anyMatch(this::isLagging));
   }
 
   /** An ingestor that was connected after this batch counts only if it has sent the key. */
   boolean hasOtherIngestors(KeyWindows entry) {
     return state.otherIngestorsNanos() != Long.MAX_VALUE
-        || (entry.progress != null
-            && state.partitionEpochs() != null
-            && hasOtherSource(entry.progress));
+        || (entry.progress != null && hasOtherSource(entry.progress));
   }
 
   private boolean hasOtherSource(KeyProgress progress) {
@@ -72,65 +61,13 @@ final class WindowCloser {
     return false;
   }
 
-  /** Returns whether a key is idle whose latest record came at {@code lastNanos}. */
-  boolean isIdle(long lastNanos) {
-    // A window downstream takes a split window as proof too.
-    return progressNanos - lastNanos >= step.timing().idleNanos();
-  }
-
-  /** A window of an earlier epoch may have no barrier left that would emit it. */
+  /** Returns false for a window that neither this version of the step nor a stored one decodes. */
   boolean isEmittable(OpenWindow window) {
-    return window.logicHash == step.logicHash()
-        && (window.epoch == state.epoch()
-            || (window.epoch < state.epoch() && !hasLaggingPartition.get()));
-  }
-
-  /** Returns whether a sort must hold the records after {@code window} for a pending flush. */
-  private boolean blocksLaterRecords(OpenWindow window) {
-    return step.timing().isSort()
-        && window.logicHash == step.logicHash()
-        && window.epoch < state.epoch()
-        && hasLaggingPartition.get();
-  }
-
-  /** Returns a test for the emittable windows of {@code entry} that no other one blocks. */
-  Predicate<OpenWindow> createEmissionFilter(KeyWindows entry) {
-    for (OpenWindow blocker : entry.windows) {
-      if (blocksLaterRecords(blocker)) {
-        return window -> window.startNanos < blocker.startNanos && isEmittable(window);
-      }
-    }
-    return this::isEmittable;
-  }
-
-  /**
-   * Returns the key's owner, or {@code defaultId} if it has none, or one that has ended or is in a
-   * later epoch.
-   */
-  long getOwnerId(KeyWindows entry, long defaultId) {
-    long epoch = getEpoch(entry.emittedPartitionId);
-    return epoch == Junction.StateContext.ENDED_EPOCH || epoch > state.epoch()
-        ? defaultId
-        : entry.emittedPartitionId;
-  }
-
-  /** Returns whether {@code otherPartitionId} has yet to pass a barrier that splits the windows. */
-  boolean isLagging(long otherPartitionId) {
-    long epoch = getEpoch(otherPartitionId);
-    return epoch != Junction.StateContext.ENDED_EPOCH && epoch < state.epoch();
-  }
-
-  private long getEpoch(long otherPartitionId) {
-    LongUnaryOperator epochs = state.partitionEpochs();
-    return epochs == null || otherPartitionId == 0
-        ? Junction.StateContext.ENDED_EPOCH
-        : epochs.applyAsLong(otherPartitionId);
+    return window.logicHash == step.logicHash() || window.findClosedRange(history) != null;
   }
 
   boolean hasEnded(KeyProgress.Source source) {
-    LongUnaryOperator epochs = state.partitionEpochs();
-    return epochs != null
-        && epochs.applyAsLong(source.partitionId) == Junction.StateContext.ENDED_EPOCH;
+    return state.hasEnded().test(Math.abs(source.partitionId));
   }
 
   /** Makes the windows due that {@code watermarkNanos} of the current record has passed. */
@@ -138,7 +75,7 @@ final class WindowCloser {
     // Windows of one logic end in the order in which they start.
     for (int i = entry.countWindowsUntil(watermarkNanos) - 1; i >= 0; i--) {
       OpenWindow window = entry.windows.get(i);
-      if (window.logicHash == step.logicHash()) {
+      if (isEmittable(window)) {
         long dueNanos = getDueNanos(window, nowNanos);
         if (window.endNanos > watermarkNanos) {
           continue;
@@ -171,83 +108,106 @@ final class WindowCloser {
     return Math.max(passedNanos, window.endNanos + step.timing().latenessNanos());
   }
 
-  /** Removes and returns the windows that are complete or that a barrier has left, oldest first. */
-  List<OpenWindow> removeCompleteWindows(KeyWindows entry) {
-    List<OpenWindow> removed = splitEarlierEpochs(entry);
+  /** Removes and returns the windows that are complete, oldest first. */
+  List<OpenWindow> removeCompleteWindows(KeyWindows entry, long untilNanos) {
+    List<OpenWindow> removed = new ArrayList<>(0);
     for (int i = 0; i < entry.windows.size(); ) {
       OpenWindow window = entry.windows.get(i);
-      if (blocksLaterRecords(window) && entry.windows.size() <= MAX_WINDOW_COUNT) {
-        break;
-      }
       if (!isEmittable(window)) {
         i++;
         continue;
       }
-      boolean isComplete = mayEmit(entry) && getCompletionNanos(entry, window) <= progressNanos;
-      if (!(isComplete && isOwner(entry)) && entry.windows.size() <= MAX_WINDOW_COUNT) {
+      boolean isComplete = getCompletionNanos(entry, window) <= untilNanos;
+      if (!isComplete && entry.windows.size() <= MAX_WINDOW_COUNT) {
         break;
       }
       window.partial |= !isComplete;
-      window.isOutOfOrder = step.timing().isSort() && entry.hasReleasedAfter(window.startNanos);
       removed.add(entry.windows.remove(i));
       // A sort accepts another record with the time of one that it has released.
       entry.watermarkNanos =
           Math.max(
               entry.watermarkNanos, step.timing().isSort() ? window.startNanos : window.endNanos);
     }
-    return recordEmission(entry, removed);
+    return setLaggingInputs(entry, removed);
   }
 
   /**
-   * Removes the windows that another ingestor's barrier has left to this partition as their owner.
+   * Removes and returns the windows that are complete, held for too long or idle at the ingest time
+   * {@code untilNanos}, oldest first. The key's latest record came at {@code lastNanos}.
    */
-  private List<OpenWindow> splitEarlierEpochs(KeyWindows entry) {
-    if (entry.emittedPartitionId == partitionId) {
-      for (OpenWindow last : entry.windows.reversed()) {
-        if (last.epoch < state.epoch() && isEmittable(last)) {
-          return entry.splitWindows(
-              window -> window.startNanos <= last.startNanos && isEmittable(window), step.timing());
-        }
+  List<OpenWindow> removeDueWindows(KeyWindows entry, long lastNanos, long untilNanos) {
+    WindowTiming timing = step.timing();
+    long idleFromNanos = lastNanos + timing.idleNanos();
+    if (entry.progress == null && untilNanos < idleFromNanos) {
+      return List.of();
+    }
+    List<OpenWindow> removed = removeCompleteWindows(entry, untilNanos);
+    if (timing.isSort()) {
+      removed.addAll(
+          removeOverdueRecords(
+              entry, Math.min(untilNanos, idleFromNanos - 1) - timing.maxHoldNanos()));
+    }
+    if (untilNanos >= idleFromNanos) {
+      removed.addAll(setLaggingInputs(entry, entry.splitWindows(this::isEmittable, timing)));
+    }
+    return removed;
+  }
+
+  /** Removes the held records that arrived until {@code arrivalNanos}, and all that precede one. */
+  private List<OpenWindow> removeOverdueRecords(KeyWindows entry, long arrivalNanos) {
+    int[] count = {entry.windows.size()};
+    while (count[0] > 0 && entry.windows.get(count[0] - 1).arrivalNanos > arrivalNanos) {
+      count[0]--;
+    }
+    return count[0] == 0
+        ? List.of()
+        : setLaggingInputs(
+            entry, entry.drainRecords(window -> count[0]-- > 0 && isEmittable(window)));
+  }
+
+  /** Removes and returns the windows that a barrier has split, oldest first. */
+  List<OpenWindow> removeOldParts(KeyWindows entry) {
+    for (int i = 0; i < entry.windows.size() && !step.timing().isSort(); i++) {
+      if (entry.windows.get(i).findClosedRange(history) != null) {
+        return removeAtBarrier(entry, window -> window.findClosedRange(history) != null);
       }
     }
-    return new ArrayList<>(0);
+    return List.of();
   }
 
-  /** Removes and returns the windows of a key that is idle, as partial. */
-  List<OpenWindow> splitIdleWindows(KeyWindows entry) {
-    return mayEmit(entry) && isOwner(entry)
-        ? recordEmission(entry, entry.splitWindows(createEmissionFilter(entry), step.timing()))
-        : List.of();
-  }
-
-  /** Notes in {@code entry} that this partition emits {@code windows}, and returns them. */
-  List<OpenWindow> recordEmission(KeyWindows entry, List<OpenWindow> windows) {
-    if (windows.isEmpty() || !hasOtherIngestors(entry) || state.partitionEpochs() == null) {
-      return windows;
+  /** A barrier does not wait for the lateness, so the returned windows prove no progress. */
+  List<OpenWindow> removeAtBarrier(KeyWindows entry, Predicate<OpenWindow> predicate) {
+    if (step.timing().isSort()) {
+      return entry.drainRecords(predicate);
     }
-    windows.forEach(window -> window.sourceSuffix = createSourceSuffix(entry, window));
-    // An owner awaits no other partition of its ingestor, so it must be the one that has the key.
-    if (nowNanos > entry.emittedNanos && entry.hasSource(id -> id == partitionId)) {
-      entry.emittedPartitionId = partitionId;
-      entry.emittedNanos = nowNanos;
+    List<OpenWindow> removed = entry.splitWindows(predicate, step.timing());
+    for (OpenWindow window : removed) {
+      if (window.logicHash != step.logicHash()) {
+        // Another version may have had another slide.
+        entry.splitUntilNanos = Math.max(entry.splitUntilNanos, window.endNanos);
+      }
+    }
+    return removed;
+  }
+
+  /** Sets {@link OpenWindow#laggingInputNanos} of {@code windows}, and returns them. */
+  private List<OpenWindow> setLaggingInputs(KeyWindows entry, List<OpenWindow> windows) {
+    for (OpenWindow window : windows) {
+      window.laggingInputNanos =
+          entry.progress == null ? 0 : findLaggingInputNanos(entry.progress, window);
     }
     return windows;
   }
 
-  /** Names the partitions that have reached {@code window}, or else that of the latest record. */
-  private String createSourceSuffix(KeyWindows entry, OpenWindow window) {
-    Set<Long> ids = new TreeSet<>();
-    if (entry.progress != null) {
-      long startNanos = getLatestStepNanos(entry.progress, window);
-      entry.progress.sources.stream()
-          .filter(source -> source.watermarkNanos + step.timing().latenessNanos() >= startNanos)
-          .limit(MAX_NAMED_SOURCE_COUNT)
-          .forEach(source -> ids.add(source.partitionId));
+  private long findLaggingInputNanos(KeyProgress progress, OpenWindow window) {
+    long reachedNanos = getLatestStepNanos(progress, window) - step.timing().latenessNanos();
+    long lastNanos = 0;
+    for (KeyProgress.Source source : progress.sources) {
+      if (source.watermarkNanos < reachedNanos && !hasEnded(source)) {
+        lastNanos = Math.max(lastNanos, source.lastNanos);
+      }
     }
-    if (ids.isEmpty()) {
-      ids.add(entry.partitionId);
-    }
-    return ids.equals(Set.of(partitionId)) ? "" : SourceSuffix.formatSources(ids);
+    return lastNanos;
   }
 
   /** Returns the start of the latest slide of {@code window} in which its output's time can lie. */
@@ -261,32 +221,17 @@ final class WindowCloser {
         : rule.listBoundaries(latestNanos)[rule.stepCount() - 1];
   }
 
-  private boolean isOwner(KeyWindows entry) {
-    return getOwnerId(entry, partitionId) == partitionId;
-  }
-
-  private boolean mayEmit(KeyWindows entry) {
-    return nowNanos >= entry.getEarliestEmissionNanos(partitionId);
-  }
-
-  /** Lets the key's owner examine it when its oldest window completes, if that is soon. */
+  /** Lets the key's partition examine it when its oldest window completes, if that is soon. */
   void deferCompletion(KeyWindows entry, DeferredKeys deferred, Supplier<byte[]> key) {
-    long ownerId = getOwnerId(entry, entry.partitionId);
     for (OpenWindow window : entry.windows) {
-      if (window.epoch < state.epoch()
-          && window.logicHash == step.logicHash()
-          && ownerId == entry.emittedPartitionId) {
-        deferred.addKey(ownerId, key.get(), nowNanos + 1);
-        return;
-      }
-      if (blocksLaterRecords(window)) {
-        return;
-      }
       if (isEmittable(window)) {
-        long completionNanos =
-            Math.max(getCompletionNanos(entry, window), entry.getEarliestEmissionNanos(ownerId));
-        if (completionNanos < nowNanos + MAX_DEFERRAL_NANOS) {
-          deferred.addKey(ownerId, key.get(), completionNanos);
+        long dueNanos = getCompletionNanos(entry, window);
+        if (step.timing().isSort()) {
+          dueNanos =
+              Math.min(dueNanos, entry.getOldestArrivalNanos() + step.timing().maxHoldNanos());
+        }
+        if (dueNanos < nowNanos + MAX_DEFERRAL_NANOS) {
+          deferred.addKey(entry.partitionId, key.get(), dueNanos);
         }
         return;
       }

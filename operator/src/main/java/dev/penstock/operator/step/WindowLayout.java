@@ -3,11 +3,8 @@ package dev.penstock.operator.step;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
-import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.LongColumn;
-import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.StateLineage;
@@ -43,19 +40,6 @@ record WindowLayout(
           new Field("windowEnd", FieldType.TIMESTAMP, false),
           new Field("recordCount", FieldType.INT, false),
           new Field("partial", FieldType.BOOL, false));
-
-  /**
-   * A window to emit.
-   *
-   * @param originRow the row that its id derives from
-   */
-  record Emission(
-      OpenWindow window,
-      byte[] key,
-      boolean fixedWidthKey,
-      int originRow,
-      String suffix,
-      boolean late) {}
 
   /** Parses {@code aggregates}, and changes the schema of {@code compilation} to the output's. */
   static WindowLayout parseLayout(Property step, Compilation compilation, boolean isSort) {
@@ -109,64 +93,55 @@ record WindowLayout(
     }
   }
 
-  Records buildRecords(Origin origin, List<Emission> emissions) {
-    int rowCount = emissions.size();
+  /** Returns rows of {@link EmittedWindows} that this layout has encoded, with their fields. */
+  Records decodeRows(Records emitted) {
+    int rowCount = emitted.getRowCount();
+    List<Column> encoded = emitted.batch().columns();
     Column[] columns = new Column[outputSchema.size()];
+    decodeFields((BytesColumn) encoded.get(EmittedWindows.FIELDS), rowCount, columns);
+    for (int i = 0; i < windowFields.size(); i++) {
+      columns[outputSchema.indexOf(windowFields.get(i).name())] = encoded.get(i);
+    }
+    columns[outputSchema.indexOf(LATE_FIELD)] = encoded.get(EmittedWindows.LATE);
+    decodeAggregates((BytesColumn) encoded.get(EmittedWindows.AGGREGATES), rowCount, columns);
+    return emitted.withBatch(new Batch(outputSchema, rowCount, Arrays.asList(columns)));
+  }
+
+  private void decodeFields(BytesColumn encoded, int rowCount, Column[] columns) {
     Vector[] fields =
         storedFields.stream()
             .map(field -> new Vector(field.type().isVariableLength(), rowCount))
             .toArray(Vector[]::new);
-    boolean fixedWidthKey = !emissions.isEmpty() && emissions.getFirst().fixedWidthKey();
-    ColumnBuilder keys =
-        new ColumnBuilder(fixedWidthKey ? FieldType.INT : FieldType.BYTES, rowCount);
-    ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, rowCount);
-    long[][] metadata = new long[WINDOW_FIELDS.size() + 1][rowCount];
-    int[] originRows = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      Emission emission = emissions.get(row);
-      OpenWindow window = emission.window();
-      ByteReader input = new ByteReader(window.encodedFields, 0);
+      ByteReader input = new ByteReader(encoded.data(), encoded.offsets()[row]);
       for (Vector field : fields) {
-        if (input.getPosition() < window.encodedFields.length) {
+        if (input.getPosition() < encoded.offsets()[row + 1]) {
           Rows.readValue(input, field, row);
         } else {
           field.setNull(row);
         }
       }
-      keys.appendValue(
-          fixedWidthKey ? (Object) ByteReader.readLong(emission.key(), 0) : emission.key());
-      suffixes.appendValue(emission.suffix());
-      originRows[row] = emission.originRow();
-      metadata[0][row] = window.startNanos;
-      metadata[1][row] = window.endNanos;
-      metadata[2][row] = window.recordCount;
-      metadata[3][row] = window.partial ? 1 : 0;
-      metadata[4][row] = emission.late() || window.isOutOfOrder ? 1 : 0;
     }
     for (int i = 0; i < fields.length; i++) {
       if (storedIndexes[i] >= 0) {
         columns[storedIndexes[i]] = fields[i].toColumn(rowCount);
       }
     }
-    for (int i = 0; i < windowFields.size(); i++) {
-      columns[outputSchema.indexOf(windowFields.get(i).name())] = new LongColumn(metadata[i], null);
-    }
-    columns[outputSchema.indexOf(LATE_FIELD)] =
-        new LongColumn(metadata[WINDOW_FIELDS.size()], null);
-    for (int i = 0; i < aggregateIndexes.length; i++) {
-      Aggregate aggregate = aggregates.get(i);
-      Vector results = new Vector(aggregate.field().type().isVariableLength(), rowCount);
-      for (int row = 0; row < rowCount; row++) {
-        aggregate.writeResult(
-            emissions.get(row).window().decodeAccumulators(aggregates)[i], results, row);
+  }
+
+  private void decodeAggregates(BytesColumn encoded, int rowCount, Column[] columns) {
+    Vector[] results =
+        aggregates.stream()
+            .map(aggregate -> new Vector(aggregate.field().type().isVariableLength(), rowCount))
+            .toArray(Vector[]::new);
+    ByteReader input = new ByteReader(encoded.data(), 0);
+    for (int row = 0; row < rowCount; row++) {
+      for (int i = 0; i < results.length; i++) {
+        aggregates.get(i).writeResult(aggregates.get(i).readAccumulator(input), results[i], row);
       }
-      columns[aggregateIndexes[i]] = results.toColumn(rowCount);
     }
-    return new Records(
-        origin,
-        new Batch(outputSchema, rowCount, Arrays.asList(columns)),
-        originRows,
-        keys.build(),
-        (BytesColumn) suffixes.build());
+    for (int i = 0; i < results.length; i++) {
+      columns[aggregateIndexes[i]] = results[i].toColumn(rowCount);
+    }
   }
 }

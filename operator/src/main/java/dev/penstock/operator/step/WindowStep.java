@@ -2,21 +2,20 @@ package dev.penstock.operator.step;
 
 import com.google.common.hash.Hashing;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.StateLineage;
+import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StateTable;
+import dev.penstock.operator.state.StreamHistory;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Event-time windows per key, or a sort, which keeps each record in a window of its own. An entry's
@@ -25,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param logicHash identifies the junction's definition and the encoding of its windows
  * @param inheritsTable see {@link StateLineage#inheritsWindowTable}
  * @param followsFormerWindow see {@link StateLineage#followsFormerWindow}
+ * @param keepsOnChange whether the step has {@code onChange: keep}
  */
 record WindowStep(
     String property,
@@ -35,14 +35,14 @@ record WindowStep(
     WindowTiming timing,
     WindowLayout layout,
     boolean inheritsTable,
-    boolean followsFormerWindow)
+    boolean followsFormerWindow,
+    boolean keepsOnChange,
+    HolderLogic logic)
     implements Step {
 
-  private static final int MAX_FLUSH_SEGMENTS = 16;
-
-  /** {@code definitionText} is a canonical form of all the junction's steps and routes. */
+  /** {@code definition} is that of the whole junction. */
   static @Nullable Step parseWindow(
-      Property property, Compilation compilation, String definitionText) {
+      Property property, Compilation compilation, JsonNode definition) {
     compilation.checkNames(
         property,
         "time",
@@ -53,20 +53,21 @@ record WindowStep(
         "idleTimeout",
         "maxClockSkew",
         "expireAfter",
+        "onChange",
         "aggregates");
-    return parseStep(property, compilation, definitionText, false);
+    return parseStep(property, compilation, definition, false);
   }
 
-  static @Nullable Step parseSort(
-      Property property, Compilation compilation, String definitionText) {
+  static @Nullable Step parseSort(Property property, Compilation compilation, JsonNode definition) {
     compilation.checkNames(
-        property, "time", "lateness", "idleTimeout", "maxClockSkew", "expireAfter");
-    return parseStep(property, compilation, definitionText, true);
+        property, "time", "lateness", "idleTimeout", "maxClockSkew", "maxHoldTime", "expireAfter");
+    return parseStep(property, compilation, definition, true);
   }
 
   private static @Nullable Step parseStep(
-      Property property, Compilation compilation, String definitionText, boolean isSort) {
+      Property property, Compilation compilation, JsonNode definition, boolean isSort) {
     Schema inputSchema = compilation.getSchema();
+    HolderLogic logic = new HolderLogic(definition, inputSchema, compilation.getVisibleSchema());
     int timeIndex = compilation.findField(property.getChild("time"));
     if (timeIndex >= 0 && inputSchema.getField(timeIndex).type() != FieldType.TIMESTAMP) {
       compilation.addProblem(
@@ -97,20 +98,36 @@ record WindowStep(
             timing.expiryNanos()),
         inherited != null
             ? inherited.logicHash()
-            : Hashing.sha256().hashString(definitionText + fields, StandardCharsets.UTF_8).asLong(),
+            : Hashing.sha256()
+                .hashString(JunctionParser.formatLogic(definition) + fields, StandardCharsets.UTF_8)
+                .asLong(),
         timeIndex,
         DropStep.createProjection(inputSchema, layout.recordSchema()),
         timing,
         layout,
         !isSort && compilation.getLineage().inheritsWindowTable(),
-        compilation.getLineage().followsFormerWindow());
+        compilation.getLineage().followsFormerWindow(),
+        parseOnChange(property.getChild("onChange"), compilation),
+        logic);
   }
 
-  Junction.WindowFormat getFormat() {
+  /** Returns whether the value is {@code keep}. */
+  private static boolean parseOnChange(Property property, Compilation compilation) {
+    String value =
+        property.isPresent() ? compilation.<String>collectProblems(property::getText) : null;
+    if (value != null && !List.of("split", "keep").contains(value)) {
+      compilation.addProblem(property, "Expected split or keep, found '" + value + "'");
+    }
+    return "keep".equals(value);
+  }
+
+  Junction.WindowFormat getFormat(boolean hasLaterState) {
     return new Junction.WindowFormat(
         logicHash,
         layout.recordSchema().fields(),
-        layout.aggregates().stream().map(Aggregate::field).toList());
+        layout.aggregates().stream().map(Aggregate::field).toList(),
+        keepsOnChange,
+        hasLaterState);
   }
 
   @Override
@@ -118,6 +135,7 @@ record WindowStep(
     return List.of(declaration);
   }
 
+  /** Returns rows of {@link EmittedWindows}. */
   @Override
   public Records applyStep(Records input, Attempt attempt) {
     return new WindowBatch(this, input, attempt).processRows();
@@ -125,19 +143,20 @@ record WindowStep(
 
   @Override
   public long getTimeoutNanos() {
-    return timing.idleNanos();
+    return Math.min(timing.idleNanos(), timing.maxHoldNanos());
   }
 
   /** Evicts expired keys, and emits the due and idle windows of up to {@code maxKeyCount} keys. */
-  Records emitIdleWindows(
-      Junction.SweepRequest request,
+  Records emitDueWindows(
+      Holder.SweepRequest request,
       int maxKeyCount,
       Junction.StateContext state,
       long evictionTimeNanos) {
     declaration
         .openTable(state)
         .evictEntries(request.rowCount(), evictionTimeNanos - timing.expiryNanos());
-    return new IdleSweep(this, request, maxKeyCount, state).emitWindows();
+    return new IdleSweep(this, request, maxKeyCount, state, StreamHistory.read(state.store()))
+        .emitWindows();
   }
 
   /** Makes the keys that a batch has deferred count towards the store's earliest due time. */
@@ -145,121 +164,18 @@ record WindowStep(
     declaration.openTable(state).getDeferredKeys().finishBatch(state.inputPartitionIds());
   }
 
-  /** Continues one scan for windows of earlier epochs. Returns null once the scan has ended. */
-  @Nullable Records flushWindows(
-      Junction.FlushRequest request, Junction.StateContext state, int maxRowCount) {
-    Origin origin = request.origin();
-    StateTable table = declaration.openTable(state);
-    String scanName = origin.partitionId() + "/" + origin.revision();
-    List<WindowLayout.Emission> emissions = new ArrayList<>();
-    EmissionBudget budget = new EmissionBudget();
-    WindowCloser closer = new WindowCloser(this, state, origin);
-    long position = table.getScanPosition(scanName);
-    for (int i = 0;
-        i < MAX_FLUSH_SEGMENTS
-            && position != StateTable.END
-            && emissions.size() < maxRowCount
-            && !budget.isExhausted();
-        i++) {
-      position =
-          table.scanOpenEntries(
-              position,
-              address -> {
-                KeyWindows entry = KeyWindows.readEntry(table, address, state);
-                if (entry.singlePartition
-                    && entry.partitionId != origin.partitionId()
-                    && state.partitionEpochs() != null) {
-                  return true;
-                }
-                byte[] key = table.copyKey(address);
-                LongPredicate willScan =
-                    id ->
-                        id != origin.partitionId()
-                            && closer.isLagging(id)
-                            && !table.hasScanPassedKey(id + "/", key);
-                if (!entry.singlePartition
-                    && entry.emittedPartitionId != origin.partitionId()
-                    && (willScan.test(entry.emittedPartitionId)
-                        || (!entry.hasSource(id -> id == origin.partitionId())
-                            && entry.hasSource(willScan)))) {
-                  // The scan of the key's owner or source is still to come, and keeps the order.
-                  return true;
-                }
-                boolean hasContinued =
-                    entry.continueWindows(
-                        state.epoch(),
-                        window ->
-                            window.logicHash == logicHash
-                                && request.unaffectedPartitionIds().contains(window.partitionId));
-                boolean isLeftToOwner =
-                    entry.progress != null
-                        && request.continuingPartitionIds().contains(entry.emittedPartitionId)
-                        && !entry.singlePartition;
-                if (isLeftToOwner) {
-                  table.getDeferredKeys().addKey(entry.emittedPartitionId, key, entry.emittedNanos);
-                }
-                int[] remaining = {maxRowCount - emissions.size()};
-                List<OpenWindow> windows =
-                    splitWindows(
-                        entry,
-                        request.endsOrder(),
-                        candidate ->
-                            !isLeftToOwner
-                                && candidate.epoch < state.epoch()
-                                && remaining[0]-- > 0);
-                if (hasContinued || !windows.isEmpty()) {
-                  closer.recordEmission(entry, windows);
-                  budget.chargeRewrite(entry.replaceEntry(table, address, layout.aggregates()));
-                }
-                for (OpenWindow window : windows) {
-                  // The index orders a key's windows, and the rest matches them in a preview.
-                  String suffix =
-                      request.suffixPrefix()
-                          + "/i"
-                          + emissions.size()
-                          + "/"
-                          + Base64.getUrlEncoder().withoutPadding().encodeToString(key)
-                          + "."
-                          + window.epoch
-                          + "."
-                          + window.startNanos / 1_000_000;
-                  budget.chargeWindow(window, key);
-                  emissions.add(
-                      new WindowLayout.Emission(
-                          window, key, entry.fixedWidthKey, 0, suffix, false));
-                }
-                return remaining[0] > 0 && !budget.isExhausted();
-              });
+  /** Returns the revision under which a window or record from {@code arrivalRevision} leaves. */
+  long getEmissionRevision(
+      long arrivalRevision, StreamHistory history, Junction.StateContext state) {
+    StreamHistory.ClosedRange range = history.findRange(arrivalRevision);
+    if (range == null) {
+      return state.streamRevision();
     }
-    finishBatch(state);
-    if (position == StateTable.END && emissions.isEmpty()) {
-      table.setScanPosition(scanName, 0);
-      return null;
+    if (!timing.isSort()) {
+      return range.lastRevision();
     }
-    table.setScanPosition(scanName, position);
-    return takeRecords(origin, emissions, state);
-  }
-
-  /** Returns the rows of windows that their stored entries no longer have. */
-  Records takeRecords(
-      Origin origin, List<WindowLayout.Emission> emissions, Junction.StateContext state) {
-    LargeFields largeFields = new LargeFields(declaration, state);
-    largeFields.loadFields(emissions);
-    largeFields.deleteFields(emissions);
-    return layout.buildRecords(origin, emissions);
-  }
-
-  /** Removes the matching windows of this logic from {@code entry}. */
-  private List<OpenWindow> splitWindows(
-      KeyWindows entry, boolean endsOrder, Predicate<OpenWindow> predicate) {
-    long splitUntilNanos = entry.splitUntilNanos;
-    List<OpenWindow> removed =
-        entry.splitWindows(
-            window -> window.logicHash == logicHash && predicate.test(window), timing);
-    if (endsOrder && timing.isSort()) {
-      entry.splitUntilNanos = splitUntilNanos;
-    }
-
-    return removed;
+    return arrivalRevision == OpenWindowCounts.UNKNOWN_REVISION
+        ? history.getFirstRevision()
+        : arrivalRevision;
   }
 }

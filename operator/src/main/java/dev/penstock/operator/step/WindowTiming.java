@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The durations of a {@code window} or {@code sort} step.
  *
  * @param boundaries null for {@code sort}, which holds each record in a window of one nanosecond
+ * @param maxHoldNanos {@link Long#MAX_VALUE} for {@code window}
  */
 record WindowTiming(
     @Nullable WindowBoundaries boundaries,
@@ -17,7 +18,8 @@ record WindowTiming(
     long latenessNanos,
     long idleNanos,
     long maxSkewNanos,
-    long expiryNanos) {
+    long expiryNanos,
+    long maxHoldNanos) {
   /** Bounds the windows that one key has open. */
   private static final int MAX_STEP_COUNT = 1000;
 
@@ -98,7 +100,14 @@ record WindowTiming(
     long expiry =
         compilation.parseDuration(
             () -> step.getChild("expireAfter").getDurationNanos(TimeUnit.DAYS.toNanos(30)));
-    return new WindowTiming(boundaries, size, lateness, idle, skew, Math.max(expiry, idle));
+    // No record of a key whose event time follows ingest time needs longer than the default.
+    long maxHold =
+        boundaries != null
+            ? Long.MAX_VALUE
+            : compilation.parseDuration(
+                () -> step.getChild("maxHoldTime").getDurationNanos(lateness + idle + skew));
+    return new WindowTiming(
+        boundaries, size, lateness, idle, skew, Math.max(expiry, idle), maxHold);
   }
 
   private static @Nullable ZoneRules parseZone(Property property) {

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -30,9 +29,6 @@ import tools.jackson.databind.util.RawValue;
  */
 final class PreviewReport {
   private static final int MAX_SAMPLE_COUNT = 3;
-
-  /** The part of a flushed window's id that depends on which other windows are open. */
-  private static final Pattern FLUSH_INDEX = Pattern.compile("(?<=/p[0-9]{1,9})/i[0-9]+");
 
   private static final long MAX_OUTCOME_BYTES = 48 << 20;
 
@@ -91,9 +87,7 @@ final class PreviewReport {
       Map<String, String> rows = new LinkedHashMap<>();
       for (Records records : outputs.getOrDefault(emitterId, List.of())) {
         for (int row = 0; row < records.getRowCount(); row++) {
-          rows.put(
-              FLUSH_INDEX.matcher(records.getId(row)).replaceAll(""),
-              JsonText.formatRow(records.batch(), row));
+          rows.put(records.getId(row), JsonText.formatRow(records.batch(), row));
         }
       }
       return rows;

@@ -154,7 +154,7 @@ final class TapEndpoint {
       for (int row = Math.max(0, skippedCount); row < records.getRowCount(); row++) {
         rows.addObject()
             .put("id", records.getId(row))
-            .put("revision", records.origin().revision())
+            .put("revision", records.getRevision(row))
             .putRawValue("data", new RawValue(JsonText.formatRow(records.batch(), row)));
       }
       skippedCount -= records.getRowCount();

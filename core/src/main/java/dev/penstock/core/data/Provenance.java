@@ -1,0 +1,131 @@
+package dev.penstock.core.data;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The id, revision and event-time progress of rows that a {@code window} or {@code sort} has
+ * emitted. The {@link Origin} of such rows gives only their position in that step's stream.
+ * Immutable.
+ *
+ * @param batch has {@link #SCHEMA}, and one row for each row that it describes
+ */
+public record Provenance(Batch batch) {
+  /** The {@link Row#laggingInputNanos} of a row that proves no progress of its key. */
+  public static final long NO_PROGRESS = Long.MAX_VALUE;
+
+  /** The components of {@link Row}, in stored order. */
+  public static final Schema SCHEMA =
+      new Schema(
+          Stream.of(
+                  "partitionId",
+                  "recordNumber",
+                  "revision",
+                  "laggingInputNanos",
+                  "incompleteUntilNanos",
+                  "isPartial",
+                  "ingestTimeNanos")
+              .map(name -> new Field(name, FieldType.INT, false))
+              .toList());
+
+  private static final int PARTITION_ID = 0;
+  private static final int RECORD_NUMBER = 1;
+  private static final int REVISION = 2;
+  private static final int LAGGING_INPUT = 3;
+  private static final int INCOMPLETE_UNTIL = 4;
+  private static final int PARTIAL = 5;
+  private static final int INGEST_TIME = 6;
+
+  /**
+   * The provenance of one row.
+   *
+   * @param partitionId with {@code recordNumber}, the ingested record that the row's id starts with
+   * @param revision the row's {@code _revision}
+   * @param laggingInputNanos the latest ingest time at which the key arrived from a partition whose
+   *     event time has not reached this row; 0 if there is no such partition, or {@link
+   *     #NO_PROGRESS}
+   * @param incompleteUntilNanos the stream may lack records of the key before this event time
+   * @param isPartial whether the row is a partial window
+   * @param ingestTimeNanos that of the row's emission. The origin has that of the slowest input
+   */
+  public record Row(
+      long partitionId,
+      long recordNumber,
+      long revision,
+      long laggingInputNanos,
+      long incompleteUntilNanos,
+      boolean isPartial,
+      long ingestTimeNanos) {}
+
+  public static Provenance fromRows(List<Row> rows) {
+    long[][] columns = new long[SCHEMA.size()][rows.size()];
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index);
+      columns[PARTITION_ID][index] = row.partitionId;
+      columns[RECORD_NUMBER][index] = row.recordNumber;
+      columns[REVISION][index] = row.revision;
+      columns[LAGGING_INPUT][index] = row.laggingInputNanos;
+      columns[INCOMPLETE_UNTIL][index] = row.incompleteUntilNanos;
+      columns[PARTIAL][index] = row.isPartial ? 1 : 0;
+      columns[INGEST_TIME][index] = row.ingestTimeNanos;
+    }
+    return new Provenance(
+        new Batch(
+            SCHEMA,
+            rows.size(),
+            Arrays.stream(columns).<Column>map(values -> new LongColumn(values, null)).toList()));
+  }
+
+  /** Returns the provenance of {@code records}, or the one that their origin implies. */
+  public static Provenance fromRecords(Records records) {
+    if (records.provenance() != null) {
+      return records.provenance();
+    }
+    Row[] rows = new Row[records.getRowCount()];
+    Arrays.setAll(
+        rows,
+        row ->
+            new Row(
+                records.getPartitionId(row),
+                records.getRecordNumber(row),
+                records.getRevision(row),
+                0,
+                Long.MIN_VALUE,
+                false,
+                records.getIngestTimeNanos(row)));
+    return fromRows(Arrays.asList(rows));
+  }
+
+  public long getLaggingInputNanos(int row) {
+    return getValue(LAGGING_INPUT, row);
+  }
+
+  public long getIncompleteUntilNanos(int row) {
+    return getValue(INCOMPLETE_UNTIL, row);
+  }
+
+  public boolean isPartial(int row) {
+    return getValue(PARTIAL, row) != 0;
+  }
+
+  long getPartitionId(int row) {
+    return getValue(PARTITION_ID, row);
+  }
+
+  long getRecordNumber(int row) {
+    return getValue(RECORD_NUMBER, row);
+  }
+
+  long getRevision(int row) {
+    return getValue(REVISION, row);
+  }
+
+  long getIngestTimeNanos(int row) {
+    return getValue(INGEST_TIME, row);
+  }
+
+  private long getValue(int columnIndex, int row) {
+    return ((LongColumn) batch.columns().get(columnIndex)).values()[row];
+  }
+}

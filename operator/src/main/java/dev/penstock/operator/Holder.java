@@ -1,0 +1,92 @@
+package dev.penstock.operator;
+
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
+import dev.penstock.operator.Junction.Output;
+import dev.penstock.operator.Junction.StateContext;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.StreamHistory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A junction with a {@code window} or {@code sort}, as the start of a stream. Immutable. Every call
+ * needs exclusive use of the store.
+ *
+ * <p>A window leaves under the stream's current revision. A sorted record leaves under the revision
+ * of its arrival, and an <i>old part</i>, which is a window that a barrier has split, under the
+ * revision before that barrier. Both pass the later steps and routes of that revision.
+ */
+public interface Holder {
+  /**
+   * Records that the barrier of {@code revision} may have moved keys to the junction from
+   * elsewhere. Call it if the barrier opens, changes or closes an input flow whose stream has had
+   * records. Idempotent.
+   */
+  static void recordInputChange(StateStore store, long revision, long ingestTimeNanos) {
+    StreamHistory.read(store).addInputChange(revision, ingestTimeNanos);
+  }
+
+  /** Runs the steps and routes. The old parts of a key precede its other outputs. */
+  Emission processRecords(Records input, StateContext state);
+
+  /**
+   * Advances ingest time without a record, and runs one step of the sweep for windows that are due
+   * or idle. Returns the outputs of at most {@code maxKeyCount} keys.
+   */
+  Emission emitDue(SweepRequest request, StateContext state, int maxKeyCount);
+
+  /** Emits up to {@code maxRowCount} old parts. Returns null if none was left. */
+  @Nullable Emission emitOldParts(StateContext state, long nowNanos, int maxRowCount);
+
+  /** Emits up to {@code maxRowCount} windows or held records. Returns null if none was left. */
+  @Nullable Emission drain(StateContext state, long nowNanos, int maxRowCount);
+
+  /**
+   * Ends {@code state.streamRevision()} at the barrier of {@code revision}, without visiting a key.
+   * Call it on the version of the junction from before the barrier. Idempotent.
+   *
+   * @param splits whether the open windows become old parts; ignored by a sort
+   */
+  void passBarrier(StateContext state, long revision, boolean splits);
+
+  /** Returns the lowest revision that a later output can have. */
+  long getOldestHeldRevision(StateContext state);
+
+  /** Returns whether a window is open or a record is held. */
+  boolean holdsRecords(StateContext state);
+
+  /**
+   * One step of a sweep, at the ingest time of {@code inputOrigin}.
+   *
+   * @param rowCount the step examines keys in proportion to a batch of this size
+   * @param hasInput whether the junction has records at this ingest time
+   */
+  record SweepRequest(Origin inputOrigin, int rowCount, boolean hasInput) {}
+
+  /**
+   * The result of one call.
+   *
+   * @param runs in stream order. Each has one revision and at least one row, numbered from 0
+   * @param reorderedCount the records that a sort has passed on after a newer one of their key
+   * @param oldestHeldRevision the lowest revision that an output after all runs can have
+   */
+  record Emission(
+      List<Output> runs,
+      List<RecordFailure> failures,
+      int reorderedCount,
+      long oldestHeldRevision) {
+    public int getRowCount() {
+      return runs.stream().mapToInt(run -> run.records().getRowCount()).sum();
+    }
+
+    /** Returns the lowest revision that an output after the run {@code runIndex} can have. */
+    public long getOldestHeldRevision(int runIndex) {
+      return runs.stream()
+          .skip(runIndex + 1L)
+          .mapToLong(run -> run.records().origin().revision())
+          .reduce(oldestHeldRevision, Math::min);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.penstock.operator.state;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@code window} or {@code sort} stores about the barriers of its stream. An instance is
+ * valid for one call of the junction, and writes each change to the store.
+ */
+public final class StreamHistory {
+  /** The table outlasts every step, because a new step needs the input changes before it. */
+  static final String TABLE_NAME = "stream";
+
+  private static final int VERSION = 1;
+  private static final byte[] HISTORY_KEY = {0};
+
+  /**
+   * The revisions from the end of the previous range up to, but excluding, {@code closeRevision}.
+   *
+   * @param lastRevision the stream's revision before {@code closeRevision}
+   * @param logicHash that of the windows which the range's logic can decode
+   * @param logicId the argument of {@link #readLogic}
+   */
+  public record ClosedRange(long closeRevision, long lastRevision, long logicHash, long logicId) {}
+
+  private final PagedStateStore store;
+  private final List<ClosedRange> ranges = new ArrayList<>(0);
+  private long firstRevision;
+  private long inputChangeCount;
+  private long inputChangeRevision;
+  private long inputChangeNanos;
+
+  private StreamHistory(PagedStateStore store) {
+    this.store = store;
+  }
+
+  public static StreamHistory read(StateStore store) {
+    StreamHistory history = new StreamHistory((PagedStateStore) store);
+    StateTable table = history.store.findTable(TABLE_NAME);
+    int address = table == null ? StateTable.ABSENT : table.findAddress(HISTORY_KEY);
+    if (table != null && address != StateTable.ABSENT) {
+      history.readEntry(new ByteReader(table.readValue(address), 0));
+    }
+    return history;
+  }
+
+  /** Returns the first revision that a range has closed, or 0. */
+  public long getFirstRevision() {
+    return firstRevision;
+  }
+
+  /** Returns the number of barriers that may have moved keys to the junction. */
+  public long getInputChangeCount() {
+    return inputChangeCount;
+  }
+
+  /** Returns the ingest time of the latest of those barriers. */
+  public long getInputChangeNanos() {
+    return inputChangeNanos;
+  }
+
+  public void addInputChange(long revision, long ingestTimeNanos) {
+    if (revision > inputChangeRevision) {
+      inputChangeRevision = revision;
+      inputChangeCount++;
+    }
+    inputChangeNanos = Math.max(inputChangeNanos, ingestTimeNanos);
+    writeEntry();
+  }
+
+  /** Returns the ranges in ascending order. */
+  public List<ClosedRange> getRanges() {
+    return List.copyOf(ranges);
+  }
+
+  public @Nullable ClosedRange findRange(long revision) {
+    for (int i = 0; i < ranges.size(); i++) {
+      if (revision < ranges.get(i).closeRevision) {
+        return ranges.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Replaces the ranges, of which the last has {@code lastLogic}, and deletes unused logic. */
+  public void setRanges(List<ClosedRange> replacement, byte[] lastLogic) {
+    StateTable table = store.openTable(TABLE_NAME);
+    ranges.stream()
+        .mapToLong(ClosedRange::logicId)
+        .distinct()
+        .filter(id -> replacement.stream().noneMatch(range -> range.logicId == id))
+        .forEach(id -> table.deleteEntry(table.findAddress(Longs.toByteArray(id))));
+    byte[] logicKey = Longs.toByteArray(replacement.getLast().logicId);
+    if (table.findAddress(logicKey) == StateTable.ABSENT) {
+      ByteWriter value = new ByteWriter(lastLogic.length);
+      value.writeBytes(lastLogic, 0, lastLogic.length);
+      table.putEntry(StateTable.ABSENT, logicKey, 0, value);
+    }
+    firstRevision = firstRevision == 0 ? replacement.getLast().lastRevision : firstRevision;
+    ranges.clear();
+    ranges.addAll(replacement);
+    writeEntry();
+  }
+
+  public byte[] readLogic(long logicId) {
+    StateTable table = store.openTable(TABLE_NAME);
+    int address = table.findAddress(Longs.toByteArray(logicId));
+    return Arrays.copyOf(table.readValue(address), table.getValueLength(address));
+  }
+
+  private void readEntry(ByteReader input) {
+    int version = input.readByte();
+    if (version != VERSION) {
+      throw new IllegalStateException("Unsupported stream history: version=" + version);
+    }
+    firstRevision = input.readVarint();
+    inputChangeCount = input.readVarint();
+    inputChangeRevision = input.readVarint();
+    inputChangeNanos = input.readLong();
+    for (int count = input.readLength(); count > 0; count--) {
+      ranges.add(
+          new ClosedRange(
+              input.readVarint(), input.readVarint(), input.readLong(), input.readLong()));
+    }
+  }
+
+  private void writeEntry() {
+    ByteWriter output = new ByteWriter(64);
+    output.writeByte(VERSION);
+    output.writeVarint(firstRevision);
+    output.writeVarint(inputChangeCount);
+    output.writeVarint(inputChangeRevision);
+    output.writeLong(inputChangeNanos);
+    output.writeVarint(ranges.size());
+    for (ClosedRange range : ranges) {
+      output.writeVarint(range.closeRevision);
+      output.writeVarint(range.lastRevision);
+      output.writeLong(range.logicHash);
+      output.writeLong(range.logicId);
+    }
+    StateTable table = store.openTable(TABLE_NAME);
+    table.putEntry(table.findAddress(HISTORY_KEY), HISTORY_KEY, 0, output);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.penstock.operator.step;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Column;
+import dev.penstock.core.data.ColumnBuilder;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.LongColumn;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Provenance;
+import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.ByteReader;
+import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.StreamHistory;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects the windows or sorted records that one call emits, and builds their rows. Those have
+ * {@link #SCHEMA}, with the fields and aggregates still encoded, because they can belong to several
+ * versions of the step. {@link WindowLayout#decodeRows} completes them. Used once.
+ */
+final class EmittedWindows {
+  // The first four are the fields that describe a window, in output order.
+  static final int START = 0;
+  static final int END = 1;
+  static final int RECORD_COUNT = 2;
+  static final int PARTIAL = 3;
+  static final int LATE = 4;
+
+  /** The stream revision under which the row leaves. */
+  static final int REVISION = 5;
+
+  static final int FIELDS = 6;
+  static final int AGGREGATES = 7;
+
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Field("start", FieldType.TIMESTAMP, false),
+          new Field("end", FieldType.TIMESTAMP, false),
+          new Field("recordCount", FieldType.INT, false),
+          new Field("partial", FieldType.BOOL, false),
+          new Field("late", FieldType.BOOL, false),
+          new Field("revision", FieldType.INT, false),
+          new Field("fields", FieldType.BYTES, false),
+          new Field("aggregates", FieldType.BYTES, false));
+
+  private record Row(OpenWindow window, byte[] key, long incompleteUntilNanos, boolean isLate) {}
+
+  private final WindowStep step;
+  private final Junction.StateContext state;
+  private final StreamHistory history;
+  private final LargeFields largeFields;
+  private final List<Row> rows = new ArrayList<>();
+  private final List<Integer> originRows = new ArrayList<>();
+  private boolean fixedWidthKey;
+
+  EmittedWindows(WindowStep step, Junction.StateContext state, StreamHistory history) {
+    this.step = step;
+    this.state = state;
+    this.history = history;
+    largeFields = new LargeFields(step.declaration(), state);
+  }
+
+  /** Adds a window of {@code entry}. {@code originRow} is the input row that has emitted it. */
+  void addWindow(OpenWindow window, KeyWindows entry, byte[] key, int originRow, boolean isLate) {
+    window.partial |= isLate || window.startNanos < entry.incompleteUntilNanos;
+    fixedWidthKey = entry.fixedWidthKey;
+    rows.add(new Row(window, key, entry.incompleteUntilNanos, isLate));
+    originRows.add(originRow);
+  }
+
+  int getRowCount() {
+    return rows.size();
+  }
+
+  /** Deletes the stored fields of the windows. Call it after {@link #buildRows}. */
+  void deleteLargeFields() {
+    rows.forEach(row -> largeFields.deleteFields(row.window, row.key));
+  }
+
+  Records buildRows(Origin origin, long nowNanos) {
+    int rowCount = rows.size();
+    long[][] numbers = new long[FIELDS][rowCount];
+    ColumnBuilder fields = new ColumnBuilder(FieldType.BYTES, rowCount);
+    ColumnBuilder aggregates = new ColumnBuilder(FieldType.BYTES, rowCount);
+    List<Provenance.Row> provenance = new ArrayList<>(rowCount);
+    ByteWriter scratch = new ByteWriter(64);
+    for (int index = 0; index < rowCount; index++) {
+      Row row = rows.get(index);
+      OpenWindow window = row.window;
+      long revision = getEmissionRevision(window);
+      numbers[START][index] = window.startNanos;
+      numbers[END][index] = window.endNanos;
+      numbers[RECORD_COUNT][index] = window.recordCount;
+      numbers[PARTIAL][index] = window.partial ? 1 : 0;
+      numbers[LATE][index] = row.isLate ? 1 : 0;
+      numbers[REVISION][index] = revision;
+      byte[] encodedFields = largeFields.loadFields(window, row.key);
+      fields.appendBytes(encodedFields, 0, encodedFields.length);
+      window.encodeAggregates(step.layout().aggregates(), scratch);
+      aggregates.appendBytes(scratch.getData(), 0, scratch.getLength());
+      provenance.add(
+          new Provenance.Row(
+              window.partitionId,
+              window.recordNumber,
+              window.recordRevision == 0 ? revision : window.recordRevision,
+              window.laggingInputNanos,
+              row.incompleteUntilNanos,
+              step.timing().isSort() ? window.isPartialRecord : window.partial,
+              nowNanos));
+    }
+    List<Column> columns = new ArrayList<>(SCHEMA.size());
+    for (long[] values : numbers) {
+      columns.add(new LongColumn(values, null));
+    }
+    columns.add(fields.build());
+    columns.add(aggregates.build());
+    return new Records(
+        origin,
+        new Batch(SCHEMA, rowCount, columns),
+        Ints.toArray(originRows),
+        buildKeys(),
+        buildSuffixes(),
+        Provenance.fromRows(provenance));
+  }
+
+  private long getEmissionRevision(OpenWindow window) {
+    return window.findClosedRange(history) == null
+        ? state.streamRevision()
+        : step.getEmissionRevision(window.streamRevision, history, state);
+  }
+
+  private Column buildKeys() {
+    ColumnBuilder keys =
+        new ColumnBuilder(fixedWidthKey ? FieldType.INT : FieldType.BYTES, rows.size());
+    for (Row row : rows) {
+      if (fixedWidthKey) {
+        keys.appendLong(ByteReader.readLong(row.key, 0));
+      } else {
+        keys.appendBytes(row.key, 0, row.key.length);
+      }
+    }
+    return keys.build();
+  }
+
+  /** A window's suffix names its junction, because a record can be the first of several. */
+  private BytesColumn buildSuffixes() {
+    String junctionName =
+        Records.WINDOW_SEPARATOR + Long.toString(state.streamPartitionId(), Character.MAX_RADIX);
+    ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, rows.size());
+    for (Row row : rows) {
+      byte[] suffix = row.window.idSuffix;
+      if (!step.timing().isSort()) {
+        String index = row.window.slideIndex == 0 ? "" : Integer.toString(row.window.slideIndex);
+        String segment = row.isLate ? "/late" + index : "/w" + index + junctionName;
+        suffix = Bytes.concat(suffix, segment.getBytes(StandardCharsets.UTF_8));
+      }
+      suffixes.appendBytes(suffix, 0, suffix.length);
+    }
+    return (BytesColumn) suffixes.build();
+  }
+}

@@ -1,0 +1,198 @@
+package dev.penstock.operator.step;
+
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.ByteReader;
+import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.OpenWindowCounts;
+import dev.penstock.operator.state.StateTable;
+import java.util.List;
+
+/** The stored form of {@link KeyWindows}. It starts with the header of {@link OpenWindowCounts}. */
+final class KeyWindowsCodec {
+  private static final int VERSION = 2;
+
+  private static final int FIXED_WIDTH_FLAG = 1;
+  private static final int PROGRESS_FLAG = 2;
+  private static final int DUE_FLAG = 4;
+  private static final int SORT_FLAG = 8;
+  private static final int INCOMPLETE_FLAG = 16;
+
+  private static final int PARTIAL_WINDOW_FLAG = 1;
+  private static final int REFERENCE_WINDOW_FLAG = 2;
+  private static final int PARTIAL_RECORD_FLAG = 4;
+
+  private KeyWindowsCodec() {}
+
+  static KeyWindows readEntry(StateTable table, int address, Junction.StateContext state) {
+    ByteReader input = new ByteReader(table.readValue(address), 0);
+    int version = input.readByte();
+    if (version == OpenWindowCounts.VERSION_WITHOUT_REVISIONS) {
+      return Version1Windows.readEntry(input, table, address, state);
+    }
+    if (version != VERSION) {
+      throw new IllegalStateException("Unsupported window state: version=" + version);
+    }
+    int windowCount = readWindowCount(input);
+    int flags = input.readByte();
+    KeyWindows entry = new KeyWindows();
+    if ((flags & SORT_FLAG) != 0) {
+      input.skipBytes(Long.BYTES);
+      entry.drainedUntilNanos = input.readLong();
+    }
+    entry.fixedWidthKey = (flags & FIXED_WIDTH_FLAG) != 0;
+    entry.watermarkNanos = input.readLong();
+    entry.splitUntilNanos = input.readLong();
+    entry.partitionId = input.readVarint();
+    entry.inputChangeCount = input.readVarint();
+    entry.stateId = input.readVarint();
+    if ((flags & INCOMPLETE_FLAG) != 0) {
+      entry.incompleteUntilNanos = input.readLong();
+    }
+    if ((flags & PROGRESS_FLAG) != 0) {
+      entry.progress = KeyProgress.readProgress(input);
+    }
+    for (int i = 0; i < windowCount; i++) {
+      entry.windows.add(readWindow(input, (flags & SORT_FLAG) != 0));
+    }
+    return entry;
+  }
+
+  /**
+   * Returns false if the stored entry has neither a window that is due nor a held record that
+   * arrived at or before {@code arrivalNanos}. Decodes only the header.
+   */
+  static boolean mayHaveDueWindow(StateTable table, int address, long arrivalNanos) {
+    ByteReader input = new ByteReader(table.readValue(address), 0);
+    if (input.readByte() != VERSION) {
+      return true;
+    }
+    var _ = readWindowCount(input);
+    int flags = input.readByte();
+    return (flags & DUE_FLAG) != 0
+        || ((flags & SORT_FLAG) != 0 && input.readLong() <= arrivalNanos);
+  }
+
+  /** Overwrites the stored entry, and keeps its time. Returns the size of its value. */
+  static int replaceEntry(KeyWindows entry, WindowStep step, StateTable table, int address) {
+    ByteWriter value = new ByteWriter(64);
+    writeEntry(entry, step, value, new ByteWriter(0));
+    table.replaceValue(address, value);
+    return value.getLength();
+  }
+
+  /** Replaces the content of {@code output}. */
+  static void writeEntry(KeyWindows entry, WindowStep step, ByteWriter output, ByteWriter scratch) {
+    boolean isSort = step.timing().isSort();
+    boolean isIncomplete = entry.incompleteUntilNanos != Long.MIN_VALUE;
+    output.clear();
+    output.writeByte(VERSION);
+    writeWindowCounts(entry.windows, output);
+    output.writeByte(
+        (entry.fixedWidthKey ? FIXED_WIDTH_FLAG : 0)
+            | (entry.progress != null ? PROGRESS_FLAG : 0)
+            | (entry.hasDueWindow() ? DUE_FLAG : 0)
+            | (isSort ? SORT_FLAG : 0)
+            | (isIncomplete ? INCOMPLETE_FLAG : 0));
+    if (isSort) {
+      output.writeLong(entry.getOldestArrivalNanos());
+      output.writeLong(entry.drainedUntilNanos);
+    }
+    output.writeLong(entry.watermarkNanos);
+    output.writeLong(entry.splitUntilNanos);
+    output.writeVarint(entry.partitionId);
+    output.writeVarint(entry.inputChangeCount);
+    output.writeVarint(entry.stateId);
+    if (isIncomplete) {
+      output.writeLong(entry.incompleteUntilNanos);
+    }
+    if (entry.progress != null) {
+      entry.progress.writeProgress(output);
+    }
+    for (OpenWindow window : entry.windows) {
+      writeWindow(window, step, output, scratch);
+    }
+  }
+
+  private static int readWindowCount(ByteReader input) {
+    int windowCount = input.readLength();
+    for (int remaining = windowCount; remaining > 0; remaining -= input.readLength()) {
+      input.readVarint();
+    }
+    return windowCount;
+  }
+
+  private static void writeWindowCounts(List<OpenWindow> windows, ByteWriter output) {
+    output.writeVarint(windows.size());
+    for (int start = 0, end; start < windows.size(); start = end) {
+      long revision = windows.get(start).streamRevision;
+      end = start + 1;
+      while (end < windows.size() && windows.get(end).streamRevision == revision) {
+        end++;
+      }
+      output.writeVarint(revision);
+      output.writeVarint((long) end - start);
+    }
+  }
+
+  private static OpenWindow readWindow(ByteReader input, boolean isSort) {
+    int flags = input.readByte();
+    long logicHash = input.readLong();
+    long streamRevision = input.readVarint();
+    long startNanos = input.readLong();
+    OpenWindow window =
+        new OpenWindow(
+            logicHash, streamRevision, startNanos, isSort ? startNanos + 1 : input.readLong());
+    window.partial = (flags & PARTIAL_WINDOW_FLAG) != 0;
+    window.isPartialRecord = (flags & PARTIAL_RECORD_FLAG) != 0;
+    window.partitionId = input.readVarint();
+    window.recordNumber = input.readVarint();
+    window.idSuffix = input.readSizedBytes();
+    window.dueNanos = input.readVarint();
+    window.encodedFields = input.readSizedBytes();
+    if ((flags & REFERENCE_WINDOW_FLAG) != 0) {
+      window.fieldsReference = new LargeFields.Reference(input.readVarint(), input.readLength());
+    }
+    if (isSort) {
+      window.recordRevision = input.readVarint();
+      window.arrivalNanos = input.readLong();
+    } else {
+      window.slideIndex = input.readLength();
+      window.recordCount = input.readVarint();
+      window.encodedAggregates = input.readSizedBytes();
+    }
+    return window;
+  }
+
+  private static void writeWindow(
+      OpenWindow window, WindowStep step, ByteWriter output, ByteWriter scratch) {
+    LargeFields.Reference reference = window.fieldsReference;
+    output.writeByte(
+        (window.partial ? PARTIAL_WINDOW_FLAG : 0)
+            | (reference != null ? REFERENCE_WINDOW_FLAG : 0)
+            | (window.isPartialRecord ? PARTIAL_RECORD_FLAG : 0));
+    output.writeLong(window.logicHash);
+    output.writeVarint(window.streamRevision);
+    output.writeLong(window.startNanos);
+    if (!step.timing().isSort()) {
+      output.writeLong(window.endNanos);
+    }
+    output.writeVarint(window.partitionId);
+    output.writeVarint(window.recordNumber);
+    output.writeSizedBytes(window.idSuffix, 0, window.idSuffix.length);
+    output.writeVarint(window.dueNanos);
+    output.writeSizedBytes(window.encodedFields, 0, window.encodedFields.length);
+    if (reference != null) {
+      output.writeVarint(reference.id());
+      output.writeVarint(reference.sizeBytes());
+    }
+    if (step.timing().isSort()) {
+      output.writeVarint(window.recordRevision);
+      output.writeLong(window.arrivalNanos);
+    } else {
+      output.writeVarint(window.slideIndex);
+      output.writeVarint(window.recordCount);
+      window.encodeAggregates(step.layout().aggregates(), scratch);
+      output.writeSizedBytes(scratch.getData(), 0, scratch.getLength());
+    }
+  }
+}
