@@ -1,11 +1,15 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.data.KeyFields;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One ingestor's records as they pass through one node, in one graph. Immutable. */
+/**
+ * One ingestor's records as they pass through one node, in one graph. In {@link
+ * Graph#getStreamFlows}, a junction that starts a stream counts as an ingestor. Immutable.
+ */
 public final class Flow {
   private final long ingestorKey;
   private final String ingestorId;
@@ -44,6 +48,13 @@ public final class Flow {
                 .toList();
     this.outputLogKeys = node.ownsLog() ? List.of(node.nodeKey()) : inputLogKeys;
     this.depth = maxDepth;
+  }
+
+  /** Returns the flow at which the stream of a junction with the flows {@code inputs} starts. */
+  static Flow createRoot(FlowNode node, Collection<Flow> inputs) {
+    Flow root = new Flow(node.nodeKey(), node.nodeId(), node, List.of());
+    root.keyFields = KeyTracing.findKeyFields(node, inputs.stream().flatMap(flow -> flow.links.stream()).toList());
+    return root;
   }
 
   public long getIngestorKey() {

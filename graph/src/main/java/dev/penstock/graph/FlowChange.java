@@ -17,4 +17,23 @@ public record FlowChange(
     String nodeId,
     @Nullable FlowNode oldNode,
     @Nullable FlowNode newNode,
-    List<Long> inputLogKeys) {}
+    List<Long> inputLogKeys) {
+  /** Returns the change between two versions of one flow, or null if their signatures are equal. */
+  static @Nullable FlowChange compareFlows(@Nullable Flow oldFlow, @Nullable Flow newFlow) {
+    Flow flow = newFlow == null ? oldFlow : newFlow;
+    if (flow == null
+        || (oldFlow != null
+            && newFlow != null
+            && oldFlow.getNode().signature().equals(newFlow.getNode().signature()))) {
+      return null;
+    }
+    return new FlowChange(
+        flow.getIngestorKey(),
+        flow.getIngestorId(),
+        flow.getNode().nodeKey(),
+        flow.getNode().nodeId(),
+        oldFlow == null ? null : oldFlow.getNode(),
+        newFlow == null ? null : newFlow.getNode(),
+        newFlow == null ? List.of() : newFlow.getInputLogKeys());
+  }
+}

@@ -5,7 +5,9 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the flows through one node, with their signatures and id suffixes. */
@@ -65,24 +67,45 @@ final class FlowFactory {
     boolean sharesDestination =
         node.sink() != null && node.sink().suffixedIngestorKeys().contains(first.getIngestorKey());
     String emitterSuffix = sharesDestination ? "/" + node.nodeId() : "";
-    List<FlowNode.Input> inputs = new ArrayList<>();
+    List<String> suffixes = new ArrayList<>();
     for (int i = 0; i < links.size(); i++) {
       FlowNode source = links.get(i).source().getNode();
-      String route = links.get(i).route();
       String mergeSuffix =
           overlaps.overlapsSibling(links, i)
-              ? "/" + new GraphNode.Edge(source.nodeId(), route).formatReference()
+              ? "/" + new GraphNode.Edge(source.nodeId(), links.get(i).route()).formatReference()
               : "";
-      inputs.add(new FlowNode.Input(source.signature(), route, mergeSuffix + emitterSuffix));
+      suffixes.add(mergeSuffix + emitterSuffix);
     }
+    return createFlow(links, suffixes);
+  }
+
+  /** Returns the flow that arrives over {@code links}, each with its element of {@code suffixes}. */
+  Flow createFlow(List<Flow.Link> links, List<String> suffixes) {
+    List<FlowNode.Input> inputs = new ArrayList<>();
+    for (int i = 0; i < links.size(); i++) {
+      Flow.Link link = links.get(i);
+      inputs.add(new FlowNode.Input(link.source().getNode().signature(), link.route(), suffixes.get(i)));
+    }
+    Flow first = links.getFirst().source();
     return new Flow(
         first.getIngestorKey(), first.getIngestorId(), createFlowNode(inputs, links), links);
+  }
+
+  /** Returns the start of the junction's own stream, which changes with each of {@code inputs}. */
+  Flow createRoot(Collection<Flow> inputs) {
+    Hasher hasher = new Hasher().add(versionHash).add(Objects.requireNonNull(node.state()).splitCount());
+    inputs.forEach(input -> hasher.add(input.getNode().signature()));
+    return Flow.createRoot(createFlowNode(hasher, List.of(), List.of()), inputs);
   }
 
   private FlowNode createFlowNode(List<FlowNode.Input> inputs, List<Flow.Link> links) {
     WorkMeter.chargeCost((long) COST_PER_EDGE * inputs.size());
     Hasher hasher = new Hasher().add(versionHash);
     inputs.forEach(input -> hasher.add(input.signature()).add(input.route()).add(input.idSuffix()));
+    return createFlowNode(hasher, inputs, links);
+  }
+
+  private FlowNode createFlowNode(Hasher hasher, List<FlowNode.Input> inputs, List<Flow.Link> links) {
     return new FlowNode(
         hasher.finishText(),
         node.nodeKey(),

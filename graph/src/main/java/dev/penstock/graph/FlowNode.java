@@ -97,25 +97,27 @@ public record FlowNode(
         .toList();
   }
 
+  public NodeLogic getLogic() {
+    return NodeLogic.of(logicJson);
+  }
+
+  /** Returns whether this version starts the stream of a junction that {@link #holdsRows}. */
+  public boolean isStreamRoot() {
+    return kind == NodeKind.JUNCTION && inputs.isEmpty();
+  }
+
   /** Returns whether the node has a {@code window} or a {@code sort}. */
   public boolean holdsRows() {
-    return hasStep("window") || hasStep("sort");
+    return kind == NodeKind.JUNCTION && getLogic().holdingStep() != null;
   }
 
   public boolean hasStep(String type) {
-    return streamSteps().anyMatch(step -> step.has(type));
+    return getLogic().stepTypes().contains(type);
   }
 
   /** Returns the {@code time} of the node's {@code window} or {@code sort}, if it has one. */
   public Optional<String> findHeldTimeField() {
-    return streamSteps()
-        .flatMap(step -> Stream.of("window", "sort").filter(step::has).map(step::path))
-        .map(step -> step.path("time").asString(""))
-        .findFirst();
-  }
-
-  private Stream<JsonNode> streamSteps() {
-    return GraphJson.MAPPER.readTree(logicJson).path("steps").valueStream();
+    return Optional.ofNullable(getLogic().holdingStep()).map(NodeLogic.HoldingStep::timeField);
   }
 
   /** Returns what this version shares with those that differ only upstream. */

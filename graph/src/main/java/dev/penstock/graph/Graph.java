@@ -3,6 +3,7 @@ package dev.penstock.graph;
 import dev.penstock.core.connector.Connectors;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -18,7 +19,7 @@ public final class Graph {
   /** The graph without nodes. */
   public static final Graph EMPTY =
       new Graph(
-          TreePMap.empty(), TreePMap.empty(), NameIndex.createEmpty(), NameIndex.createEmpty(), 0);
+          TreePMap.empty(), TreePMap.empty(), NameIndex.createEmpty(), NameIndex.createEmpty(), 0, TreePMap.empty());
 
   /** A node and its flows by ingestor key. */
   record Entry(GraphNode node, PSortedMap<Long, Flow> flows) {}
@@ -27,8 +28,9 @@ public final class Graph {
    * The result of applying a delta.
    *
    * @param flowChanges the flows of removed nodes, then the others with upstream before downstream
+   * @param streamChanges the same for {@link #getStreamFlows} and {@link #findStreamRoot}
    */
-  public record Transition(Graph graph, List<FlowChange> flowChanges) {}
+  public record Transition(Graph graph, List<FlowChange> flowChanges, List<FlowChange> streamChanges) {}
 
   /** One ingestor's records at the sinks in which they must have distinct ids. */
   record DeliveryKey(String scope, long ingestorKey) implements Comparable<DeliveryKey> {
@@ -72,12 +74,16 @@ public final class Graph {
   /** The emitters without an id suffix of their own. */
   final NameIndex<DeliveryKey> unsuffixedEmitters;
 
+  /** By node key. */
+  final PSortedMap<Long, StreamFlows> streams;
+
   Graph(
       PSortedMap<String, Entry> entries,
       PSortedMap<Long, String> nodeIdsByKey,
       NameIndex<String> consumers,
       NameIndex<DeliveryKey> unsuffixedEmitters,
-      int flowCount) {
+      int flowCount, PSortedMap<Long, StreamFlows> streams) {
+    this.streams = streams;
     this.flowCount = flowCount;
     this.entries = entries;
     this.nodeIdsByKey = nodeIdsByKey;
@@ -105,6 +111,14 @@ public final class Graph {
     return nodeId == null ? null : findNode(nodeId);
   }
 
+  GraphNode getNode(String nodeId) {
+    return Objects.requireNonNull(findNode(nodeId), nodeId);
+  }
+
+  GraphNode getNodeByKey(long nodeKey) {
+    return Objects.requireNonNull(findNodeByKey(nodeKey));
+  }
+
   /** Returns all nodes, sorted by id. */
   public List<GraphNode> getNodes() {
     return entries.values().stream().map(Entry::node).toList();
@@ -128,5 +142,42 @@ public final class Graph {
   public Map<Long, Flow> getFlows(String nodeId) {
     Entry entry = entries.get(nodeId);
     return entry == null ? TreePMap.empty() : entry.flows();
+  }
+
+  /**
+   * Returns the flows that the node's tasks execute, by stream key. A stream starts at an ingestor,
+   * or at a junction with a {@code window} or a {@code sort}.
+   */
+  public Map<Long, Flow> getStreamFlows(String nodeId) {
+    GraphNode node = findNode(nodeId);
+    return node == null ? Map.of() : getExecutedFlows(node.nodeKey()).inputs();
+  }
+
+  /** Returns the flow at which a junction's own stream starts, or null if it has none. */
+  public @Nullable Flow findStreamRoot(String nodeId) {
+    GraphNode node = findNode(nodeId);
+    return node == null ? null : getExecutedFlows(node.nodeKey()).root();
+  }
+
+  /** Returns whether the node exists, and is a junction with a {@code window} or a {@code sort}. */
+  public boolean startsStream(long nodeKey) {
+    StreamFlows flows = streams.get(nodeKey);
+    return flows != null && flows.root() != null;
+  }
+
+  List<GraphNode> listHoldingJunctions() {
+    return streams.entrySet().stream()
+        .filter(entry -> entry.getValue().root() != null)
+        .map(entry -> getNodeByKey(entry.getKey()))
+        .toList();
+  }
+
+  StreamFlows getExecutedFlows(long nodeKey) {
+    StreamFlows flows = streams.get(nodeKey);
+    return flows != null ? flows : new StreamFlows(getFlows(nodeIdsByKey.getOrDefault(nodeKey, "")), null);
+  }
+
+  Graph withStreams(PSortedMap<Long, StreamFlows> newStreams) {
+    return new Graph(entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount, newStreams);
   }
 }

@@ -69,20 +69,22 @@ public record GraphNode(
    * @param lineage null if the junction inherits nothing but {@code stateId}
    * @param priorLogicHashes for each part that an edit added, the hash of the logic before that
    *     edit
-   * @param formerBypassHashes see {@link FormerBypasses}; oldest first
+   * @param formerDestinationHashes for a window, the destinations that have stopped receiving the
+   *     records of one of its ingestors since its last split
+   * @param splitCount how often changes downstream have split the junction's windows
    */
   public record State(
       long stateId,
       Map<String, String> layouts,
       @Nullable StateLineage lineage,
       Map<String, Long> priorLogicHashes,
-      List<Long> formerBypassHashes) {
+      List<Long> formerDestinationHashes, long splitCount) {
     public State {
       lineage = StateLineage.NONE.equals(lineage) ? null : lineage;
     }
 
-    State withFormerBypassHashes(List<Long> hashes) {
-      return new State(stateId, layouts, lineage, priorLogicHashes, hashes);
+    State withSplits(long count, List<Long> hashes) {
+      return new State(stateId, layouts, lineage, priorLogicHashes, hashes, count);
     }
 
     StateLineage getLineage() {
@@ -98,6 +100,15 @@ public record GraphNode(
    *     suffix, because another emitter delivered their records to the destination first
    */
   public record Sink(String sinkJson, String destination, List<Long> suffixedIngestorKeys) {}
+
+  public NodeLogic getLogic() {
+    return NodeLogic.of(logicJson);
+  }
+
+  /** Returns whether the node has a {@code window} or a {@code sort}, and so starts a stream. */
+  public boolean holdsRows() {
+    return state != null && getLogic().holdingStep() != null;
+  }
 
   /** Returns the name of an ingestor's key field. */
   public String getKeyField() {

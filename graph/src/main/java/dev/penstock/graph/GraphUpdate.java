@@ -63,8 +63,8 @@ final class GraphUpdate {
       Map.Entry<GraphNode, Set<Long>> next = pending.pollFirstEntry();
       updateFlows(next.getKey(), next.getValue());
     }
-    return new Graph.Transition(
-        new Graph(entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount),
+    Graph graph = new Graph(entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount, oldGraph.streams);
+    return new StreamUpdate(oldGraph, graph).apply(
         delta.removedNodeIds().isEmpty() && replacedIds.isEmpty()
             ? List.copyOf(flowChanges)
             : joinRenamedFlows());
@@ -184,15 +184,7 @@ final class GraphUpdate {
     Flow flow = Objects.requireNonNull(newFlow == null ? oldFlow : newFlow);
     String nodeId = flow.getNode().nodeId();
     long ingestorKey = flow.getIngestorKey();
-    flowChanges.add(
-        new FlowChange(
-            ingestorKey,
-            flow.getIngestorId(),
-            flow.getNode().nodeKey(),
-            nodeId,
-            oldFlow == null ? null : oldFlow.getNode(),
-            newFlow == null ? null : newFlow.getNode(),
-            newFlow == null ? List.of() : newFlow.getInputLogKeys()));
+    flowChanges.add(Objects.requireNonNull(FlowChange.compareFlows(oldFlow, newFlow)));
     Graph.DeliveryKey oldKey =
         oldFlow == null ? null : findDeliveryKey(oldGraph.findNode(nodeId), ingestorKey);
     Graph.DeliveryKey newKey =

@@ -14,21 +14,6 @@ final class OverlapAnalysis {
   private record Pair(Flow.Link first, Flow.Link second) {}
 
   private final Map<Pair, Boolean> results = new HashMap<>();
-  private final long excludedKey;
-  private final Predicate<Flow> dropsRecords;
-
-  OverlapAnalysis() {
-    excludedKey = -1;
-    dropsRecords = _ -> false;
-  }
-
-  /**
-   * Ignores each pair of paths that divides at {@code sort}, and each path that drops its input.
-   */
-  OverlapAnalysis(Flow sort) {
-    excludedKey = sort.getNode().nodeKey();
-    dropsRecords = new SortFilters(sort)::dropsSortInput;
-  }
 
   /** Returns whether the element {@code index} of {@code links} overlaps another element. */
   boolean overlapsSibling(List<Flow.Link> links, int index) {
@@ -47,10 +32,7 @@ final class OverlapAnalysis {
 
   private boolean overlaps(Flow.Link first, Flow.Link second) {
     if (first.source().getNode().nodeKey() == second.source().getNode().nodeKey()) {
-      return first.source().getNode().nodeKey() != excludedKey
-          && (first.route() == null
-              || second.route() == null
-              || first.route().equals(second.route()));
+      return first.route() == null || second.route() == null || first.route().equals(second.route());
     }
     // Stepping back from the deeper node cannot skip a node that both paths contain.
     if (first.source().getDepth() < second.source().getDepth()) {
@@ -68,7 +50,6 @@ final class OverlapAnalysis {
         break;
       }
     }
-    found = found && !dropsRecords.test(first.source());
     results.put(pair, found);
     return found;
   }

@@ -6,10 +6,17 @@ import java.util.List;
 public sealed interface PlanResult {
   /**
    * A valid change. Only {@code delta} and {@code summary} need to be replicated: {@link
-   * Graph#apply} derives {@code graph} and {@code flowChanges} again.
+   * Graph#apply} derives {@code transition} again.
    */
-  record Plan(GraphDelta delta, PlanSummary summary, Graph graph, List<FlowChange> flowChanges)
-      implements PlanResult {}
+  record Plan(GraphDelta delta, PlanSummary summary, Graph.Transition transition) implements PlanResult {
+    public Graph graph() {
+      return transition.graph();
+    }
+
+    public List<FlowChange> flowChanges() {
+      return transition.flowChanges();
+    }
+  }
 
   /** An invalid change, with every problem found. */
   record Invalid(List<NodeProblem> problems) implements PlanResult {}

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param pipelines the pipelines of the gates' nodes
  * @param renames the old id of each renamed node by its new id. The diff removes one and adds the
  *     other, or replaces an id that passes to another node.
+ * @param streams the junctions whose own stream gets a barrier, upstream first
  */
 public record PlanSummary(
     String planHash,
@@ -24,11 +25,11 @@ public record PlanSummary(
     List<String> pipelines,
     List<Discard> discards,
     List<Windows> windows,
-    Map<String, String> renames) {
+    Map<String, String> renames, List<StreamChange> streams) {
   /** Creates the summary of a change that affects no state. */
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
-    this(planHash, diff, gates, pipelines, List.of(), List.of(), Map.of());
+    this(planHash, diff, gates, pipelines, List.of(), List.of(), Map.of(), List.of());
   }
 
   /** Returns the id after the change of each node that it renames, by its id before. */
@@ -88,10 +89,6 @@ public record PlanSummary(
    * @param stateNames such as {@code state.total}, {@code deduplicate} and {@code window.time}
    */
   public record Discard(String node, List<String> stateNames, Reason reason) {
-    public boolean hasWindow() {
-      return StateResolver.findWindowPart(stateNames) != null;
-    }
-
     /** Why the state ends. */
     public enum Reason {
       NODE_REMOVED,
@@ -102,20 +99,24 @@ public record PlanSummary(
     }
   }
 
-  /** What happens to open windows. */
+  /** What happens to open windows, or to the records in a sort. */
   public enum WindowEffect {
-    /** They are emitted at the change, marked partial. */
+    /** They end at the change, and are marked partial. */
     SPLIT,
     /** They stay open, and will reach other destinations than they would have. */
     REROUTE,
     /** They stay open, and will be emitted under the new revision. */
-    KEEP
+    KEEP,
+    /** A sort releases its records at the change. */
+    DRAIN,
+    /** A sort keeps its records, and will release each under its own revision. */
+    HOLD
   }
 
   /**
-   * The open windows that some ingestors have in one junction.
+   * The open windows or the held records of one junction.
    *
-   * @param emitters for {@code REROUTE}, those whose destination the windows lose or gain
+   * @param emitters the nodes whose sink or state the windows lose or gain
    * @param notifiesJunction whether the barriers address the junction also outside the scope.
    * @param keepsOrder whether a stateful step or a sink behind split windows continues
    */

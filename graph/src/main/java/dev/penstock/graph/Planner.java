@@ -32,11 +32,10 @@ public final class Planner {
   private final long revision;
   private final Map<String, Restoration> restorations;
   private final Map<String, String> removedTables;
-  private final Set<String> formerWindowIds;
 
   /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of(), Map.of(), Set.of());
+    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of(), Map.of());
   }
 
   private Planner(
@@ -45,9 +44,7 @@ public final class Planner {
       int featureLevel,
       long revision,
       Map<String, Restoration> restorations,
-      Map<String, String> removedTables,
-      Set<String> formerWindowIds) {
-    this.formerWindowIds = formerWindowIds;
+      Map<String, String> removedTables) {
     this.removedTables = removedTables;
     this.restorations = restorations;
     this.revision = revision;
@@ -59,7 +56,7 @@ public final class Planner {
   /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
   public Planner withFeatureLevel(int level) {
     return new Planner(
-        compiler, connectors, level, revision, restorations, removedTables, formerWindowIds);
+        compiler, connectors, level, revision, restorations, removedTables);
   }
 
   /** Returns a planner for the change that becomes {@code newRevision}. */
@@ -70,8 +67,7 @@ public final class Planner {
         featureLevel,
         newRevision,
         restorations,
-        removedTables,
-        formerWindowIds);
+        removedTables);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
@@ -82,8 +78,7 @@ public final class Planner {
         featureLevel,
         revision,
         newRestorations,
-        removedTables,
-        formerWindowIds);
+        removedTables);
   }
 
   /**
@@ -92,15 +87,7 @@ public final class Planner {
    */
   public Planner withRemovedTables(Map<String, String> jsonByNodeId) {
     return new Planner(
-        compiler, connectors, featureLevel, revision, restorations, jsonByNodeId, formerWindowIds);
-  }
-
-  /**
-   * Returns a planner that knows that earlier changes have discarded a window of {@code nodeIds}.
-   */
-  public Planner withFormerWindows(Set<String> nodeIds) {
-    return new Planner(
-        compiler, connectors, featureLevel, revision, restorations, removedTables, nodeIds);
+        compiler, connectors, featureLevel, revision, restorations, jsonByNodeId);
   }
 
   public int getFeatureLevel() {
@@ -169,7 +156,7 @@ public final class Planner {
                 || result.flowCount > GraphLimits.MAX_FLOW_COUNT
             ? null
             : new PlanResult.Plan(
-                earlier.delta(), earlier.summary(), result, earlier.flowChanges()));
+                earlier.delta(), earlier.summary(), new Graph.Transition(result, earlier.flowChanges(), earlier.transition().streamChanges())));
   }
 
   private PlanResult planOperations(
@@ -186,7 +173,7 @@ public final class Planner {
     StateRemovals removals = new StateRemovals(graph, edits, renames, restorations);
     StateResolver states =
         new StateResolver(
-            compiler, edits, removals, identitySeed, featureLevel, formerWindowIds, problems);
+            compiler, edits, removals, identitySeed, problems);
     NodeResolver nodes =
         new NodeResolver(
             compiler,
@@ -231,27 +218,16 @@ public final class Planner {
           redirected.isEmpty()
               ? graph
               : graph.apply(new GraphDelta(List.of(), List.of()).withUpserts(redirected)).graph();
-      StateEffects effects = new StateEffects(graph, redirectedGraph, transition.graph(), renames);
-      List<PlanSummary.Discard> discards = effects.findDiscards(delta);
-      Set<String> successorIds =
-          new WindowSuccessors(graph, transition.graph(), discards, formerWindowIds)
-              .findNodeIds(delta, renames);
-      if (!successorIds.isEmpty() && featureLevel >= VERSIONED_LOGIC_LEVEL) {
-        // A junction's lineage is resolved before its flows are known.
-        return withFormerWindows(Sets.union(formerWindowIds, successorIds))
-            .planOperations(graph, operations, identitySeed, rebased);
+      StateEffects effects = new StateEffects(graph, transition.graph(), renames);
+      WindowSplits splits =
+          new WindowSplits(graph, redirectedGraph, transition, states::keepsWindows, effects::isOnlyRenamed);
+      if (!splits.getAmendedNodes().isEmpty()) {
+        delta = delta.withUpserts(splits.getAmendedNodes());
+        transition = graph.apply(delta);
       }
-      List<PlanSummary.Windows> windows =
-          findWindowEffects(redirectedGraph, transition, edits, states, effects);
-      List<GraphNode> sorts =
-          featureLevel >= VERSIONED_LOGIC_LEVEL
-              ? new FormerBypasses(graph, delta, transition, redirected).updateSorts(windows)
-              : List.of();
+      StreamEffects streams = new StreamEffects(graph, transition, splits);
       return new PlanResult.Plan(
-          delta.withUpserts(sorts),
-          summarize(graph, delta, transition, discards, windows, renames),
-          transition.graph().apply(new GraphDelta(sorts, List.of())).graph(),
-          transition.flowChanges());
+          delta, summarize(graph, delta, effects.findDiscards(delta), streams, renames), transition);
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
     }
@@ -309,42 +285,17 @@ public final class Planner {
         List.of(new NodeProblem("", "", subject + " more than " + limit + " " + unit)));
   }
 
-  private List<PlanSummary.Windows> findWindowEffects(
-      Graph redirectedGraph,
-      Graph.Transition transition,
-      Edits edits,
-      StateResolver states,
-      StateEffects effects) {
-    boolean notifiesJunctions = featureLevel >= VERSIONED_LOGIC_LEVEL;
-    EndedWindows ended = new EndedWindows(redirectedGraph, transition.graph());
-    return effects.findWindowEffects(
-        transition.flowChanges(),
-        notifiesJunctions,
-        old -> states.keepsWindows(old, transition.graph()),
-        old ->
-            notifiesJunctions && !edits.keepsWindows()
-                ? ended.findEnding(old)
-                : EndedWindows.Ending.NONE);
-  }
-
   private static PlanSummary summarize(
       Graph graph,
       GraphDelta delta,
-      Graph.Transition transition,
-      List<PlanSummary.Discard> discards,
-      List<PlanSummary.Windows> windows,
+List<PlanSummary.Discard> discards, StreamEffects streams,
       Renames renames) {
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
             graph,
             delta,
             discards.stream().map(PlanSummary.Discard::node).collect(Collectors.toSet()));
-    Map<String, Set<String>> ingestorsByNode = new TreeMap<>();
-    for (FlowChange change : transition.flowChanges()) {
-      ingestorsByNode
-          .computeIfAbsent(change.nodeId(), _ -> new TreeSet<>())
-          .add(change.ingestorId());
-    }
+    List<PlanSummary.Windows> windows = streams.listWindowEffects();
     Hasher hasher = new Hasher().add(diff.size());
     for (PlanSummary.NodeDiff node : diff) {
       hasher.add(node.node()).add(node.action().name()).add(node.resetState() ? 1 : 0);
@@ -352,7 +303,7 @@ public final class Planner {
     }
     List<PlanSummary.Gate> gates = new ArrayList<>();
     Set<String> pipelines = new TreeSet<>();
-    ingestorsByNode.forEach((nodeId, ingestors) -> {
+    streams.getGates().forEach((nodeId, ingestors) -> {
       gates.add(new PlanSummary.Gate(nodeId, List.copyOf(ingestors)));
       pipelines.add(NodeIds.getPipeline(nodeId));
       hasher.add(nodeId).add(ingestors.size());
@@ -369,7 +320,7 @@ public final class Planner {
         List.copyOf(pipelines),
         discards,
         windows,
-        Collections.unmodifiableMap(renames.getOldIds()));
+        Collections.unmodifiableMap(renames.getOldIds()), streams.listStreamChanges());
   }
 
   private static List<PlanSummary.NodeDiff> computeDiff(

@@ -35,8 +35,6 @@ final class StateResolver {
   private final Edits edits;
   private final StateRemovals removals;
   private final long identitySeed;
-  private final int featureLevel;
-  private final Set<String> formerWindowIds;
   private final List<NodeProblem> problems;
 
   /** The edited junctions whose open windows cannot continue. */
@@ -47,11 +45,7 @@ final class StateResolver {
       Edits edits,
       StateRemovals removals,
       long identitySeed,
-      int featureLevel,
-      Set<String> formerWindowIds,
       List<NodeProblem> problems) {
-    this.formerWindowIds = formerWindowIds;
-    this.featureLevel = featureLevel;
     this.compiler = compiler;
     this.edits = edits;
     this.removals = removals;
@@ -75,7 +69,6 @@ final class StateResolver {
     checkWindowKeys(nodeId, layouts, keyFields);
     Map<String, Long> priorLogicHashes = removals.resolvePriorLogicHashes(nodeId, layouts.keySet());
     GraphNode.State oldState = old == null ? null : old.state();
-    boolean followsFormerWindow = followsFormerWindow(nodeId, layouts, oldState);
     if (old != null && oldState != null && !edits.forcesStateReset(nodeId)) {
       List<NodeProblem> conflicts =
           findConflicts(nodeId, oldState.layouts(), layouts, old.keyFields(), keyFields);
@@ -92,70 +85,28 @@ final class StateResolver {
                 resolveTableIds(nodeId, oldState, layouts),
                 encoding,
                 encoding != null && oldState.getLineage().inheritsWindowTable(),
-                followsFormerWindow);
+                oldState.getLineage().followsFormerWindow());
         return new GraphNode.State(
-            oldState.stateId(), layouts, lineage, priorLogicHashes, oldState.formerBypassHashes());
+            oldState.stateId(), layouts, lineage, priorLogicHashes, oldState.formerDestinationHashes(), oldState.splitCount());
       }
     }
     splitNodeIds.add(nodeId);
     return new GraphNode.State(
         createId(nodeId, "state", oldState == null ? 0 : oldState.stateId()),
         layouts,
-        old == null || Collections.disjoint(old.keyFields(), keyFields)
-            ? new StateLineage(Map.of(), null, false, followsFormerWindow)
-            : inheritWindowTable(
-                definition, inputSchema, expressionVersion, layouts, oldState, followsFormerWindow),
+        null,
         priorLogicHashes,
-        List.of());
+        List.of(), 0);
   }
 
-  /**
-   * Returns the lineage after a reset, if its windows must know which intervals have been emitted.
-   */
-  private StateLineage inheritWindowTable(
-      NodeDefinition definition,
-      Schema inputSchema,
-      int expressionVersion,
-      Map<String, String> layouts,
-      GraphNode.@Nullable State oldState,
-      boolean followsFormerWindow) {
-    String name = findWindowPart(layouts.keySet());
-    if (featureLevel < Planner.VERSIONED_LOGIC_LEVEL
-        || name == null
-        || oldState == null
-        || !oldState.layouts().containsKey(name)) {
-      return new StateLineage(Map.of(), null, false, followsFormerWindow);
-    }
-    return new StateLineage(
-        Map.of(name, oldState.getLineage().tableIds().getOrDefault(name, oldState.stateId())),
-        new WindowEncoding(
-            createId(definition.nodeId(), "window", oldState.stateId()),
-            compileWindow(definition.logicJson(), expressionVersion, inputSchema).recordFields()),
-        true,
-        followsFormerWindow);
+  /** Returns whether the open windows of {@code node}, which is in the new graph, stay open. */
+  boolean keepsWindows(GraphNode node) {
+    return isKeepRequested(node.logicJson()) && !splitNodeIds.contains(node.nodeId());
   }
 
-  /** Returns the part of a {@code window} step among the state parts {@code names}, or null. */
-  static @Nullable String findWindowPart(Collection<String> names) {
-    return names.stream().filter(name -> getStepKind(name).equals("window")).findAny().orElse(null);
-  }
-
-  private boolean followsFormerWindow(
-      String nodeId, Map<String, String> layouts, GraphNode.@Nullable State oldState) {
-    String name = findWindowPart(layouts.keySet());
-    String oldName = oldState == null ? null : findWindowPart(oldState.layouts().keySet());
-    if (featureLevel < Planner.VERSIONED_LOGIC_LEVEL || name == null) {
-      return false;
-    }
-    return (oldState != null && name.equals(oldName))
-        ? oldState.getLineage().followsFormerWindow()
-        : oldName != null || formerWindowIds.contains(nodeId);
-  }
-
-  /** Returns whether the open windows of {@code old} stay open if the change has them in scope. */
-  boolean keepsWindows(GraphNode old, Graph newGraph) {
-    GraphNode node = newGraph.findNodeByKey(old.nodeKey());
-    return edits.keepsWindows() && node != null && !splitNodeIds.contains(node.nodeId());
+  private boolean isKeepRequested(String logicJson) {
+    NodeLogic.HoldingStep step = NodeLogic.of(logicJson).holdingStep();
+    return step != null && !step.isSort() && (edits.keepsWindows() || step.keepsOnChange());
   }
 
   /**
@@ -292,8 +243,7 @@ final class StateResolver {
       return oldEncoding;
     }
     boolean hasWindow = layouts.containsValue(StateTable.WINDOW_LAYOUT);
-    if (hasWindow
-        && edits.keepsWindows()
+    if (isKeepRequested(definition.logicJson())
         && JunctionParser.findWindowSteps(old.logicJson())
             .equals(JunctionParser.findWindowSteps(definition.logicJson()))) {
       return inheritWindows(
@@ -351,7 +301,7 @@ final class StateResolver {
           "steps",
           "The open windows cannot be kept, because "
               + reason
-              + "; omit keepWindows to split them");
+              + "; omit keepWindows and onChange: keep to split them");
     }
     return new WindowEncoding(
         oldEncoding == null ? oldFormat.logicHash() : oldEncoding.logicHash(),

@@ -18,6 +18,7 @@ import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
+import dev.penstock.graph.SortBypasses;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
@@ -98,7 +99,6 @@ final class ChangePlanner {
             .withFeatureLevel(context.state.getFeatureLevel())
             .withRestorations(context.state.getHistory().findRestorations(request.operations()))
             .withRemovedTables(context.state.getHistory().findRemovedTables())
-            .withFormerWindows(context.state.getHistory().findFormerWindowIds())
             .withRevision(base.revision() + 1);
     Consumer<Outcome> onPlanned =
         outcome ->
@@ -179,7 +179,7 @@ final class ChangePlanner {
             rebase != null && plan.delta().equals(rebase.earlier().delta())
                 ? rebase.earlier().edit()
                 : GraphEdit.derive(
-                    graph, plan.delta(), new Graph.Transition(plan.graph(), plan.flowChanges()));
+                    graph, plan.delta(), plan.transition());
         yield new Planned(
             base.revision(),
             graph,
@@ -202,7 +202,7 @@ final class ChangePlanner {
     if (!conflicts.isEmpty()) {
       return conflicts.values().iterator().next();
     }
-    return request.requiresOrder() ? UnorderedSinkCheck.findConflict(graph, plan) : null;
+    return request.requiresOrder() ? SortBypasses.findConflict(graph, plan) : null;
   }
 
   static Refused createInvalid(List<NodeProblem> problems) {

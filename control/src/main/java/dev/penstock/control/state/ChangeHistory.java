@@ -128,23 +128,6 @@ public final class ChangeHistory {
     return latest;
   }
 
-  /** Returns the ids of the junctions whose window a retained change has discarded. */
-  public Set<String> findFormerWindowIds() {
-    Set<String> nodeIds = new HashSet<>();
-    for (ChangeRecord change : committed.values()) {
-      PlanSummary plan = Objects.requireNonNull(change.view().plan());
-      plan.discards().stream()
-          .filter(PlanSummary.Discard::hasWindow)
-          .forEach(discard -> nodeIds.add(discard.node()));
-      plan.renames()
-          .forEach((newId, oldId) -> {
-            if (nodeIds.contains(oldId)) {
-              nodeIds.add(newId);
-            }
-          });
-    }
-    return nodeIds;
-  }
 
   private Stream<PlanSummary.NodeDiff> streamDiffs(String nodeId) {
     return streamDiffs().filter(diff -> diff.node().equals(nodeId));

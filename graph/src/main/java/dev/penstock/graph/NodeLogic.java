@@ -1,0 +1,77 @@
+package dev.penstock.graph;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The structure of a node's {@code logicJson}.
+ *
+ * @param stepTypes a junction's step types in order, such as {@code filter}
+ * @param holdingStep its {@code window} or {@code sort}, if it has one
+ * @param format an emitter's format, or empty if the definition has none
+ */
+public record NodeLogic(List<String> stepTypes, @Nullable HoldingStep holdingStep, String format) {
+  /** The keys are compared by identity, and an entry lives as long as its node version. */
+  private static final LoadingCache<String, NodeLogic> CACHE =
+      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
+
+  /**
+   * A {@code window} or a {@code sort}.
+   *
+   * @param keepsOnChange whether it has {@code onChange: keep}
+   * @param properties the step's definition, which must not be modified
+   */
+  public record HoldingStep(
+      boolean isSort, String timeField, boolean keepsOnChange, JsonNode properties) {}
+
+  /** Parses each instance of {@code logicJson} once. */
+  public static NodeLogic of(String logicJson) {
+    return CACHE.getUnchecked(logicJson);
+  }
+
+  public boolean hasSort() {
+    return holdingStep != null && holdingStep.isSort;
+  }
+
+  public boolean hasWindow() {
+    return holdingStep != null && !holdingStep.isSort;
+  }
+
+  /** Returns whether a step is a {@code state} or a {@code deduplicate}. */
+  public boolean hasKeyedState() {
+    return findLastStateIndex() >= 0;
+  }
+
+  /** Returns whether a {@code state} or a {@code deduplicate} follows the holding step. */
+  boolean hasLaterState() {
+    return findLastStateIndex() > stepTypes.indexOf(hasSort() ? "sort" : "window");
+  }
+
+  private int findLastStateIndex() {
+    return Math.max(stepTypes.lastIndexOf("state"), stepTypes.lastIndexOf("deduplicate"));
+  }
+
+  private static NodeLogic parseLogic(String logicJson) {
+    JsonNode logic = GraphJson.MAPPER.readTree(logicJson);
+    HoldingStep holdingStep = null;
+    for (JsonNode step : logic.path("steps")) {
+      JsonNode properties = step.has("sort") ? step.get("sort") : step.get("window");
+      if (properties != null) {
+        holdingStep =
+            new HoldingStep(
+                step.has("sort"),
+                properties.path("time").asString(""),
+                properties.path("onChange").asString("").equals("keep"),
+                properties);
+      }
+    }
+    return new NodeLogic(
+        logic.path("steps").valueStream().flatMap(step -> step.propertyNames().stream()).toList(),
+        holdingStep,
+        logic.path("format").asString(""));
+  }
+}

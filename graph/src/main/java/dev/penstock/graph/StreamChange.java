@@ -1,0 +1,21 @@
+package dev.penstock.graph;
+
+import java.util.List;
+
+/**
+ * The barrier that a change puts into the stream of a junction with a {@code window} or a {@code
+ * sort}.
+ *
+ * @param node the junction's id before the change, or its new id if the change adds it
+ * @param inputKeys the keys of its old and new input streams that carry the barrier, ascending
+ */
+public record StreamChange(String node, long nodeKey, List<Long> inputKeys, Release release) {
+  /** What happens to the windows or records that the junction holds. */
+  public enum Release {
+    KEEP,
+    /** The open windows end, and their parts may follow the barrier. */
+    SPLIT,
+    /** Everything that the junction holds precedes the barrier. */
+    DRAIN
+  }
+}

@@ -1,0 +1,187 @@
+package dev.penstock.graph;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import dev.penstock.graph.PlanSummary.WindowEffect;
+import dev.penstock.graph.StreamChange.Release;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Decides which streams get a barrier in one change, and what their junctions release at it. */
+final class StreamEffects {
+  private final Graph oldGraph;
+  private final Graph graph;
+  private final WindowSplits splits;
+  private final Set<Long> ingestorKeys = new HashSet<>();
+
+  /** The streams of junctions that get a barrier, each with the inputs that carry it. */
+  private final Map<Long, List<Long>> inputKeysByStream = new LinkedHashMap<>();
+
+  private final Set<Long> visitedKeys = new HashSet<>();
+  private final Set<Long> drainedKeys = new HashSet<>();
+  private final Map<String, Set<String>> ingestorIdsByGate = new TreeMap<>();
+
+  StreamEffects(Graph oldGraph, Graph.Transition transition, WindowSplits splits) {
+    this.oldGraph = oldGraph;
+    this.splits = splits;
+    graph = transition.graph();
+    Map<Long, Set<Long>> ingestorKeysByNode = new HashMap<>();
+    for (FlowChange change : transition.flowChanges()) {
+      addGate(change.nodeId(), change.ingestorKey(), change.ingestorId());
+      if (graph.streams.containsKey(change.nodeKey())) {
+        ingestorKeysByNode.computeIfAbsent(change.nodeKey(), _ -> new HashSet<>()).add(change.ingestorKey());
+      }
+    }
+    List<FlowChange> changes =
+        transition.streamChanges().stream().filter(change -> isHolding(change.ingestorKey())).toList();
+    changes.forEach(change ->
+        addSiblingGates(change, ingestorKeysByNode.getOrDefault(change.nodeKey(), Set.of())));
+    changes.forEach(change -> addBarrier(change.ingestorKey()));
+    changes.forEach(this::addDrains);
+  }
+
+  /** Returns the announced scope: the ids of the ingestors, by node id. */
+  Map<String, Set<String>> getGates() {
+    return ingestorIdsByGate;
+  }
+
+  List<StreamChange> listStreamChanges() {
+    List<StreamChange> changes = new ArrayList<>();
+    inputKeysByStream.forEach((key, inputKeys) -> {
+      Graph version = oldGraph.findNodeByKey(key) == null ? graph : oldGraph;
+      changes.add(new StreamChange(version.getNodeByKey(key).nodeId(), key, inputKeys, getRelease(key)));
+    });
+    return List.copyOf(changes);
+  }
+
+  /** Returns the effects on the junctions that hold anything before the change. */
+  List<PlanSummary.Windows> listWindowEffects() {
+    return inputKeysByStream.keySet().stream()
+        .filter(oldGraph::startsStream)
+        .map(oldGraph::getNodeByKey)
+        .map(this::describeEffect)
+        .sorted(Comparator.comparing(PlanSummary.Windows::effect).thenComparing(PlanSummary.Windows::node))
+        .toList();
+  }
+
+  private PlanSummary.Windows describeEffect(GraphNode old) {
+    long key = old.nodeKey();
+    List<String> reroutedIds = splits.getReroutedIds(key);
+    WindowEffect effect;
+    if (splits.isSplit(key)) {
+      effect = WindowEffect.SPLIT;
+    } else if (getRelease(key) == Release.DRAIN) {
+      effect = WindowEffect.DRAIN;
+    } else if (old.getLogic().hasSort()) {
+      effect = WindowEffect.HOLD;
+    } else {
+      effect = reroutedIds.isEmpty() ? WindowEffect.KEEP : WindowEffect.REROUTE;
+    }
+    return new PlanSummary.Windows(
+        old.nodeId(), key, effect, List.copyOf(oldGraph.getFlows(old.nodeId()).keySet()), reroutedIds, false, false);
+  }
+
+  private Release getRelease(long key) {
+    if (!oldGraph.startsStream(key)
+        || (oldGraph.getNodeByKey(key).getLogic().hasWindow() && !splits.isSplit(key))) {
+      return Release.KEEP;
+    }
+    if (drainedKeys.contains(key)) {
+      return Release.DRAIN;
+    }
+    return splits.isSplit(key) ? Release.SPLIT : Release.KEEP;
+  }
+
+  private void addGate(String nodeId, long ingestorKey, String ingestorId) {
+    ingestorKeys.add(ingestorKey);
+    ingestorIdsByGate.computeIfAbsent(nodeId, _ -> new TreeSet<>()).add(ingestorId);
+  }
+
+  /** Announces a flow that changes although its logic is the same for each of its ingestors. */
+  private void addSiblingGates(FlowChange change, Set<Long> editedIngestorKeys) {
+    if (change.oldNode() == null || change.newNode() == null) {
+      return;
+    }
+    Map<Long, Flow> flows = graph.getFlows(graph.getNodeByKey(change.ingestorKey()).nodeId());
+    if (editedIngestorKeys.stream().noneMatch(flows::containsKey)) {
+      flows.forEach((key, flow) -> addGate(change.nodeId(), key, flow.getIngestorId()));
+    }
+  }
+
+  /** Adds the barriers on the way to the stream {@code key}, and returns whether it gets one. */
+  private boolean addBarrier(long key) {
+    if (!isHolding(key)) {
+      return ingestorKeys.contains(key);
+    }
+    if (visitedKeys.add(key)) {
+      List<Long> inputKeys = findInputKeys(key).stream().filter(inputKey -> !isReversed(inputKey, key) && addBarrier(inputKey)).toList();
+      if (!inputKeys.isEmpty()) {
+        inputKeysByStream.put(key, inputKeys);
+      }
+    }
+    return inputKeysByStream.containsKey(key);
+  }
+
+  /** Returns whether a new input is behind the junction in the old graph, and so awaits its barrier. */
+  private boolean isReversed(long inputKey, long key) {
+    return !oldGraph.getExecutedFlows(key).inputs().containsKey(inputKey)
+        && Iterables.contains(Traverser.<Long>forGraph(this::findInputKeys).breadthFirst(inputKey), key);
+  }
+
+  private void addDrains(FlowChange change) {
+    long key = change.ingestorKey();
+    if (!oldGraph.startsStream(key)) {
+      return;
+    }
+    FlowNode old = change.oldNode();
+    if (old != null && (old.isStreamRoot() ? needsDrain(old, change) : old.stateId() != 0)) {
+      drainedKeys.add(key);
+    }
+    // What an upstream junction holds must arrive before this one splits or tags its records anew.
+    if (splits.isSplit(key) || oldGraph.getNodeByKey(key).getLogic().hasSort()) {
+      drainInputs(key);
+    }
+  }
+
+  private void drainInputs(long key) {
+    for (long inputKey : oldGraph.getExecutedFlows(key).inputs().keySet()) {
+      if (oldGraph.startsStream(inputKey) && drainedKeys.add(inputKey)) {
+        drainInputs(inputKey);
+      }
+    }
+  }
+
+  /** Returns whether the junction's own steps cannot process what it holds after the barrier. */
+  private static boolean needsDrain(FlowNode old, FlowChange change) {
+    FlowNode node = change.newNode();
+    if (node == null || node.stateId() != old.stateId() || old.getLogic().hasLaterState()) {
+      return true;
+    }
+    NodeLogic.HoldingStep before = Objects.requireNonNull(old.getLogic().holdingStep());
+    NodeLogic.HoldingStep after = Objects.requireNonNull(node.getLogic().holdingStep());
+    return before.isSort() || after.isSort()
+        ? !before.equals(after)
+        : !before.timeField().equals(after.timeField());
+  }
+
+  private Set<Long> findInputKeys(long key) {
+    return new TreeSet<>(
+        Sets.union(
+            oldGraph.getExecutedFlows(key).inputs().keySet(),
+            graph.getExecutedFlows(key).inputs().keySet()));
+  }
+
+  private boolean isHolding(long key) {
+    return oldGraph.startsStream(key) || graph.startsStream(key);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.penstock.graph;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which junctions' open windows a change splits: those in scope, those that a destination
+ * leaves, and those that a destination joins which has had records of the same ingestor.
+ */
+final class WindowSplits {
+  private static final int MAX_FORMER_DESTINATION_COUNT = 1024;
+
+  private final Graph oldGraph;
+
+  /** {@code oldGraph} with the new sinks of the emitters whose backlog the change redirects. */
+  private final Graph redirectedGraph;
+
+  private final Graph graph;
+  private final Map<Set<Long>, Reach> reachesByIngestors = new HashMap<>();
+  private final Set<Long> splitKeys = new HashSet<>();
+  private final Map<Long, List<String>> reroutedIdsByKey = new TreeMap<>();
+  private final List<GraphNode> amendedNodes = new ArrayList<>();
+
+  /** The hashes of the destinations that some ingestors reach in the old graph, and of those that end. */
+  private record Reach(Set<Long> oldHashes, Set<Long> endedHashes) {}
+
+  private final List<FlowChange> flowChanges;
+
+  /**
+   * Decides the splits of {@code transition}.
+   *
+   * @param isKept tests whether the open windows of a junction of the new graph stay open
+   * @param hasSameRecords tests whether a flow is in scope only for a rename
+   */
+  WindowSplits(
+      Graph oldGraph,
+      Graph redirectedGraph,
+      Graph.Transition transition,
+      Predicate<GraphNode> isKept,
+      Predicate<FlowChange> hasSameRecords) {
+    this.oldGraph = oldGraph;
+    this.redirectedGraph = redirectedGraph;
+    graph = transition.graph();
+    flowChanges = transition.flowChanges();
+    Set<Long> ingestorKeys = new HashSet<>();
+    Set<Long> keysInScope = new HashSet<>();
+    for (FlowChange change : flowChanges) {
+      ingestorKeys.add(change.ingestorKey());
+      if (oldGraph.startsStream(change.nodeKey()) && !hasSameRecords.test(change)) {
+        keysInScope.add(change.nodeKey());
+      }
+    }
+    for (GraphNode old : oldGraph.listHoldingJunctions()) {
+      if (old.getLogic().hasWindow()
+          && !Collections.disjoint(oldGraph.getFlows(old.nodeId()).keySet(), ingestorKeys)) {
+        decideJunction(old, keysInScope.contains(old.nodeKey()), isKept);
+      }
+    }
+  }
+
+  boolean isSplit(long nodeKey) {
+    return splitKeys.contains(nodeKey);
+  }
+
+  /** Returns the nodes whose sink or state leaves or joins the junction. */
+  List<String> getReroutedIds(long nodeKey) {
+    return reroutedIdsByKey.getOrDefault(nodeKey, List.of());
+  }
+
+  /** Returns the junctions whose {@link GraphNode.State} must record the outcome. */
+  List<GraphNode> getAmendedNodes() {
+    return amendedNodes;
+  }
+
+  private void decideJunction(GraphNode old, boolean isInScope, Predicate<GraphNode> isKept) {
+    GraphNode node = graph.findNodeByKey(old.nodeKey());
+    if (node == null || !node.getLogic().hasWindow()) {
+      splitKeys.add(old.nodeKey());
+      return;
+    }
+    Map<String, GraphNode> before = findDestinations(oldGraph, old);
+    Map<String, GraphNode> after = findDestinations(graph, node);
+    List<GraphNode> leaving = subtract(findDestinations(redirectedGraph, old), after);
+    List<GraphNode> joining = subtract(after, before);
+    GraphNode.State state = Objects.requireNonNull(node.state());
+    Set<Long> formerHashes = new TreeSet<>(state.formerDestinationHashes());
+    Reach reach = reachesByIngestors.computeIfAbsent(oldGraph.getFlows(old.nodeId()).keySet(), this::findReach);
+    boolean repeatsRecords =
+        joining.stream()
+            .map(WindowSplits::hashDestination)
+            .anyMatch(hash ->
+                reach.oldHashes.contains(hash)
+                    || formerHashes.contains(hash)
+                    || formerHashes.size() >= MAX_FORMER_DESTINATION_COUNT);
+    long splitCount = state.splitCount();
+    if (!isKept.test(node) && (isInScope || !leaving.isEmpty() || repeatsRecords)) {
+      splitKeys.add(old.nodeKey());
+      formerHashes.clear();
+      // The count puts the junction's consumers in scope.
+      splitCount += isInScope ? 0 : 1;
+    } else {
+      formerHashes.addAll(reach.endedHashes);
+    }
+    reroutedIdsByKey.put(
+        old.nodeKey(),
+        Sets.union(Set.copyOf(leaving), Set.copyOf(joining)).stream()
+            .map(GraphNode::nodeId)
+            .distinct()
+            .sorted()
+            .toList());
+    GraphNode.State amended =
+        state.withSplits(splitCount, formerHashes.stream().limit(MAX_FORMER_DESTINATION_COUNT).toList());
+    if (!amended.equals(state)) {
+      amendedNodes.add(node.withState(amended));
+    }
+  }
+
+  private Reach findReach(Set<Long> ingestorKeys) {
+    List<String> ingestorIds =
+        ingestorKeys.stream().map(key -> oldGraph.getNodeByKey(key).nodeId()).toList();
+    Set<Long> endedHashes = new HashSet<>();
+    flowChanges.stream()
+        .filter(change -> ingestorKeys.contains(change.ingestorKey()) && endsDestination(change))
+        .map(FlowChange::nodeKey)
+        .distinct()
+        .forEach(key -> endedHashes.add(hashDestination(oldGraph.getNodeByKey(key))));
+    return new Reach(
+        Destinations.findReached(oldGraph, ingestorIds).values().stream()
+            .map(WindowSplits::hashDestination)
+            .collect(Collectors.toSet()),
+        endedHashes);
+  }
+
+  private static boolean endsDestination(FlowChange change) {
+    FlowNode old = change.oldNode();
+    return old != null
+        && (old.destination() != null || old.stateId() != 0)
+        && (change.newNode() == null
+            || !Objects.equals(old.destination(), change.newNode().destination()));
+  }
+
+  private static Map<String, GraphNode> findDestinations(Graph version, GraphNode junction) {
+    return Destinations.findReached(version, Destinations.listHeldConsumers(version, junction));
+  }
+
+  private static List<GraphNode> subtract(Map<String, GraphNode> first, Map<String, GraphNode> second) {
+    return first.entrySet().stream()
+        .filter(entry -> !second.containsKey(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Sinks in which ids must be distinct have equal hashes. */
+  private static long hashDestination(GraphNode node) {
+    return node.sink() == null
+        ? node.nodeKey()
+        : new Hasher().add(Graph.DeliveryKey.getScope(node.sink().destination())).finishLong();
+  }
+}
