@@ -53,7 +53,9 @@ public final class Flow {
   /** Returns the flow at which the stream of a junction with the flows {@code inputs} starts. */
   static Flow createRoot(FlowNode node, Collection<Flow> inputs) {
     Flow root = new Flow(node.nodeKey(), node.nodeId(), node, List.of());
-    root.keyFields = KeyTracing.findKeyFields(node, inputs.stream().flatMap(flow -> flow.links.stream()).toList());
+    root.keyFields =
+        KeyTracing.findKeyFields(
+            node, inputs.stream().flatMap(flow -> flow.links.stream()).toList());
     return root;
   }
 

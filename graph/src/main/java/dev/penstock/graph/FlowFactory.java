@@ -79,12 +79,15 @@ final class FlowFactory {
     return createFlow(links, suffixes);
   }
 
-  /** Returns the flow that arrives over {@code links}, each with its element of {@code suffixes}. */
+  /**
+   * Returns the flow that arrives over {@code links}, each with its element of {@code suffixes}.
+   */
   Flow createFlow(List<Flow.Link> links, List<String> suffixes) {
     List<FlowNode.Input> inputs = new ArrayList<>();
     for (int i = 0; i < links.size(); i++) {
       Flow.Link link = links.get(i);
-      inputs.add(new FlowNode.Input(link.source().getNode().signature(), link.route(), suffixes.get(i)));
+      inputs.add(
+          new FlowNode.Input(link.source().getNode().signature(), link.route(), suffixes.get(i)));
     }
     Flow first = links.getFirst().source();
     return new Flow(
@@ -93,7 +96,8 @@ final class FlowFactory {
 
   /** Returns the start of the junction's own stream, which changes with each of {@code inputs}. */
   Flow createRoot(Collection<Flow> inputs) {
-    Hasher hasher = new Hasher().add(versionHash).add(Objects.requireNonNull(node.state()).splitCount());
+    Hasher hasher =
+        new Hasher().add(versionHash).add(Objects.requireNonNull(node.state()).splitCount());
     inputs.forEach(input -> hasher.add(input.getNode().signature()));
     return Flow.createRoot(createFlowNode(hasher, List.of(), List.of()), inputs);
   }
@@ -105,7 +109,8 @@ final class FlowFactory {
     return createFlowNode(hasher, inputs, links);
   }
 
-  private FlowNode createFlowNode(Hasher hasher, List<FlowNode.Input> inputs, List<Flow.Link> links) {
+  private FlowNode createFlowNode(
+      Hasher hasher, List<FlowNode.Input> inputs, List<Flow.Link> links) {
     return new FlowNode(
         hasher.finishText(),
         node.nodeKey(),

@@ -4,9 +4,7 @@ import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * One version of one node as one ingestor's records pass through it. Immutable and addressed by its

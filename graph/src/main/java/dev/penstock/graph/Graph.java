@@ -19,7 +19,12 @@ public final class Graph {
   /** The graph without nodes. */
   public static final Graph EMPTY =
       new Graph(
-          TreePMap.empty(), TreePMap.empty(), NameIndex.createEmpty(), NameIndex.createEmpty(), 0, TreePMap.empty());
+          TreePMap.empty(),
+          TreePMap.empty(),
+          NameIndex.createEmpty(),
+          NameIndex.createEmpty(),
+          0,
+          TreePMap.empty());
 
   /** A node and its flows by ingestor key. */
   record Entry(GraphNode node, PSortedMap<Long, Flow> flows) {}
@@ -30,7 +35,8 @@ public final class Graph {
    * @param flowChanges the flows of removed nodes, then the others with upstream before downstream
    * @param streamChanges the same for {@link #getStreamFlows} and {@link #findStreamRoot}
    */
-  public record Transition(Graph graph, List<FlowChange> flowChanges, List<FlowChange> streamChanges) {}
+  public record Transition(
+      Graph graph, List<FlowChange> flowChanges, List<FlowChange> streamChanges) {}
 
   /** One ingestor's records at the sinks in which they must have distinct ids. */
   record DeliveryKey(String scope, long ingestorKey) implements Comparable<DeliveryKey> {
@@ -82,7 +88,8 @@ public final class Graph {
       PSortedMap<Long, String> nodeIdsByKey,
       NameIndex<String> consumers,
       NameIndex<DeliveryKey> unsuffixedEmitters,
-      int flowCount, PSortedMap<Long, StreamFlows> streams) {
+      int flowCount,
+      PSortedMap<Long, StreamFlows> streams) {
     this.streams = streams;
     this.flowCount = flowCount;
     this.entries = entries;
@@ -174,7 +181,9 @@ public final class Graph {
 
   StreamFlows getExecutedFlows(long nodeKey) {
     StreamFlows flows = streams.get(nodeKey);
-    return flows != null ? flows : new StreamFlows(getFlows(nodeIdsByKey.getOrDefault(nodeKey, "")), null);
+    return flows != null
+        ? flows
+        : new StreamFlows(getFlows(nodeIdsByKey.getOrDefault(nodeKey, "")), null);
   }
 
   Graph withStreams(PSortedMap<Long, StreamFlows> newStreams) {

@@ -78,7 +78,8 @@ public record GraphNode(
       Map<String, String> layouts,
       @Nullable StateLineage lineage,
       Map<String, Long> priorLogicHashes,
-      List<Long> formerDestinationHashes, long splitCount) {
+      List<Long> formerDestinationHashes,
+      long splitCount) {
     public State {
       lineage = StateLineage.NONE.equals(lineage) ? null : lineage;
     }

@@ -63,11 +63,14 @@ final class GraphUpdate {
       Map.Entry<GraphNode, Set<Long>> next = pending.pollFirstEntry();
       updateFlows(next.getKey(), next.getValue());
     }
-    Graph graph = new Graph(entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount, oldGraph.streams);
-    return new StreamUpdate(oldGraph, graph).apply(
-        delta.removedNodeIds().isEmpty() && replacedIds.isEmpty()
-            ? List.copyOf(flowChanges)
-            : joinRenamedFlows());
+    Graph graph =
+        new Graph(
+            entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount, oldGraph.streams);
+    return new StreamUpdate(oldGraph, graph)
+        .apply(
+            delta.removedNodeIds().isEmpty() && replacedIds.isEmpty()
+                ? List.copyOf(flowChanges)
+                : joinRenamedFlows());
   }
 
   private boolean isReplacement(GraphNode node) {

@@ -51,7 +51,7 @@ public record NodeLogic(List<String> stepTypes, @Nullable HoldingStep holdingSte
     return findLastStateIndex() > stepTypes.indexOf(hasSort() ? "sort" : "window");
   }
 
-  private int findLastStateIndex() {
+  int findLastStateIndex() {
     return Math.max(stepTypes.lastIndexOf("state"), stepTypes.lastIndexOf("deduplicate"));
   }
 

@@ -3,7 +3,6 @@ package dev.penstock.graph;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * Decides whether copies of one record can travel over two edges of one ingestor's flows. They can
@@ -32,7 +31,9 @@ final class OverlapAnalysis {
 
   private boolean overlaps(Flow.Link first, Flow.Link second) {
     if (first.source().getNode().nodeKey() == second.source().getNode().nodeKey()) {
-      return first.route() == null || second.route() == null || first.route().equals(second.route());
+      return first.route() == null
+          || second.route() == null
+          || first.route().equals(second.route());
     }
     // Stepping back from the deeper node cannot skip a node that both paths contain.
     if (first.source().getDepth() < second.source().getDepth()) {

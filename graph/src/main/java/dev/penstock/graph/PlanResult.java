@@ -8,7 +8,8 @@ public sealed interface PlanResult {
    * A valid change. Only {@code delta} and {@code summary} need to be replicated: {@link
    * Graph#apply} derives {@code transition} again.
    */
-  record Plan(GraphDelta delta, PlanSummary summary, Graph.Transition transition) implements PlanResult {
+  record Plan(GraphDelta delta, PlanSummary summary, Graph.Transition transition)
+      implements PlanResult {
     public Graph graph() {
       return transition.graph();
     }

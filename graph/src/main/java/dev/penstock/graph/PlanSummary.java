@@ -25,11 +25,13 @@ public record PlanSummary(
     List<String> pipelines,
     List<Discard> discards,
     List<Windows> windows,
-    Map<String, String> renames, List<StreamChange> streams) {
+    Map<String, String> renames,
+    List<StreamChange> streams,
+    List<KeyMove> keyMoves) {
   /** Creates the summary of a change that affects no state. */
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
-    this(planHash, diff, gates, pipelines, List.of(), List.of(), Map.of(), List.of());
+    this(planHash, diff, gates, pipelines, List.of(), List.of(), Map.of(), List.of(), List.of());
   }
 
   /** Returns the id after the change of each node that it renames, by its id before. */
@@ -98,6 +100,9 @@ public record PlanSummary(
       RESET
     }
   }
+
+  /** Keys can move from one junction to another, and leave their state behind. */
+  public record KeyMove(String fromNode, String toNode) {}
 
   /** What happens to open windows, or to the records in a sort. */
   public enum WindowEffect {

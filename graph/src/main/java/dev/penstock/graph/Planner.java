@@ -1,6 +1,5 @@
 package dev.penstock.graph;
 
-import com.google.common.collect.Sets;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.operator.WorkMeter;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -55,30 +53,19 @@ public final class Planner {
 
   /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
   public Planner withFeatureLevel(int level) {
-    return new Planner(
-        compiler, connectors, level, revision, restorations, removedTables);
+    return new Planner(compiler, connectors, level, revision, restorations, removedTables);
   }
 
   /** Returns a planner for the change that becomes {@code newRevision}. */
   public Planner withRevision(long newRevision) {
     return new Planner(
-        compiler,
-        connectors,
-        featureLevel,
-        newRevision,
-        restorations,
-        removedTables);
+        compiler, connectors, featureLevel, newRevision, restorations, removedTables);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
     return new Planner(
-        compiler,
-        connectors,
-        featureLevel,
-        revision,
-        newRestorations,
-        removedTables);
+        compiler, connectors, featureLevel, revision, newRestorations, removedTables);
   }
 
   /**
@@ -86,8 +73,7 @@ public final class Planner {
    * FormerFields#describeRemovals}.
    */
   public Planner withRemovedTables(Map<String, String> jsonByNodeId) {
-    return new Planner(
-        compiler, connectors, featureLevel, revision, restorations, jsonByNodeId);
+    return new Planner(compiler, connectors, featureLevel, revision, restorations, jsonByNodeId);
   }
 
   public int getFeatureLevel() {
@@ -156,7 +142,10 @@ public final class Planner {
                 || result.flowCount > GraphLimits.MAX_FLOW_COUNT
             ? null
             : new PlanResult.Plan(
-                earlier.delta(), earlier.summary(), new Graph.Transition(result, earlier.flowChanges(), earlier.transition().streamChanges())));
+                earlier.delta(),
+                earlier.summary(),
+                new Graph.Transition(
+                    result, earlier.flowChanges(), earlier.transition().streamChanges())));
   }
 
   private PlanResult planOperations(
@@ -171,9 +160,7 @@ public final class Planner {
     Edits edits = new Edits(graph, operations, problems);
     Renames renames = new Renames(graph);
     StateRemovals removals = new StateRemovals(graph, edits, renames, restorations);
-    StateResolver states =
-        new StateResolver(
-            compiler, edits, removals, identitySeed, problems);
+    StateResolver states = new StateResolver(compiler, edits, removals, identitySeed, problems);
     NodeResolver nodes =
         new NodeResolver(
             compiler,
@@ -220,14 +207,23 @@ public final class Planner {
               : graph.apply(new GraphDelta(List.of(), List.of()).withUpserts(redirected)).graph();
       StateEffects effects = new StateEffects(graph, transition.graph(), renames);
       WindowSplits splits =
-          new WindowSplits(graph, redirectedGraph, transition, states::keepsWindows, effects::isOnlyRenamed);
+          new WindowSplits(
+              graph, redirectedGraph, transition, states::keepsWindows, effects::isOnlyRenamed);
       if (!splits.getAmendedNodes().isEmpty()) {
         delta = delta.withUpserts(splits.getAmendedNodes());
         transition = graph.apply(delta);
       }
       StreamEffects streams = new StreamEffects(graph, transition, splits);
       return new PlanResult.Plan(
-          delta, summarize(graph, delta, effects.findDiscards(delta), streams, renames), transition);
+          delta,
+          summarize(
+              graph,
+              delta,
+              effects.findDiscards(delta),
+              streams,
+              new KeyMoves(graph, transition.graph()).findMoves(transition.flowChanges()),
+              renames),
+          transition);
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
     }
@@ -288,7 +284,9 @@ public final class Planner {
   private static PlanSummary summarize(
       Graph graph,
       GraphDelta delta,
-List<PlanSummary.Discard> discards, StreamEffects streams,
+      List<PlanSummary.Discard> discards,
+      StreamEffects streams,
+      List<PlanSummary.KeyMove> keyMoves,
       Renames renames) {
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
@@ -303,12 +301,14 @@ List<PlanSummary.Discard> discards, StreamEffects streams,
     }
     List<PlanSummary.Gate> gates = new ArrayList<>();
     Set<String> pipelines = new TreeSet<>();
-    streams.getGates().forEach((nodeId, ingestors) -> {
-      gates.add(new PlanSummary.Gate(nodeId, List.copyOf(ingestors)));
-      pipelines.add(NodeIds.getPipeline(nodeId));
-      hasher.add(nodeId).add(ingestors.size());
-      ingestors.forEach(hasher::add);
-    });
+    streams
+        .getGates()
+        .forEach((nodeId, ingestors) -> {
+          gates.add(new PlanSummary.Gate(nodeId, List.copyOf(ingestors)));
+          pipelines.add(NodeIds.getPipeline(nodeId));
+          hasher.add(nodeId).add(ingestors.size());
+          ingestors.forEach(hasher::add);
+        });
     for (PlanSummary.Windows entry : windows) {
       hasher.add(entry.node()).add(entry.effect().name());
       entry.emitters().forEach(hasher::add);
@@ -320,7 +320,9 @@ List<PlanSummary.Discard> discards, StreamEffects streams,
         List.copyOf(pipelines),
         discards,
         windows,
-        Collections.unmodifiableMap(renames.getOldIds()), streams.listStreamChanges());
+        Collections.unmodifiableMap(renames.getOldIds()),
+        streams.listStreamChanges(),
+        keyMoves);
   }
 
   private static List<PlanSummary.NodeDiff> computeDiff(

@@ -49,18 +49,25 @@ public final class SortBypasses {
                 Traverser.<GraphNode>forGraph(node ->
                         node.getLogic().hasWindow()
                             ? List.of()
-                            : node.inputs().stream().map(edge -> graph.getNode(edge.nodeId())).toList())
+                            : node.inputs().stream()
+                                .map(edge -> graph.getNode(edge.nodeId()))
+                                .toList())
                     .breadthFirst(sort))
             .filter(node -> node.inputs().isEmpty() || node.getLogic().hasWindow())
             .flatMap(origin -> graph.getConsumerIds(origin.nodeId()).stream())
             .toList();
     Map<String, GraphNode> around =
         Destinations.findReached(
-            graph, startIds, node -> node.nodeKey() != sort.nodeKey() && !node.getLogic().hasWindow());
+            graph,
+            startIds,
+            node -> node.nodeKey() != sort.nodeKey() && !node.getLogic().hasWindow());
     around
         .keySet()
         .retainAll(
-            Destinations.findReached(graph, graph.getConsumerIds(sort.nodeId()), node -> !node.getLogic().hasWindow())
+            Destinations.findReached(
+                    graph,
+                    graph.getConsumerIds(sort.nodeId()),
+                    node -> !node.getLogic().hasWindow())
                 .keySet());
     return around;
   }

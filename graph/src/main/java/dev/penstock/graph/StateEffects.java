@@ -1,24 +1,12 @@
 package dev.penstock.graph;
 
-import com.google.common.collect.Sets;
 import dev.penstock.graph.PlanSummary.Discard;
-import dev.penstock.graph.PlanSummary.WindowEffect;
-import dev.penstock.graph.PlanSummary.Windows;
-import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the state that a valid change ends, and the flows that it only renames. Used once. */

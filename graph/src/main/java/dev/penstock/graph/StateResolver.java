@@ -10,7 +10,6 @@ import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.operator.step.JunctionParser;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,7 +86,12 @@ final class StateResolver {
                 encoding != null && oldState.getLineage().inheritsWindowTable(),
                 oldState.getLineage().followsFormerWindow());
         return new GraphNode.State(
-            oldState.stateId(), layouts, lineage, priorLogicHashes, oldState.formerDestinationHashes(), oldState.splitCount());
+            oldState.stateId(),
+            layouts,
+            lineage,
+            priorLogicHashes,
+            oldState.formerDestinationHashes(),
+            oldState.splitCount());
       }
     }
     splitNodeIds.add(nodeId);
@@ -96,7 +100,8 @@ final class StateResolver {
         layouts,
         null,
         priorLogicHashes,
-        List.of(), 0);
+        List.of(),
+        0);
   }
 
   /** Returns whether the open windows of {@code node}, which is in the new graph, stay open. */

@@ -39,11 +39,15 @@ final class StreamEffects {
     for (FlowChange change : transition.flowChanges()) {
       addGate(change.nodeId(), change.ingestorKey(), change.ingestorId());
       if (graph.streams.containsKey(change.nodeKey())) {
-        ingestorKeysByNode.computeIfAbsent(change.nodeKey(), _ -> new HashSet<>()).add(change.ingestorKey());
+        ingestorKeysByNode
+            .computeIfAbsent(change.nodeKey(), _ -> new HashSet<>())
+            .add(change.ingestorKey());
       }
     }
     List<FlowChange> changes =
-        transition.streamChanges().stream().filter(change -> isHolding(change.ingestorKey())).toList();
+        transition.streamChanges().stream()
+            .filter(change -> isHolding(change.ingestorKey()))
+            .toList();
     changes.forEach(change ->
         addSiblingGates(change, ingestorKeysByNode.getOrDefault(change.nodeKey(), Set.of())));
     changes.forEach(change -> addBarrier(change.ingestorKey()));
@@ -59,7 +63,8 @@ final class StreamEffects {
     List<StreamChange> changes = new ArrayList<>();
     inputKeysByStream.forEach((key, inputKeys) -> {
       Graph version = oldGraph.findNodeByKey(key) == null ? graph : oldGraph;
-      changes.add(new StreamChange(version.getNodeByKey(key).nodeId(), key, inputKeys, getRelease(key)));
+      changes.add(
+          new StreamChange(version.getNodeByKey(key).nodeId(), key, inputKeys, getRelease(key)));
     });
     return List.copyOf(changes);
   }
@@ -70,7 +75,9 @@ final class StreamEffects {
         .filter(oldGraph::startsStream)
         .map(oldGraph::getNodeByKey)
         .map(this::describeEffect)
-        .sorted(Comparator.comparing(PlanSummary.Windows::effect).thenComparing(PlanSummary.Windows::node))
+        .sorted(
+            Comparator.comparing(PlanSummary.Windows::effect)
+                .thenComparing(PlanSummary.Windows::node))
         .toList();
   }
 
@@ -88,7 +95,13 @@ final class StreamEffects {
       effect = reroutedIds.isEmpty() ? WindowEffect.KEEP : WindowEffect.REROUTE;
     }
     return new PlanSummary.Windows(
-        old.nodeId(), key, effect, List.copyOf(oldGraph.getFlows(old.nodeId()).keySet()), reroutedIds, false, false);
+        old.nodeId(),
+        key,
+        effect,
+        List.copyOf(oldGraph.getFlows(old.nodeId()).keySet()),
+        reroutedIds,
+        false,
+        false);
   }
 
   private Release getRelease(long key) {
@@ -124,7 +137,10 @@ final class StreamEffects {
       return ingestorKeys.contains(key);
     }
     if (visitedKeys.add(key)) {
-      List<Long> inputKeys = findInputKeys(key).stream().filter(inputKey -> !isReversed(inputKey, key) && addBarrier(inputKey)).toList();
+      List<Long> inputKeys =
+          findInputKeys(key).stream()
+              .filter(inputKey -> !isReversed(inputKey, key) && addBarrier(inputKey))
+              .toList();
       if (!inputKeys.isEmpty()) {
         inputKeysByStream.put(key, inputKeys);
       }
@@ -132,10 +148,13 @@ final class StreamEffects {
     return inputKeysByStream.containsKey(key);
   }
 
-  /** Returns whether a new input is behind the junction in the old graph, and so awaits its barrier. */
+  /**
+   * Returns whether a new input is behind the junction in the old graph, and so awaits its barrier.
+   */
   private boolean isReversed(long inputKey, long key) {
     return !oldGraph.getExecutedFlows(key).inputs().containsKey(inputKey)
-        && Iterables.contains(Traverser.<Long>forGraph(this::findInputKeys).breadthFirst(inputKey), key);
+        && Iterables.contains(
+            Traverser.<Long>forGraph(this::findInputKeys).breadthFirst(inputKey), key);
   }
 
   private void addDrains(FlowChange change) {

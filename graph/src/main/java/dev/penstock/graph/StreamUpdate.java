@@ -86,12 +86,15 @@ final class StreamUpdate {
     Map<Long, List<String>> suffixes = new TreeMap<>();
     Map<String, Map<Long, String>> suffixesByEdge = collectSuffixes(node);
     for (GraphNode.Edge edge : node.inputs()) {
-      Map<Long, String> edgeSuffixes = suffixesByEdge.getOrDefault(edge.formatReference(), Map.of());
+      Map<Long, String> edgeSuffixes =
+          suffixesByEdge.getOrDefault(edge.formatReference(), Map.of());
       graph
           .getExecutedFlows(graph.getNode(edge.nodeId()).nodeKey())
           .getOutputs()
           .forEach((key, source) -> {
-            links.computeIfAbsent(key, _ -> new ArrayList<>()).add(new Flow.Link(source, edge.route()));
+            links
+                .computeIfAbsent(key, _ -> new ArrayList<>())
+                .add(new Flow.Link(source, edge.route()));
             suffixes
                 .computeIfAbsent(key, _ -> new ArrayList<>())
                 .add(joinSuffixes(edgeSuffixes, source.getIngestorId()));
@@ -100,7 +103,8 @@ final class StreamUpdate {
     FlowFactory factory = new FlowFactory(node, new OverlapAnalysis());
     Map<Long, Flow> inputs = new TreeMap<>();
     links.forEach((key, streamLinks) ->
-        inputs.put(key, factory.createFlow(streamLinks, Objects.requireNonNull(suffixes.get(key)))));
+        inputs.put(
+            key, factory.createFlow(streamLinks, Objects.requireNonNull(suffixes.get(key)))));
     return new StreamFlows(
         Collections.unmodifiableMap(inputs),
         node.holdsRows() ? factory.createRoot(inputs.values()) : null);
@@ -109,16 +113,21 @@ final class StreamUpdate {
   /** Returns the id suffixes that are not empty, by input and then by ingestor key. */
   private Map<String, Map<Long, String>> collectSuffixes(GraphNode node) {
     Map<String, Map<Long, String>> suffixes = new TreeMap<>();
-    graph.getFlows(node.nodeId()).forEach((ingestorKey, flow) -> {
-      for (int index = 0; index < flow.getLinks().size(); index++) {
-        Flow.Link link = flow.getLinks().get(index);
-        String suffix = flow.getNode().inputs().get(index).idSuffix();
-        if (!suffix.isEmpty()) {
-          GraphNode.Edge edge = new GraphNode.Edge(link.source().getNode().nodeId(), link.route());
-          suffixes.computeIfAbsent(edge.formatReference(), _ -> new TreeMap<>()).put(ingestorKey, suffix);
-        }
-      }
-    });
+    graph
+        .getFlows(node.nodeId())
+        .forEach((ingestorKey, flow) -> {
+          for (int index = 0; index < flow.getLinks().size(); index++) {
+            Flow.Link link = flow.getLinks().get(index);
+            String suffix = flow.getNode().inputs().get(index).idSuffix();
+            if (!suffix.isEmpty()) {
+              GraphNode.Edge edge =
+                  new GraphNode.Edge(link.source().getNode().nodeId(), link.route());
+              suffixes
+                  .computeIfAbsent(edge.formatReference(), _ -> new TreeMap<>())
+                  .put(ingestorKey, suffix);
+            }
+          }
+        });
     return suffixes;
   }
 
@@ -126,7 +135,10 @@ final class StreamUpdate {
   private String joinSuffixes(Map<Long, String> suffixesByIngestor, String streamId) {
     Set<String> suffixes = new TreeSet<>();
     if (!suffixesByIngestor.isEmpty()) {
-      graph.getFlows(streamId).keySet().forEach(key -> suffixes.add(suffixesByIngestor.getOrDefault(key, "")));
+      graph
+          .getFlows(streamId)
+          .keySet()
+          .forEach(key -> suffixes.add(suffixesByIngestor.getOrDefault(key, "")));
     }
     return String.join("", suffixes);
   }

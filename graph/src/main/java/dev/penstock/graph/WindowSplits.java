@@ -32,7 +32,10 @@ final class WindowSplits {
   private final Map<Long, List<String>> reroutedIdsByKey = new TreeMap<>();
   private final List<GraphNode> amendedNodes = new ArrayList<>();
 
-  /** The hashes of the destinations that some ingestors reach in the old graph, and of those that end. */
+  /**
+   * The hashes of the destinations that some ingestors reach in the old graph, and of those that
+   * end.
+   */
   private record Reach(Set<Long> oldHashes, Set<Long> endedHashes) {}
 
   private final List<FlowChange> flowChanges;
@@ -95,7 +98,9 @@ final class WindowSplits {
     List<GraphNode> joining = subtract(after, before);
     GraphNode.State state = Objects.requireNonNull(node.state());
     Set<Long> formerHashes = new TreeSet<>(state.formerDestinationHashes());
-    Reach reach = reachesByIngestors.computeIfAbsent(oldGraph.getFlows(old.nodeId()).keySet(), this::findReach);
+    Reach reach =
+        reachesByIngestors.computeIfAbsent(
+            oldGraph.getFlows(old.nodeId()).keySet(), this::findReach);
     boolean repeatsRecords =
         joining.stream()
             .map(WindowSplits::hashDestination)
@@ -120,7 +125,8 @@ final class WindowSplits {
             .sorted()
             .toList());
     GraphNode.State amended =
-        state.withSplits(splitCount, formerHashes.stream().limit(MAX_FORMER_DESTINATION_COUNT).toList());
+        state.withSplits(
+            splitCount, formerHashes.stream().limit(MAX_FORMER_DESTINATION_COUNT).toList());
     if (!amended.equals(state)) {
       amendedNodes.add(node.withState(amended));
     }
@@ -154,7 +160,8 @@ final class WindowSplits {
     return Destinations.findReached(version, Destinations.listHeldConsumers(version, junction));
   }
 
-  private static List<GraphNode> subtract(Map<String, GraphNode> first, Map<String, GraphNode> second) {
+  private static List<GraphNode> subtract(
+      Map<String, GraphNode> first, Map<String, GraphNode> second) {
     return first.entrySet().stream()
         .filter(entry -> !second.containsKey(entry.getKey()))
         .map(Map.Entry::getValue)

@@ -178,8 +178,7 @@ final class ChangePlanner {
         GraphEdit edit =
             rebase != null && plan.delta().equals(rebase.earlier().delta())
                 ? rebase.earlier().edit()
-                : GraphEdit.derive(
-                    graph, plan.delta(), plan.transition());
+                : GraphEdit.derive(graph, plan.delta(), plan.transition());
         yield new Planned(
             base.revision(),
             graph,

@@ -128,7 +128,6 @@ public final class ChangeHistory {
     return latest;
   }
 
-
   private Stream<PlanSummary.NodeDiff> streamDiffs(String nodeId) {
     return streamDiffs().filter(diff -> diff.node().equals(nodeId));
   }

@@ -91,7 +91,9 @@ class ChangeEndpointsTest {
                     List.of(),
                     false,
                     false)),
-            Map.of());
+            Map.of(),
+            List.of(),
+            List.of());
     List<TableUsage> tables =
         List.of(
             new TableUsage("1/state.n/int", 7, Map.of()),
