@@ -4,7 +4,6 @@ import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -117,8 +116,7 @@ final class AssignmentRules {
 
   private boolean reconcileLog(Draft draft, Assignment log) {
     String primary = log.primary();
-    if (state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
-        && log.members().replicas().stream().allMatch(server -> state.getServer(server).lost())
+    if (log.members().replicas().stream().allMatch(server -> state.getServer(server).lost())
         && replaceLostReplicas(draft, log)) {
       return false;
     }

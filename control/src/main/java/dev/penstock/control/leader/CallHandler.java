@@ -13,7 +13,6 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.RevisionMixCheck;
-import dev.penstock.protocol.Release;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -173,15 +172,10 @@ final class CallHandler {
             ? new AdminCommand.DeclareServerLost(
                 lost.server(), queries.listStoppedLogIds(lost.server()))
             : call.command();
-    boolean isSecondLevel = state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
+
     context.propose(
         new Command.Administer(
-            call.commandId(),
-            call.author(),
-            context.getEpochNanos(),
-            command,
-            isSecondLevel,
-            isSecondLevel),
+            call.commandId(), call.author(), context.getEpochNanos(), command, true, true),
         () -> {
           holds.finishProposal(holdId);
           if (call.command() instanceof AdminCommand.Rebalance) {
@@ -202,10 +196,7 @@ final class CallHandler {
     return limits == null ? 0 : limits.holdId();
   }
 
-  /**
-   * Returns null if the command may be proposed. From feature level 2, the commit checks its order
-   * again.
-   */
+  /** Returns null if the command may be proposed. The commit checks its order again. */
   private @Nullable Result admitHeldCommand(AdminCommand.EmitterCommand command, long holdId) {
     String conflict = RedirectOrder.findConflict(state, command, context.environment.planner());
     if (conflict != null) {

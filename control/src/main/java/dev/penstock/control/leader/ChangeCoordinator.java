@@ -17,7 +17,6 @@ import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.protocol.RecordCodec;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.Report;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -316,22 +315,20 @@ final class ChangeCoordinator {
         attempt.createView(
             ChangeView.State.COMMITTED, plan.baseRevision() + 1, null, context.getEpochNanos());
     pipeline.addProposal(plan);
-    boolean isSecondLevel = state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
+
     Command.CommitChange commit =
         new Command.CommitChange(
             progress.copyActivations(),
             new ChangeRecord(
                 attempt.contentHash,
                 view,
-                isSecondLevel
-                    ? FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision())
-                    : Map.of()),
+                FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision())),
             plan.delta(),
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),
             true,
-            isSecondLevel,
-            isSecondLevel,
+            true,
+            true,
             true);
     context.propose(
         plan.sourceEdits().isEmpty()

@@ -19,7 +19,6 @@ import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.graph.SortBypasses;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,7 +163,7 @@ final class ChangePlanner {
           yield new Refused(refusal);
         }
         String planConflict = laterChanges.findPlanConflict(plan.summary());
-        if (planConflict == null && planner.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL) {
+        if (planConflict == null) {
           planConflict = findOrderConflict(request, graph, plan);
         }
         if (planConflict != null) {

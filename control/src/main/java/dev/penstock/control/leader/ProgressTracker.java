@@ -10,7 +10,6 @@ import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.SegmentId;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem.RemovedSource;
@@ -200,11 +199,9 @@ final class ProgressTracker {
 
   /** Returns the opening revisions of each sequence of segments that retire in order. */
   private List<? extends Collection<Long>> listRetirementOrders(FlowRecord flow) {
-    return state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
-        ? state.getFlows().getDestinations(flow).stream()
-            .map(destination -> state.getFlows().getClosedRevisions(flow.id(), destination))
-            .toList()
-        : List.of(flow.segments().stream().map(FlowRecord.Segment::openRevision).toList());
+    return state.getFlows().getDestinations(flow).stream()
+        .map(destination -> state.getFlows().getClosedRevisions(flow.id(), destination))
+        .toList();
   }
 
   private boolean isFinished(FlowRecord flow, FlowRecord.Segment segment) {

@@ -19,7 +19,6 @@ import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -223,18 +222,14 @@ final class Queries {
             .toList());
   }
 
-  /**
-   * Returns the server's logs without a serving primary; none while release 0.2.0 may be running.
-   */
+  /** Returns the server's logs without a serving primary. */
   List<Long> listStoppedLogIds(String server) {
-    return state.getFeatureLevel() < Release.SECOND_FEATURE_LEVEL
-        ? List.of()
-        : state.getAssignments().getIdsByMember(server).stream()
-            .map(state.getAssignments()::get)
-            .filter(log -> !statuses.isServing(log) || !health.isConnected(log.primary()))
-            .map(Assignment::id)
-            .sorted()
-            .toList();
+    return state.getAssignments().getIdsByMember(server).stream()
+        .map(state.getAssignments()::get)
+        .filter(log -> !statuses.isServing(log) || !health.isConnected(log.primary()))
+        .map(Assignment::id)
+        .sorted()
+        .toList();
   }
 
   private ClusterView.State getServerState(String server) {

@@ -12,7 +12,6 @@ import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.SecretBinding;
-import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,15 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class ScopeCheck {
   private final ChangeRequest request;
   private final List<ChangeRecord> changes;
-  private final ControlException.Code code;
 
   ScopeCheck(ChangeRequest request, ControlState state) {
     this.request = request;
     changes = request.scopes().isEmpty() ? List.of() : state.getHistory().copyCommittedAfter(0);
-    code =
-        state.getFeatureLevel() > Release.FIRST_FEATURE_LEVEL
-            ? ControlException.Code.FORBIDDEN
-            : ControlException.Code.INVALID;
   }
 
   /** Returns why the author may not commit {@code plan} on {@code graph}, or null. */
@@ -47,7 +41,7 @@ final class ScopeCheck {
         .or(() -> findNewBinding(graph, plan.summary()))
         .map(cause ->
             new ChangeView.Refusal(
-                code,
+                ControlException.Code.FORBIDDEN,
                 "Token '%s' is limited to %s, but %s"
                     .formatted(request.author(), request.scopes(), cause),
                 List.of()))

@@ -5,7 +5,6 @@ import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.RevisionList;
 import dev.penstock.control.state.StateDelta;
-import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -93,12 +92,9 @@ final class SegmentWindows {
     }
   }
 
-  /**
-   * Returns whether the window depends on the lanes' progress. Release 0.2.0 needs all segments.
-   */
+  /** Returns whether the window depends on the lanes' progress. */
   boolean isPartial(FlowId id, @Nullable String destination) {
-    return state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
-        && getClosedRevisions(id, destination).size() > WINDOW_SEGMENT_COUNT;
+    return getClosedRevisions(id, destination).size() > WINDOW_SEGMENT_COUNT;
   }
 
   Window selectWindow(FlowRecord flow, @Nullable String destination) {

@@ -295,14 +295,10 @@ final class SlicePublisher {
     flushTrigger.run();
   }
 
-  /**
-   * A task must have the generation of its own log, and a flow must match its predecessors. Release
-   * 0.2.0 takes no update in parts, which a deferred node can require.
-   */
+  /** A task must have the generation of its own log, and a flow must match its predecessors. */
   private boolean isDeferrable(SliceKey source) {
     NodeRecord node = state.findNode(StaleSources.getNodeKey(source));
-    return state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
-        && node != null
+    return node != null
         && !node.definition().ownsLog()
         && (predecessorKeys.isEmpty() || !needs.requiresPredecessors(source));
   }
@@ -411,7 +407,7 @@ final class SlicePublisher {
    * is sent again, so the parts add up to the slice at the time of the last one.
    */
   private int sendUpdate(String server, Stream stream) {
-    UpdatePart part = new UpdatePart(stream.release);
+    UpdatePart part = new UpdatePart();
     int keyCount = 0;
     for (; !stream.staleKeys.isEmpty() && !part.isFull(keyCount); keyCount++) {
       if (staleSources.promoteIfDeferred(stream.staleKeys.getFirst())) {

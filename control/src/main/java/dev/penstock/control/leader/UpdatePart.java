@@ -3,7 +3,6 @@ package dev.penstock.control.leader;
 import dev.penstock.control.protocol.ProgramTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.protocol.RecordCodec;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,17 +19,10 @@ final class UpdatePart {
   final List<String> removedKeys = new ArrayList<>();
   final ProgramTable.Builder programs = new ProgramTable.Builder();
 
-  /** Release 0.2.0 takes an update only whole, and with its node versions as items. */
-  private final boolean isDivisible;
-
   private long sizeBytes;
 
-  UpdatePart(Release receiver) {
-    isDivisible = receiver.maxFeatureLevel() >= Release.SECOND_FEATURE_LEVEL;
-  }
-
   void addItem(SliceItem item) {
-    if (isDivisible && item instanceof SliceItem.Program(FlowNode node)) {
+    if (item instanceof SliceItem.Program(FlowNode node)) {
       if (!programs.addNode(node)) {
         sizeBytes += node.signature().length();
         node.inputs()
@@ -59,6 +51,6 @@ final class UpdatePart {
 
   /** Returns whether the part must end, after {@code keyCount} keys were rendered for it. */
   boolean isFull(int keyCount) {
-    return isDivisible && (sizeBytes >= FULL_BYTES || keyCount >= SlicePublisher.MAX_KEYS_PER_TASK);
+    return sizeBytes >= FULL_BYTES || keyCount >= SlicePublisher.MAX_KEYS_PER_TASK;
   }
 }

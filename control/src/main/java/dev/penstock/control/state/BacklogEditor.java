@@ -9,7 +9,6 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.LiteralHeaders;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,7 +62,7 @@ final class BacklogEditor {
     this.assignments = assignments;
     this.revisions = revisions;
     this.repairId = repairId;
-    storesSuffixedRanges = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
+    storesSuffixedRanges = true;
   }
 
   /** Returns why {@code command} cannot run in {@code state}, or null if it can. */
@@ -118,13 +117,10 @@ final class BacklogEditor {
                 + "it has none from a flow that the current revision still has; redirect or discard it");
   }
 
-  /** A control server of release 0.2.0 does not know the limits, and must reach the same state. */
   private static AdminCommand.RepairLimits getLimits(
       ControlState state, AdminCommand.EmitterCommand command) {
     AdminCommand.RepairLimits limits = command.limits();
-    return limits != null && state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-        ? limits
-        : AdminCommand.RepairLimits.NONE;
+    return limits != null ? limits : AdminCommand.RepairLimits.NONE;
   }
 
   static boolean isRedirected(FlowRecord.Segment segment) {
@@ -178,9 +174,7 @@ final class BacklogEditor {
         emitters.stream()
             .filter(node -> exemptIds.isEmpty() || !JunctionReprocessor.appliesTo(state, node))
             .forEach(node -> discardBacklog(node, discard));
-        if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-            ? !discard.all()
-            : discard.positions().isEmpty()) {
+        if (!discard.all()) {
           yield "discard the backlog of %s from before revision %s%s"
               .formatted(discard.nodeId(), discard.beforeRevision(), exemption);
         }
@@ -285,11 +279,9 @@ final class BacklogEditor {
         discardUnreadLogs(owner, limits, ownerIds);
       }
     }
-    if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
-      UnreadNodes.findStatelessUpstream(state, getFlows(state, reader)).stream()
-          .filter(node -> limits.isInScope(node.definition().nodeId()))
-          .forEach(node -> discardRemovedNode(node, ownerIds));
-    }
+    UnreadNodes.findStatelessUpstream(state, getFlows(state, reader)).stream()
+        .filter(node -> limits.isInScope(node.definition().nodeId()))
+        .forEach(node -> discardRemovedNode(node, ownerIds));
   }
 
   private void discardRemovedNode(NodeRecord node, Set<String> discardedIds) {
@@ -362,8 +354,8 @@ final class BacklogEditor {
       sinks.put(destination, redirect.sinkJson());
     }
     putNode(node.withSinks(sinks));
-    boolean bindsHeaders = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
-    boolean replacesHeaders = bindsHeaders && hasOwnHeaders(redirect);
+
+    boolean replacesHeaders = hasOwnHeaders(redirect);
     for (FlowRecord flow : getFlows(state, node)) {
       replaceVersions(
           flow,
@@ -371,7 +363,7 @@ final class BacklogEditor {
           version ->
               destination.equals(version.destination())
                       && !replacesHeaders
-                      && !(bindsHeaders && version.signature().contains(REDIRECT_SEPARATOR))
+                      && !version.signature().contains(REDIRECT_SEPARATOR)
                   ? version
                   : redirectVersion(version, redirect));
     }
@@ -397,11 +389,9 @@ final class BacklogEditor {
       FlowRecord.Version version, AdminCommand.RedirectBacklog redirect) {
     FlowNode node = state.flows.getProgram(version.signature());
     String signature = getLogicSignature(version) + REDIRECT_SEPARATOR + redirect.destination();
-    String logicJson = node.logicJson();
-    if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
-      signature += REDIRECT_SEPARATOR + LiteralHeaders.computeHash(redirect.sinkJson());
-      logicJson = LiteralHeaders.replaceInLogic(logicJson, redirect.sinkJson());
-    }
+
+    signature += REDIRECT_SEPARATOR + LiteralHeaders.computeHash(redirect.sinkJson());
+    String logicJson = LiteralHeaders.replaceInLogic(node.logicJson(), redirect.sinkJson());
     return state.flows.addDerivedVersion(
         version,
         node.deriveVersion(
@@ -438,9 +428,7 @@ final class BacklogEditor {
       FlowRecord.Version old,
       FlowRecord.Version current,
       AdminCommand.ReprocessBacklog command) {
-    if (state.featureLevel < Release.SECOND_FEATURE_LEVEL) {
-      return current;
-    }
+
     FlowRecord.Version restored =
         command.keepsInputNames()
             ? InputNames.restoreNames(state, ingestorId, old, current)
@@ -525,8 +513,7 @@ final class BacklogEditor {
   /** Notes that the flow's sink may not get all of its records from before {@code revision}. */
   private void recordRepairedRecords(FlowId id, long revision) {
     NodeRecord node = state.getNode(id.nodeKey());
-    if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-        && node.definition().kind() == NodeKind.EMITTER) {
+    if (node.definition().kind() == NodeKind.EMITTER) {
       Map<Long, Long> revisions = new TreeMap<>(node.repair().unrepairedRevisions());
       revisions.keySet().removeIf(ingestorKey -> state.findNode(ingestorKey) == null);
       revisions.merge(id.ingestorKey(), revision, Math::max);

@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
@@ -43,9 +42,7 @@ public final class JunctionReprocessor {
   }
 
   static boolean appliesTo(ControlState state, NodeRecord node) {
-    return state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-        && node.definition().kind() == NodeKind.JUNCTION
-        && !node.definition().ownsLog();
+    return node.definition().kind() == NodeKind.JUNCTION && !node.definition().ownsLog();
   }
 
   /** Returns the revision of the newest barrier of each ingestor that reaches {@code junction}. */

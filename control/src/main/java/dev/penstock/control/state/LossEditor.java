@@ -101,7 +101,7 @@ final class LossEditor {
             new Barrier(
                 revision,
                 ingestorKey,
-                ingestor.createIngestorLogic(state.featureLevel),
+                ingestor.createIngestorLogic(),
                 List.copyOf(changes.values()))));
     List<Barrier> stored = new ArrayList<>(ingestor.forcedBarriers());
     PendingRecord pending = state.findPendingChange(state.getPendingRevision(ingestorKey));

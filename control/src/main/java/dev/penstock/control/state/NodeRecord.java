@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.SourceLogic;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
 import java.util.List;
@@ -49,15 +48,13 @@ public record NodeRecord(
   }
 
   /** Returns an ingestor's logic for a barrier; null if it is removed. */
-  Barrier.@Nullable IngestorLogic createIngestorLogic(int featureLevel) {
+  Barrier.@Nullable IngestorLogic createIngestorLogic() {
     return removed
         ? null
         : new Barrier.IngestorLogic(
             definition.outputSchema(),
             definition.getKeyField(),
-            featureLevel >= Release.SECOND_FEATURE_LEVEL
-                ? SourceLogic.describeSource(definition)
-                : null);
+            SourceLogic.describeSource(definition));
   }
 
   NodeRecord withDefinition(GraphNode newDefinition) {

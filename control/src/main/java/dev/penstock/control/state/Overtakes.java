@@ -1,6 +1,5 @@
 package dev.penstock.control.state;
 
-import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,9 +44,7 @@ final class Overtakes {
    * versions of {@code old} must still be stored.
    */
   static void recordRepair(ControlState state, FlowRecord old, long repairId) {
-    if (state.featureLevel < Release.SECOND_FEATURE_LEVEL) {
-      return;
-    }
+
     FlowRecord flow = state.flows.get(old.id());
     List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
     String currentDestination =

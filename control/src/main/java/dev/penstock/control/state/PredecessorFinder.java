@@ -2,7 +2,6 @@ package dev.penstock.control.state;
 
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -163,8 +162,7 @@ public final class PredecessorFinder {
       idsByIngestor.putIfAbsent(id.flowId().ingestorKey(), id);
     }
     List<Long> junctionKeys =
-        state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-                && segment.version().destination() != null
+        segment.version().destination() != null
             ? junctions.findAwaitedKeys(flow, previous, segment, group.domain())
             : List.of();
     return idsByIngestor.size() == storedCount && junctionKeys.equals(segment.awaitedJunctionKeys())
@@ -277,12 +275,11 @@ public final class PredecessorFinder {
         || pipelinesByFlow
             .computeIfAbsent(other.flow.id(), _ -> findPipelines(other))
             .contains(NodeIds.getPipeline(flow.ingestorId()))
-        || (state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-            && laterIngestorsByDeparture
-                .computeIfAbsent(
-                    new IngestorDeparture(other.flow.ingestorId(), other.segment.closeRevision()),
-                    this::findLaterIngestors)
-                .contains(flow.id().ingestorKey()));
+        || laterIngestorsByDeparture
+            .computeIfAbsent(
+                new IngestorDeparture(other.flow.ingestorId(), other.segment.closeRevision()),
+                this::findLaterIngestors)
+            .contains(flow.id().ingestorKey());
   }
 
   /** Returns the ingestors whose flows have since started at a node that the deleted one fed. */
@@ -297,9 +294,7 @@ public final class PredecessorFinder {
 
   /** Returns the pipelines in which a deleted ingestor can have a successor. */
   private Set<String> findPipelines(Predecessor deleted) {
-    return state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-        ? state.history.findPipelines(deleted.flow.ingestorId(), deleted.segment.closeRevision())
-        : Set.of(NodeIds.getPipeline(deleted.flow.ingestorId()));
+    return state.history.findPipelines(deleted.flow.ingestorId(), deleted.segment.closeRevision());
   }
 
   /** Returns each distinct change with the predecessor that closed first. */
@@ -369,10 +364,8 @@ public final class PredecessorFinder {
       while (selections.size() < 2 && revisions.hasNext()) {
         int index = flow.countSegmentsBefore(revisions.next());
         FlowRecord.Segment segment = flow.segments().get(index);
-        boolean isPredecessor =
-            state.featureLevel >= Release.SECOND_FEATURE_LEVEL || !flows.keepsKeys(flow, index);
-        if (isPredecessor
-            && group.equals(flows.findGroup(flow, segment))
+
+        if (group.equals(flows.findGroup(flow, segment))
             && selections.add(flows.getSelection(segment))) {
           predecessors.add(new Predecessor(flow, segment));
         }

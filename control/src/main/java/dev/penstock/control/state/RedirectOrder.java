@@ -8,7 +8,6 @@ import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -230,7 +229,6 @@ public final class RedirectOrder {
   /** What has overtaken a later segment of {@code flow} has also overtaken {@code first}. */
   private @Nullable String findOvertakingEmitter(FlowRecord flow, FlowRecord.Segment first) {
     if (isSameSink(Objects.requireNonNull(first.version().destination()))
-        && state.featureLevel >= Release.SECOND_FEATURE_LEVEL
         && state.graph.findNodeByKey(flow.id().ingestorKey()) != null) {
       return null; // The members of the shared sink have been waiting for it.
     }
@@ -335,7 +333,7 @@ public final class RedirectOrder {
   /**
    * Returns another emitter of the ingestor that has left the destination since {@code first}
    * opened, and before the cluster recorded that. Only the leader can tell, and no later command
-   * adds such an emitter at feature level 2.
+   * adds such an emitter .
    */
   private Optional<String> findUnrecordedEmitter(
       FlowRecord flow, FlowRecord.Segment first, Planner leaderPlanner) {

@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem.RemovedSource;
@@ -45,7 +44,6 @@ final class RevisionEditor {
       return;
     }
     if (commit.redirectBacklog()
-        && state.featureLevel >= Release.SECOND_FEATURE_LEVEL
         && RedirectOrder.findConflict(state, commit.delta(), null) != null) {
       return;
     }
@@ -146,8 +144,8 @@ final class RevisionEditor {
   }
 
   /**
-   * Drops each segment that is its flow's oldest, or at feature level 2 the oldest with its
-   * destination, and then whatever only those used.
+   * Drops each segment that is its flow's oldest with its destination, and then whatever only those
+   * used.
    */
   void retireSegments(List<SegmentId> ids) {
     Set<Long> nodeKeys = new TreeSet<>();
@@ -167,10 +165,8 @@ final class RevisionEditor {
         delta.flowIds().addAll(state.flows.getIdsByIngestor(flow.id().ingestorKey()));
       }
       putFlow(flow.withSegments(segments));
-      if (state.featureLevel >= Release.SECOND_FEATURE_LEVEL) {
-        state.sinkUses.addFormerSegment(flow, segment, 0);
-        UnreadNodes.markConsumedSegments(state, flow, segment);
-      }
+      state.sinkUses.addFormerSegment(flow, segment, 0);
+      UnreadNodes.markConsumedSegments(state, flow, segment);
       state.flows.removeUnusedPrograms(version.programSignatures());
       nodeKeys.add(flow.id().nodeKey());
       nodeKeys.add(flow.id().ingestorKey());
@@ -182,13 +178,11 @@ final class RevisionEditor {
   }
 
   private boolean isOldest(FlowRecord flow, FlowRecord.Segment segment) {
-    return state.featureLevel >= Release.SECOND_FEATURE_LEVEL
-        ? state
-            .flows
-            .getClosedRevisions(flow.id(), segment.version().destination())
-            .listBefore(segment.openRevision())
-            .isEmpty()
-        : flow.segments().getFirst().openRevision() == segment.openRevision();
+    return state
+        .flows
+        .getClosedRevisions(flow.id(), segment.version().destination())
+        .listBefore(segment.openRevision())
+        .isEmpty();
   }
 
   void releaseReceipts(long ingestorKey) {
@@ -254,10 +248,7 @@ final class RevisionEditor {
             .toList();
     for (int i = 0; i < sources.size(); i++) {
       RemovedSource source = sources.get(i);
-      Long key =
-          state.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
-              ? removed.get(i).findSuccessorKey(added, removed)
-              : successorKeys.get(source.subscription());
+      Long key = removed.get(i).findSuccessorKey(added, removed);
       if (key == null) {
         continue;
       }
@@ -372,7 +363,7 @@ final class RevisionEditor {
           new Barrier(
               change.revision(),
               key,
-              ingestor.createIngestorLogic(state.featureLevel),
+              ingestor.createIngestorLogic(),
               changesByIngestor.getOrDefault(key, List.of()),
               state.sharedSinks.findMemberKeys(key),
               windows.getChanges(key)));

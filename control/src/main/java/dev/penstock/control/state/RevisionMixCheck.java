@@ -6,7 +6,6 @@ import dev.penstock.control.protocol.Result;
 import dev.penstock.core.data.Schema;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.protocol.Release;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -53,7 +52,6 @@ public final class RevisionMixCheck {
                         check
                             .findEditedConsumer(range)
                             .or(() -> check.findMixedWindow(range))
-                            .or(() -> check.findChangedIds(range))
                             .or(() -> check.findLostValues(range))
                             .stream())))
         .findFirst()
@@ -114,22 +112,6 @@ public final class RevisionMixCheck {
             getNode(ranges.getFirst()).definition(),
             ranges.stream().map(Range::flow).toList())
         .findRisk(Math.max(revisions.getMin(), firstRevision), revisions.getMax());
-  }
-
-  /** A control server of release 0.2.0 cannot derive the versions that keep the ids. */
-  private Optional<String> findChangedIds(Range range) {
-    FlowRecord.Version current = range.getCurrent().version();
-    return range
-        .streamEarlierVersions()
-        .filter(_ -> state.featureLevel < Release.SECOND_FEATURE_LEVEL)
-        .filter(earlier ->
-            InputNames.hasChangedSuffix(state, range.flow().ingestorId(), earlier, current)
-                || BacklogEditor.hasRenamedSuffix(
-                    state.flows.getProgram(earlier.signature()),
-                    state.flows.getProgram(current.signature())))
-        .findFirst()
-        .map(_ ->
-            "its ids could get the current name of a renamed node or the suffixes of the current inputs, unless you finalize the upgrade first");
   }
 
   private Optional<String> findLostValues(Range range) {

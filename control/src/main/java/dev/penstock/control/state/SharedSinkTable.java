@@ -4,7 +4,6 @@ import dev.penstock.control.protocol.Hashes;
 import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.SharedSink;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -64,9 +63,8 @@ public final class SharedSinkTable {
     affectedKeys.stream().filter(this::isSharing).forEach(sharingNodeKeys::add);
   }
 
-  /** Returns none while servers of release 0.2.0 may be running. */
   public List<SharedSink> findSinks(long ingestorKey) {
-    if (state.featureLevel < Release.SECOND_FEATURE_LEVEL || state.findNode(ingestorKey) == null) {
+    if (state.findNode(ingestorKey) == null) {
       return List.of();
     }
     Set<FlowId> flowIds = state.flows.getIdsByIngestor(ingestorKey);

@@ -2,7 +2,6 @@ package dev.penstock.engine.link;
 
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,16 +39,7 @@ public final class LeaseRenewer {
    */
   public SendLease createLease(
       Supplier<@Nullable RemoteCursor> cursorSource, Runnable onRefused, Runnable onInterrupted) {
-    return new SendLease(
-        loop,
-        this,
-        cursorSource,
-        onRefused,
-        () -> {
-          if (links.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL) {
-            onInterrupted.run();
-          }
-        });
+    return new SendLease(loop, this, cursorSource, onRefused, onInterrupted);
   }
 
   void requestRenewal(SendLease lease) {
@@ -74,9 +64,7 @@ public final class LeaseRenewer {
     Map<LogLink, List<Renewal>> renewalsByLink = new LinkedHashMap<>();
     for (SendLease lease : leases) {
       RemoteCursor cursor = lease.startRenewal();
-      if (cursor != null && links.getFeatureLevel() < Release.SECOND_FEATURE_LEVEL) {
-        extendLease(lease, loop.getMonotonicNanos());
-      } else if (cursor != null) {
+      if (cursor != null) {
         renewalsByLink
             .computeIfAbsent(cursor.getLink(), _ -> new ArrayList<>())
             .add(new Renewal(lease, cursor));

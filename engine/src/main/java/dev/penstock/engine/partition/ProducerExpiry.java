@@ -8,7 +8,6 @@ import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.OutboxMessage;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -144,7 +143,7 @@ final class ProducerExpiry {
         last != null
             && last.verdictOffset() > 0
             && !windowId.equals(StateUpdate.UnsentRequest.SOURCE_PRODUCER_ID);
-    return isShare && links.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
+    return isShare
         ? FlowNode.getNodeKey(partitionId)
             + Partitions.selectVerdictIndex(windowId, settings.get().layout().partitionCount())
         : partitionId;

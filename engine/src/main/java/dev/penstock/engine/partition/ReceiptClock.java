@@ -2,7 +2,6 @@ package dev.penstock.engine.partition;
 
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.state.ProducerTable;
-import dev.penstock.protocol.Release;
 
 /**
  * The time by which one partition's receipts age. It continues from the latest stored use at the
@@ -21,11 +20,6 @@ final class ReceiptClock {
   }
 
   long getNowNanos() {
-    long monotonicNanos = links.getLoop().getMonotonicNanos();
-    if (links.getFeatureLevel() < Release.SECOND_FEATURE_LEVEL) {
-      // A successor of release 0.2.0 would compare the stored times with its wall clock.
-      offsetNanos = Math.max(offsetNanos, links.getLoop().getEpochNanos() - monotonicNanos);
-    }
-    return monotonicNanos + offsetNanos;
+    return links.getLoop().getMonotonicNanos() + offsetNanos;
   }
 }

@@ -7,7 +7,6 @@ import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.OutboxMessage;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -273,8 +272,7 @@ public final class ShareOutbox {
     long partitionId = share.partitionId();
     UnsentRequest request = delivery.request;
     if (delivery.refusingPartitionIds.contains(partitionId)
-        && share.rows().length >= MIN_QUERIED_SHARE_BYTES
-        && links.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL) {
+        && share.rows().length >= MIN_QUERIED_SHARE_BYTES) {
       exchange.sendMessage(
           partitionId,
           new OutboxMessage.SpaceQuery(

@@ -8,7 +8,6 @@ import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
@@ -228,10 +227,9 @@ final class InputMerger {
   }
 
   void requestPacing(long intervalNanos) {
-    if (context.links().getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL) {
-      LogLink link = context.links().getLink(getLogId(logKeys.getFirst()));
-      link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos));
-    }
+
+    LogLink link = context.links().getLink(getLogId(logKeys.getFirst()));
+    link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos));
   }
 
   void markBlocked() {

@@ -8,7 +8,6 @@ import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -274,7 +273,6 @@ final class InputWatermark {
     boolean comparesTimes =
         junction != null
             && junction.hasWindow()
-            && links.getFeatureLevel() >= Release.SECOND_FEATURE_LEVEL
             && partitionIds.stream().map(FlowNode::getNodeKey).distinct().count() > 1;
     clocks.requestReadings(comparesTimes ? partitionIds : Set.of());
   }

@@ -12,7 +12,6 @@ import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Planner;
 import dev.penstock.graph.SecretBinding;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -327,8 +326,7 @@ final class BacklogEndpoints {
     }
     Map<Long, Long> consumedNumbers = Map.of();
     if (flows.isStatelessJunction()) {
-      requireSecondFeatureLevel(
-          "Reprocessing", "reprocess the consumers of " + flows.node().nodeId());
+
       EmitterHold hold = awaitResult(services.control().holdEmitter(flows.node().nodeId()));
       limits = limits.withHold(hold.holdId());
       consumedNumbers = HeldConsumers.findRecordNumbers(hold.flows(), tasks.readHeldLanes());
@@ -393,22 +391,9 @@ final class BacklogEndpoints {
           409,
           "dropRecords=true needs a paused junction; pause " + flows.node().nodeId() + " first");
     }
-    requireSecondFeatureLevel(
-        "Dropping the records of",
-        "discard the backlogs of the consumers of " + flows.node().nodeId());
+
     return new InputCursors(services.inspector(), flows)
         .findStartPositions(flows.getStatelessJunctionKeys());
-  }
-
-  private void requireSecondFeatureLevel(String action, String alternative) {
-    if (awaitResult(services.control().getCluster()).featureLevel()
-        < Release.SECOND_FEATURE_LEVEL) {
-      throw new HttpProblem(
-          409,
-          action
-              + " a stateless junction needs featureLevel=2. Finalize the upgrade, or "
-              + alternative);
-    }
   }
 
   private Map<Long, Long> readEndPositions(NodeFlows flows) {

@@ -6,13 +6,11 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.HistoryFilter;
-import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphLimits;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
-import dev.penstock.protocol.Release;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,9 +59,7 @@ final class ChangeEndpoints {
         plan.diff().forEach(node -> call.requireScope(NodeIds.getPipeline(node.node())));
       }
     }
-    if (request.operations().contains(new Operation.RedirectBacklog())) {
-      requireOrderCheck();
-    }
+
     if (request.requiresOrder()) {
       // The leader records the refusal, so that no other attempt with this id can commit.
       request =
@@ -92,17 +88,6 @@ final class ChangeEndpoints {
         problem.getBody().put("id", change.id()).put("state", "refused");
         throw problem;
       }
-    }
-  }
-
-  /** The leader checks the order of a redirect, unless it has not been upgraded yet. */
-  private void requireOrderCheck() {
-    String leaderName = control.getLeader();
-    ServerInfo leader = leaderName == null ? null : control.findServer(leaderName);
-    if (leader != null && leader.release().maxFeatureLevel() < Release.SECOND_FEATURE_LEVEL) {
-      throw new HttpProblem(
-          503,
-          "The control leader runs release 0.2.0, which cannot keep the order with redirectBacklog=true; upgrade the control servers first");
     }
   }
 

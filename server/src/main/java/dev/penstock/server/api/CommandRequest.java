@@ -4,7 +4,6 @@ import static dev.penstock.server.api.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlClient;
-import dev.penstock.protocol.Release;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -62,8 +61,7 @@ final class CommandRequest {
    * one of them has committed.
    */
   private boolean recordRefusal(HttpProblem problem) {
-    if (!FINAL_STATUSES.contains(problem.getStatus())
-        || awaitResult(control.getCluster()).featureLevel() < Release.SECOND_FEATURE_LEVEL) {
+    if (!FINAL_STATUSES.contains(problem.getStatus())) {
       return !isCommitted();
     }
     String detail = problem.getBody().path("detail").asString();
