@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.penstock</groupId>
+      <artifactId>penstock-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.penstock</groupId>
       <artifactId>penstock-protocol</artifactId>
     </dependency>
     <dependency>

@@ -2,6 +2,7 @@ package dev.penstock.client;
 
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.Transport;
+import dev.penstock.core.Backoff;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -45,11 +46,9 @@ final class ProducerSession {
   private static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
   private static final long MAX_LOCATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
-  private static final long MAX_SILENCE_TIMEOUT_NANOS = 8 * SILENCE_TIMEOUT_NANOS;
+  private static final Backoff SILENCE_BACKOFF = Backoff.ofMillis(15_000, 120_000);
   private static final long OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long MIN_LOCATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long MAX_LOCATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
+  private static final Backoff LOCATE_BACKOFF = Backoff.ofMillis(500, 8_000);
 
   /** During a stall, older connections for layout requests close once there are more than this. */
   private static final int MAX_LOCATOR_COUNT = 4;
@@ -70,8 +69,8 @@ final class ProducerSession {
   private volatile @Nullable PenstockException failure;
   private @Nullable ServerConnection locator;
   private long locateStartNanos = System.nanoTime();
-  private long locateTimeoutNanos = MIN_LOCATE_TIMEOUT_NANOS;
-  private long silenceTimeoutNanos = SILENCE_TIMEOUT_NANOS;
+  private long locateTimeoutNanos = LOCATE_BACKOFF.minNanos();
+  private long silenceTimeoutNanos = SILENCE_BACKOFF.minNanos();
   private int locatorIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private boolean checkScheduled;
   private boolean hasStaleLayout;
@@ -182,12 +181,12 @@ final class ProducerSession {
       if (nowNanos - locateStartNanos < locateTimeoutNanos) {
         return;
       }
-      locateTimeoutNanos = Math.min(2 * locateTimeoutNanos, MAX_LOCATE_TIMEOUT_NANOS);
+      locateTimeoutNanos = LOCATE_BACKOFF.getNextDelayNanos(locateTimeoutNanos);
     }
     if (locator == null || !open || locator.isLocating() || locator.getAddress().equals(suspect)) {
       // An open connection needs no handshake, but its server may be silent or cut off too.
       InetSocketAddress connected =
-          hasStaleLayout || locateTimeoutNanos > MIN_LOCATE_TIMEOUT_NANOS
+          hasStaleLayout || locateTimeoutNanos > LOCATE_BACKOFF.minNanos()
               ? null
               : gateways.findConnectedServer(suspect);
       locator = getConnection(connected == null ? selectLocator(suspect) : connected);
@@ -293,7 +292,7 @@ final class ProducerSession {
     if (primaries.isEmpty() || received.schema().indexOf(received.keyField()) < 0) {
       throw new IllegalArgumentException("Invalid layout: " + received);
     }
-    locateTimeoutNanos = MIN_LOCATE_TIMEOUT_NANOS;
+    locateTimeoutNanos = LOCATE_BACKOFF.minNanos();
     hasStaleLayout = !received.current();
     if (hasStaleLayout) {
       // This server may be cut off from the control plane; the next request goes to another.
@@ -367,7 +366,7 @@ final class ProducerSession {
           && getConnection(sender.getTarget()).measureWriteIdleNanos(nowNanos)
               > silenceTimeoutNanos) {
         // On a slow link, the socket's buffer may take longer than this to drain.
-        silenceTimeoutNanos = Math.min(2 * silenceTimeoutNanos, MAX_SILENCE_TIMEOUT_NANOS);
+        silenceTimeoutNanos = SILENCE_BACKOFF.getNextDelayNanos(silenceTimeoutNanos);
         getConnection(sender.getTarget()).closeConnection("Request timed out");
       } else if (isLocateDue(sender, nowNanos)) {
         requestLayout(sender.getTarget());
@@ -399,7 +398,7 @@ final class ProducerSession {
     if (!layoutWaiters.isEmpty() || !senders.stream().allMatch(PartitionSender::isIdle)) {
       scheduleCheck();
     } else {
-      silenceTimeoutNanos = SILENCE_TIMEOUT_NANOS;
+      silenceTimeoutNanos = SILENCE_BACKOFF.minNanos();
     }
   }
 }

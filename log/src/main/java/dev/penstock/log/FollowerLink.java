@@ -1,5 +1,6 @@
 package dev.penstock.log;
 
+import dev.penstock.core.Backoff;
 import dev.penstock.log.ReplicationMessage.Acknowledge;
 import dev.penstock.log.ReplicationMessage.Align;
 import dev.penstock.log.ReplicationMessage.Append;
@@ -30,8 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowerLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerLink.class);
-  private static final long MIN_RETRY_NANOS = 2_000_000;
-  private static final long MAX_RETRY_NANOS = 200_000_000;
+  private static final Backoff BACKOFF = Backoff.ofMillis(2, 200);
 
   private record InFlight(long endOffset, long byteCount, Peer.Channel channel) {}
 
@@ -43,7 +43,7 @@ final class FollowerLink {
   private @Nullable Session session;
   private @Nullable Sealed sealed;
   private EventLoop.@Nullable Timer retryTimer;
-  private long retryNanos = MIN_RETRY_NANOS;
+  private long retryNanos = BACKOFF.minNanos();
   private long incarnation;
   private boolean isReplicating;
   private boolean isLagging;
@@ -127,7 +127,7 @@ final class FollowerLink {
   void reopenLater() {
     closeSession();
     retryTimer = context.loop().schedule(retryNanos, this::openSession);
-    retryNanos = Math.min(MAX_RETRY_NANOS, 2 * retryNanos);
+    retryNanos = BACKOFF.getNextDelayNanos(retryNanos);
     primary.handleLinkChange();
   }
 
@@ -339,7 +339,7 @@ final class FollowerLink {
     boolean becomesCaughtUp = !isCaughtUp && !isLagging && syncedOffset >= catchUpOffset;
     if (becomesCaughtUp) {
       isCaughtUp = true;
-      retryNanos = MIN_RETRY_NANOS;
+      retryNanos = BACKOFF.minNanos();
     }
     if (becomesCaughtUp
         || isOutOfSpace != message.isOutOfSpace()

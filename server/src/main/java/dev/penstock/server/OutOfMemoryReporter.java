@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import com.sun.management.ThreadMXBean;
+import dev.penstock.core.HeapBudget;
 import dev.penstock.engine.DataPlane;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -41,7 +42,7 @@ final class OutOfMemoryReporter {
   private static final long SAMPLE_INTERVAL_MILLIS = 20;
   private static final long RETRY_SECONDS = 1;
   private static final long SAMPLE_TIMEOUT_SECONDS = 1;
-  private static final long WORKER_SAMPLE_INTERVAL_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long WORKER_SAMPLE_INTERVAL_BYTES = HeapBudget.HEAP_BYTES / 8;
 
   /** What the current worker had allocated when it last awaited a sample. */
   private static final ThreadLocal<Long> SAMPLED_BYTES = ThreadLocal.withInitial(() -> 0L);
@@ -50,7 +51,7 @@ final class OutOfMemoryReporter {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("allocation-sampler").daemon().factory());
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private final AllocationShares shares = new AllocationShares(Runtime.getRuntime().maxMemory());
+  private final AllocationShares shares = new AllocationShares(HeapBudget.HEAP_BYTES);
 
   /** The last reading of the shard, and of each worker that has been seen to run a node. */
   private final Map<Long, Long> bytesByThreadId = new HashMap<>();

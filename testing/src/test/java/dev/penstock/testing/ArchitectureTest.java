@@ -29,7 +29,7 @@ final class ArchitectureTest {
       Map.ofEntries(
           Map.entry("core", List.of()),
           Map.entry("protocol", List.of()),
-          Map.entry("runtime", List.of("protocol")),
+          Map.entry("runtime", List.of("core", "protocol")),
           Map.entry("simulation", List.of("runtime")),
           Map.entry("consensus", List.of("runtime")),
           Map.entry("operator", List.of("core")),

@@ -1,5 +1,6 @@
 package dev.penstock.client.protocol;
 
+import dev.penstock.core.HeapBudget;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
@@ -16,9 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Codecs {
   private static final int MAX_ENTRY_COUNT = 4096;
 
-  /** A codec needs about 400 bytes per field, and each cache may have a sixteenth of the heap. */
-  private static final long MAX_FIELD_COUNT =
-      Math.min(500_000, Runtime.getRuntime().maxMemory() / 16 / 400);
+  /** A codec needs about 400 bytes per field. */
+  private static final long MAX_FIELD_COUNT = Math.min(500_000, HeapBudget.CODEC_CACHE_BYTES / 400);
 
   private record Cache<T>(Map<Key, T> codecs, AtomicLong fieldCount) {
     Cache() {

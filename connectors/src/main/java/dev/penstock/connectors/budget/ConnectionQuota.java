@@ -21,21 +21,24 @@ public final class ConnectionQuota {
 
   private final FairSemaphore connections;
   private final FairSemaphore bufferBytes;
-  private final Backoff backoff;
+  private final RetryScheduler backoff;
   private final Runnable onGranted;
   private FairSemaphore.@Nullable Permit connection;
   private FairSemaphore.@Nullable Permit buffer;
   private long connectNanos;
 
   ConnectionQuota(
-      FairSemaphore connections, FairSemaphore bufferBytes, Backoff backoff, Runnable onGranted) {
+      FairSemaphore connections,
+      FairSemaphore bufferBytes,
+      RetryScheduler backoff,
+      Runnable onGranted) {
     this.connections = connections;
     this.bufferBytes = bufferBytes;
     this.backoff = backoff;
     this.onGranted = onGranted;
   }
 
-  public Backoff getBackoff() {
+  public RetryScheduler getBackoff() {
     return backoff;
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.connectors.budget;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.penstock.core.HeapBudget;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -8,10 +9,11 @@ import java.lang.management.ManagementFactory;
  */
 public final class ConnectorBudget {
   private static final int MAX_SOCKET_COUNT = 8192;
-  private static final long HEAP_BYTES_PER_SESSION = 2 << 20;
   private static final int DESCRIPTORS_PER_SESSION = 4;
 
-  /** Each is held for {@link Backoff#RETRY_SLOT_MILLIS}, which allows 500 retries per second. */
+  /**
+   * Each is held for {@link RetryScheduler#RETRY_SLOT_MILLIS}, which allows 500 retries per second.
+   */
   private static final int RETRY_SLOT_COUNT = 50;
 
   /** A session's retry creates a thread and a client. */
@@ -43,11 +45,10 @@ public final class ConnectorBudget {
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             ? unix.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
-    long heapBytes = Runtime.getRuntime().maxMemory();
     return new ConnectorBudget(
         Math.min(descriptorCount / 4, MAX_SOCKET_COUNT),
-        Math.min(descriptorCount / 4 / DESCRIPTORS_PER_SESSION, heapBytes / HEAP_BYTES_PER_SESSION),
-        heapBytes / 8);
+        Math.min(descriptorCount / 4 / DESCRIPTORS_PER_SESSION, HeapBudget.SINK_SESSION_COUNT),
+        HeapBudget.SINK_REQUEST_BYTES);
   }
 
   /**
@@ -57,7 +58,10 @@ public final class ConnectorBudget {
    */
   public ConnectionQuota createSocketQuota(String nodeId, Runnable onGranted) {
     return new ConnectionQuota(
-        sockets, socketBufferBytes, new Backoff(retrySlots, 1, getPipeline(nodeId)), onGranted);
+        sockets,
+        socketBufferBytes,
+        new RetryScheduler(retrySlots, 1, getPipeline(nodeId)),
+        onGranted);
   }
 
   /** Like {@link #createSocketQuota}, for a client with threads of its own. */
@@ -66,8 +70,8 @@ public final class ConnectorBudget {
         sessions, sessionBufferBytes, createSessionBackoff(nodeId), onGranted);
   }
 
-  public Backoff createSessionBackoff(String nodeId) {
-    return new Backoff(retrySlots, SESSION_RETRY_SLOT_COUNT, getPipeline(nodeId));
+  public RetryScheduler createSessionBackoff(String nodeId) {
+    return new RetryScheduler(retrySlots, SESSION_RETRY_SLOT_COUNT, getPipeline(nodeId));
   }
 
   /** Returns the pipeline to which the node's resources are charged. */

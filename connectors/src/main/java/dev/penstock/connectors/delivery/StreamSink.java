@@ -6,9 +6,9 @@ import dev.penstock.connectors.Secret;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.SinkType;
-import dev.penstock.connectors.budget.Backoff;
 import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.connectors.budget.ConnectorBudget;
+import dev.penstock.connectors.budget.RetryScheduler;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
@@ -167,7 +167,7 @@ public abstract class StreamSink implements SinkStream {
   }
 
   /** Counts a failure, and dispatches after the delay. */
-  public final void startBackoff(Backoff backoff) {
+  public final void startBackoff(RetryScheduler backoff) {
     var _ = backoff.startDelay().thenRun(this::dispatchLater);
   }
 
@@ -283,7 +283,7 @@ public abstract class StreamSink implements SinkStream {
     credentialNanos = System.nanoTime();
     var _ =
         schedule(
-            loaded == null ? Backoff.MAX_DELAY_MILLIS : 0,
+            loaded == null ? RetryScheduler.MAX_DELAY_MILLIS : 0,
             () -> {
               loading &= version != settingsVersion;
               dispatch();

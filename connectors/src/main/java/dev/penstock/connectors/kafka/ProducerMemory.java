@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.core.HeapBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,7 +13,7 @@ import org.apache.kafka.common.utils.Utils;
  * compressor for each partition that has a message, and retains the batches in a pool.
  */
 record ProducerMemory(long shareBytes, int partitionCount, int batchBytes) {
-  private static final long TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long TOTAL_BYTES = HeapBudget.KAFKA_PRODUCER_BYTES;
   private static final int MIN_SHARE_BYTES = 384 << 10;
   private static final int MAX_SHARE_BYTES = 32 << 20;
   private static final int MIN_BATCH_BYTES = 16 << 10;

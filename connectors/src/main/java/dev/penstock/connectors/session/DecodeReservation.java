@@ -1,6 +1,7 @@
 package dev.penstock.connectors.session;
 
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.core.HeapBudget;
 import dev.penstock.core.format.Decoder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class DecodeReservation {
   private static final int MAX_KIB = (int) (Decoder.MAX_BATCH_BYTES >> 10);
   private static final int POOL_KIB =
-      Math.clamp((Runtime.getRuntime().maxMemory() / 16) >> 10, MAX_KIB, Integer.MAX_VALUE);
+      Math.clamp(HeapBudget.LARGE_MESSAGE_POOL_BYTES >> 10, MAX_KIB, Integer.MAX_VALUE);
   private static final Semaphore FREE_KIB = new Semaphore(POOL_KIB, true);
 
   /** A pool of its own, since the holder of a received message waits for {@link #FREE_KIB}. */

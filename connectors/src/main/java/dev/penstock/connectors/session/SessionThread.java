@@ -3,7 +3,7 @@ package dev.penstock.connectors.session;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
-import dev.penstock.connectors.budget.Backoff;
+import dev.penstock.connectors.budget.RetryScheduler;
 import dev.penstock.connectors.delivery.StreamSink;
 import java.time.Duration;
 import java.util.Map;
@@ -62,14 +62,15 @@ public final class SessionThread {
 
   private final String name;
   private final SecretResolver secrets;
-  private final Backoff backoff;
+  private final RetryScheduler backoff;
   private volatile JsonNode settings;
   private volatile boolean closed;
   private volatile @Nullable String error;
   private volatile @Nullable Wait currentWait;
   private volatile @Nullable Warning warning;
 
-  public SessionThread(String name, JsonNode settings, SecretResolver secrets, Backoff backoff) {
+  public SessionThread(
+      String name, JsonNode settings, SecretResolver secrets, RetryScheduler backoff) {
     this.backoff = backoff;
     this.name = name;
     this.settings = settings;

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.core.HeapBudget;
 import dev.penstock.core.format.Decoder;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -11,7 +12,7 @@ public final class SourceMemory {
   /** About the sum of one source's buffers at their full size. */
   private static final long FULL_SHARE_BYTES = 48 << 20;
 
-  private static final long TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long TOTAL_BYTES = HeapBudget.SOURCE_BUFFER_BYTES;
   private static final int MIN_LIMIT_BYTES = 16 << 10;
   private static final AtomicInteger SOURCE_COUNT = new AtomicInteger();
 

@@ -1,6 +1,7 @@
 package dev.penstock.control.agent;
 
 import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.core.Backoff;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.util.HashMap;
@@ -8,13 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Pings each peer whose session was reset, and suspects it until it answers. Loop only. */
 public final class PeerProber {
-  private static final long FIRST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Backoff BACKOFF = Backoff.ofMillis(100, 1000);
 
   private final EventLoop loop;
   private final Network.Endpoint<AgentMessage> endpoint;
@@ -46,7 +45,7 @@ public final class PeerProber {
    */
   public void startProbing(String peer, boolean wasSilent) {
     if (!timers.containsKey(peer)) {
-      sendPing(peer, FIRST_DELAY_NANOS);
+      sendPing(peer, BACKOFF.minNanos());
     }
     if (wasSilent && timers.containsKey(peer) && suspects.add(peer)) {
       onSuspectsChanged.run();
@@ -78,7 +77,7 @@ public final class PeerProber {
               if (suspects.add(peer)) {
                 onSuspectsChanged.run();
               }
-              sendPing(peer, Math.min(2 * delayNanos, MAX_DELAY_NANOS));
+              sendPing(peer, BACKOFF.getNextDelayNanos(delayNanos));
             }));
   }
 }

@@ -1,5 +1,7 @@
 package dev.penstock.engine.api;
 
+import dev.penstock.core.HeapBudget;
+
 /**
  * The memory limits of a data plane.
  *
@@ -25,7 +27,7 @@ public record EngineLimits(
           24 << 20,
           96 << 20,
           160 << 10,
-          Runtime.getRuntime().maxMemory() / 2,
+          HeapBudget.STATE_BYTES,
           8 << 10,
           ExecutionLimits.DEFAULT);
 }

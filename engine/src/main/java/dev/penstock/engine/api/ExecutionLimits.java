@@ -1,5 +1,6 @@
 package dev.penstock.engine.api;
 
+import dev.penstock.core.HeapBudget;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.WorkMeter;
 
@@ -12,11 +13,6 @@ import dev.penstock.operator.WorkMeter;
  * @param workerCount the evaluations that run on workers at once, each with its intermediate values
  */
 public record ExecutionLimits(BatchLimit batchLimit, long maxShardCost, int workerCount) {
-  private static final long HEAP_BYTES_PER_WORKER = 256 << 20;
-
   public static final ExecutionLimits DEFAULT =
-      new ExecutionLimits(
-          BatchLimit.DEFAULT,
-          4_000_000,
-          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER, 2, 16));
+      new ExecutionLimits(BatchLimit.DEFAULT, 4_000_000, HeapBudget.WORKER_COUNT);
 }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.link;
 
+import dev.penstock.core.Backoff;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.runtime.EventLoop;
@@ -7,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * every participant send its outstanding request again.
  */
 public final class LogLink {
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final Backoff BACKOFF = Backoff.ofMillis(1, 40);
 
   /** One user of the link. */
   public interface Participant {
@@ -33,7 +32,7 @@ public final class LogLink {
 
   private @Nullable String primary;
   private EventLoop.@Nullable Timer retryTimer;
-  private long retryNanos = MIN_RETRY_NANOS;
+  private long retryNanos = BACKOFF.minNanos();
   private long maxBacklogBytes;
 
   LogLink(LogLinks links, long logId) {
@@ -80,7 +79,7 @@ public final class LogLink {
 
   void setPrimary(@Nullable String newPrimary) {
     primary = newPrimary;
-    retryNanos = MIN_RETRY_NANOS;
+    retryNanos = BACKOFF.minNanos();
     resendAll();
   }
 
@@ -120,7 +119,7 @@ public final class LogLink {
   }
 
   private void dispatch(Object key, LogResponse response) {
-    retryNanos = MIN_RETRY_NANOS;
+    retryNanos = BACKOFF.minNanos();
     for (Participant participant : List.copyOf(participants.getOrDefault(key, List.of()))) {
       participant.onResponse(response);
     }
@@ -129,7 +128,7 @@ public final class LogLink {
   private void scheduleRetry() {
     if (retryTimer == null) {
       retryTimer = links.getLoop().schedule(retryNanos, this::resendAll);
-      retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS);
+      retryNanos = BACKOFF.getNextDelayNanos(retryNanos);
     }
   }
 }

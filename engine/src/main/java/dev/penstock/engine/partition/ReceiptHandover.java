@@ -1,5 +1,6 @@
 package dev.penstock.engine.partition;
 
+import dev.penstock.core.Backoff;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.entry.PartitionLayout;
@@ -46,8 +47,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After a forced activation, a partition serves without them, and copies them once it can.
  */
 final class ReceiptHandover {
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final Backoff BACKOFF = Backoff.ofMillis(2, 250);
   private static final long TRANSFER_CACHE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long INDEX_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long FORCED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -279,7 +279,8 @@ final class ReceiptHandover {
       if (successors == null || successors.get(getIndex(handover.partition.getLog().getLogId()))) {
         transfer.inFlightCount++;
         // Only a partition whose deleting barrier has not committed ignores a request.
-        startRequest(handover, index, "", successors == null ? MIN_RETRY_NANOS : MAX_RETRY_NANOS);
+        startRequest(
+            handover, index, "", successors == null ? BACKOFF.minNanos() : BACKOFF.maxNanos());
       }
     }
   }
@@ -303,8 +304,7 @@ final class ReceiptHandover {
       if (primary != null) {
         endpoint.send(primary, Network.Lane.LIVE, request);
       }
-      loop.schedule(
-          retryNanos, () -> sendRequest(request, Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
+      loop.schedule(retryNanos, () -> sendRequest(request, BACKOFF.getNextDelayNanos(retryNanos)));
     }
   }
 
@@ -349,7 +349,7 @@ final class ReceiptHandover {
     ReceiptMessage.Page page = readPage(deleted, request);
     if (page.windows().size() >= MAX_PAGE_RECEIPT_COUNT / Partitions.RECEIPT_WINDOW) {
       recentLargeRequests.add(request);
-      loop.schedule(MAX_RETRY_NANOS, () -> recentLargeRequests.remove(request));
+      loop.schedule(BACKOFF.maxNanos(), () -> recentLargeRequests.remove(request));
     }
     deleted
         .getLog()
@@ -378,7 +378,7 @@ final class ReceiptHandover {
       transfer.inFlightCount--;
       finishIfComplete(handover);
     } else {
-      startRequest(handover, index, page.windows().getLast().producerId(), MAX_RETRY_NANOS);
+      startRequest(handover, index, page.windows().getLast().producerId(), BACKOFF.maxNanos());
       appendWindows(
           handover.partition,
           page,

@@ -1,5 +1,6 @@
 package dev.penstock.engine.partition;
 
+import dev.penstock.core.Backoff;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShareOutbox {
   private static final long MAX_BYTES = 8 << 20;
   private static final int MAX_CALLBACK_COUNT = 4;
-  private static final long MIN_RETRY_NANOS = 10_000_000;
-  private static final long MAX_RETRY_NANOS = 160_000_000;
+  private static final Backoff BACKOFF = Backoff.ofMillis(10, 160);
 
   /** From this size, a share that a full partition has refused waits until that asks for it. */
   private static final int MIN_QUERIED_SHARE_BYTES = 64 << 10;
@@ -54,7 +54,7 @@ public final class ShareOutbox {
     final List<Consumer<AppendResult>> callbacks = new ArrayList<>(1);
     AppendResult.@Nullable Accepted verdict;
     EventLoop.@Nullable Timer retryTimer;
-    long retryNanos = MIN_RETRY_NANOS;
+    long retryNanos = BACKOFF.minNanos();
     boolean isCommitted;
 
     Delivery(UnsentRequest request) {
@@ -258,7 +258,7 @@ public final class ShareOutbox {
   private void scheduleRetry(Delivery delivery) {
     if (delivery.retryTimer == null) {
       delivery.retryTimer = loop.schedule(delivery.retryNanos, () -> sendShares(delivery));
-      delivery.retryNanos = Math.min(MAX_RETRY_NANOS, 2 * delivery.retryNanos);
+      delivery.retryNanos = BACKOFF.getNextDelayNanos(delivery.retryNanos);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.engine.source;
 
+import dev.penstock.core.Backoff;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.engine.entry.StateUpdate;
@@ -34,8 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
  * the attempt. Used only on the event loop.
  */
 public final class SourceHandover {
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final Backoff BACKOFF = Backoff.ofMillis(5, 250);
 
   /** A publisher's repetition can be queued behind unread messages, where no PUBACK removes it. */
   private static final long IDENTITY_RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -88,7 +88,7 @@ public final class SourceHandover {
       if (finisher != null && !attempts.containsKey(source)) {
         Attempt attempt = new Attempt(source, finisher.getLog().getWriter());
         attempts.put(source, attempt);
-        attempt.requestState(MIN_RETRY_NANOS);
+        attempt.requestState(BACKOFF.minNanos());
       }
     }
   }
@@ -174,9 +174,8 @@ public final class SourceHandover {
     }
 
     void requestState(long retryNanos) {
-      isOverdue = retryNanos == MAX_RETRY_NANOS;
-      timer =
-          loop.schedule(retryNanos, () -> requestState(Math.min(MAX_RETRY_NANOS, 2 * retryNanos)));
+      isOverdue = retryNanos == BACKOFF.maxNanos();
+      timer = loop.schedule(retryNanos, () -> requestState(BACKOFF.getNextDelayNanos(retryNanos)));
       sender.accept(source.ingestorKey(), new SourceMessage.ProgressRequest(source));
     }
 

@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.HeapBudget;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -43,7 +44,7 @@ public final class JunctionCompiler {
   }
 
   public JunctionCompiler(TableResolver tables) {
-    this(tables, Runtime.getRuntime().maxMemory() / 3);
+    this(tables, HeapBudget.LOOKUP_TABLE_BYTES);
   }
 
   /**

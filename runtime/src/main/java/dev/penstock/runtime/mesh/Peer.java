@@ -1,5 +1,6 @@
 package dev.penstock.runtime.mesh;
 
+import dev.penstock.core.Backoff;
 import dev.penstock.runtime.Network.ResetCause;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -7,8 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /** What outlives the sessions with one server: its address and the reconnection backoff. */
 final class Peer {
-  private static final long MIN_BACKOFF_NANOS = 10_000_000;
-  private static final long MAX_BACKOFF_NANOS = 100_000_000;
+  private static final Backoff BACKOFF = Backoff.ofMillis(10, 100);
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
   final String name;
@@ -67,7 +67,7 @@ final class Peer {
       LOG.info("Session ended: peer={}, cause={}", name, cause);
       backoffNanos = 0;
     } else {
-      backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+      backoffNanos = BACKOFF.getNextDelayNanos(backoffNanos);
     }
     mesh.notifyReset(name, cause);
   }

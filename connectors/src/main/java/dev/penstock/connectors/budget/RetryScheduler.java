@@ -1,17 +1,20 @@
 package dev.penstock.connectors.budget;
 
+import dev.penstock.core.Backoff;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The delays between the attempts of one connection: 2 ms at first, doubling up to a second, with
  * jitter. A repeated failure also waits for its pipeline's share of the server's retry rate.
  * Thread-safe.
  */
-public final class Backoff {
+public final class RetryScheduler {
   public static final long MAX_DELAY_MILLIS = 1_000;
+  private static final Backoff BACKOFF = Backoff.ofMillis(2, MAX_DELAY_MILLIS);
   static final long RETRY_SLOT_MILLIS = 100;
 
   /** After so many consecutive failures, a connection is charged to the failing account. */
@@ -21,9 +24,10 @@ public final class Backoff {
   private final int slotCount;
   private final String pipeline;
   private final AtomicInteger failureCount = new AtomicInteger();
+  private final AtomicLong delayNanos = new AtomicLong();
   private volatile CompletableFuture<Boolean> delay = CompletableFuture.completedFuture(true);
 
-  Backoff(FairSemaphore retrySlots, int slotCount, String pipeline) {
+  RetryScheduler(FairSemaphore retrySlots, int slotCount, String pipeline) {
     this.retrySlots = retrySlots;
     this.slotCount = slotCount;
     this.pipeline = pipeline;
@@ -31,8 +35,9 @@ public final class Backoff {
 
   /** Counts a failure. The result completes, on any thread, when the next attempt may start. */
   public CompletableFuture<?> startDelay() {
-    int count = failureCount.updateAndGet(previous -> Math.min(previous + 1, 16));
-    long maxMillis = Math.min(1L << count, MAX_DELAY_MILLIS);
+    int count = failureCount.updateAndGet(previous -> Math.min(previous + 1, FAILING_COUNT));
+    long maxMillis =
+        TimeUnit.NANOSECONDS.toMillis(delayNanos.updateAndGet(BACKOFF::getNextDelayNanos));
     long delayMillis = maxMillis - ThreadLocalRandom.current().nextLong(maxMillis / 4 + 1);
     CompletableFuture<Boolean> started = new CompletableFuture<>();
     delay = started;
@@ -59,6 +64,7 @@ public final class Backoff {
   /** Forgets the failures, and ends the current delay. */
   public void reset() {
     failureCount.set(0);
+    delayNanos.set(0);
     delay.complete(true);
   }
 

@@ -6,17 +6,17 @@ import static org.awaitility.Awaitility.await;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class BackoffTest {
+class RetrySchedulerTest {
   @Test
   void repeatedFailuresWaitForThePipelinesShareOfRetries() {
     FairSemaphore slots = new FairSemaphore(10);
     FairSemaphore.Permit wholeShare =
         slots.acquire(new FairSemaphore.Account("dead", false), 5, () -> {});
-    Backoff dead = new Backoff(slots, 1, "dead");
+    RetryScheduler dead = new RetryScheduler(slots, 1, "dead");
     dead.startDelay().join();
     CompletableFuture<?> retry = dead.startDelay();
 
-    Backoff other = new Backoff(slots, 1, "other");
+    RetryScheduler other = new RetryScheduler(slots, 1, "other");
     for (int i = 0; i < 5; i++) {
       other.startDelay().join();
     }
