@@ -68,6 +68,7 @@ final class GraphUpdate {
             entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount, oldGraph.streams);
     return new StreamUpdate(oldGraph, graph)
         .apply(
+            delta,
             delta.removedNodeIds().isEmpty() && replacedIds.isEmpty()
                 ? List.copyOf(flowChanges)
                 : joinRenamedFlows());

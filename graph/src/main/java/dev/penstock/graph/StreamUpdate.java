@@ -31,7 +31,8 @@ final class StreamUpdate {
     this.graph = graph;
   }
 
-  Graph.Transition apply(List<FlowChange> flowChanges) {
+  Graph.Transition apply(GraphDelta delta, List<FlowChange> flowChanges) {
+    pending.addAll(delta.upserts());
     flowChanges.stream().map(FlowChange::nodeKey).distinct().forEach(this::scheduleNode);
     while (!pending.isEmpty()) {
       updateNode(pending.removeFirst());

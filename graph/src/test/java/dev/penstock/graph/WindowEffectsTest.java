@@ -14,8 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowEffectsTest {
   private static final Operation KEEP = new Operation.KeepWindows();
@@ -24,6 +22,8 @@ class WindowEffectsTest {
       "{'kind':'ingestor','key':'meter','schema':{'meter':'string','time':'timestamp'}}";
   private static final String WINDOW = "'steps':[{'window':{'time':'time','size':'15m'}}]";
   private static final String SORT = "'steps':[{'sort':{'time':'time','lateness':'1m'}}]";
+  private static final String STATE =
+      "'steps':[{'state':{'n':{'initial':0,'update':'state.n + 1'}}}]";
 
   private final TestGraph graph = new TestGraph();
 
@@ -38,15 +38,41 @@ class WindowEffectsTest {
   }
 
   @Test
-  void splitsOnlyTheWindowsOfTheIngestorsInScope() {
-    PlanSummary plan = graph.commit(putFilter()).summary();
+  void splitsWindowsInScopeWithoutABarrierForTheirOtherIngestors() {
+    PlanResult.Plan plan = graph.commit(putFilter());
 
-    assertThat(plan.windows())
-        .singleElement()
-        .satisfies(windows -> {
-          assertThat(windows.effect()).isEqualTo(PlanSummary.WindowEffect.SPLIT);
-          assertThat(windows.ingestorKeys()).containsExactly(graph.getNode("p.a").nodeKey());
-        });
+    assertThat(formatBarriers(plan)).containsExactly("SPLIT p.window<-[p.a]");
+    assertThat(TestGraph.formatGates(plan))
+        .containsExactly("p.out<-p.a", "p.valid<-p.a", "p.window<-p.a");
+  }
+
+  @Test
+  void startsTheFlowsBehindAWindowAtItsJunction() {
+    graph.commit(putEmitter("p.out", "old", "window", "a"));
+
+    assertThat(graph.getGraph().getStreamFlows("p.out").values())
+        .extracting(flow -> flow.getIngestorId() + flow.getNode().inputs().getFirst().idSuffix())
+        .containsExactlyInAnyOrder(
+            "p.window" + graph.getSuffixes("p.a", "p.out").getFirst(), "p.a/p.a");
+    assertThat(
+            Graph.EMPTY.apply(graph.getGraph().toDelta()).graph().getStreamFlows("p.out").values())
+        .extracting(Flow::getNode)
+        .containsExactlyElementsOf(
+            graph.getGraph().getStreamFlows("p.out").values().stream().map(Flow::getNode).toList());
+  }
+
+  @Test
+  void endsTheStreamOfAJunctionThatLosesItsWindow() {
+    PlanResult.Plan plan = graph.commit(putJunction("p.window", STATE, "valid", "b"));
+
+    assertThat(formatBarriers(plan)).containsExactly("DRAIN p.window<-[p.a, p.b]");
+    assertThat(graph.getGraph().getStreamFlows("p.out"))
+        .isEqualTo(graph.getGraph().getFlows("p.out"));
+    assertThat(plan.transition().streamChanges())
+        .filteredOn(change -> change.nodeId().equals("p.out"))
+        .extracting(
+            change -> change.ingestorId() + (change.newNode() == null ? " ends" : " starts"))
+        .containsExactlyInAnyOrder("p.window ends", "p.a starts", "p.b starts");
   }
 
   @Test
@@ -63,220 +89,105 @@ class WindowEffectsTest {
   }
 
   @Test
-  void splitsKeptWindowsOnlyIfTheirKeysCanMoveToAnotherPath() {
-    graph.commit(putEmitter("p.raw", "raw", "a"));
-    assertThat(commit(putFilter(), KEEP)).containsExactly("KEEP p.window []");
-    graph.commit(putEmitter("p.out", "old", "window", "a"));
-    String steps = "'steps':[{'filter':'size(meter) > 0'},{'set':{'time':'time'}}]";
-    assertThat(commit(putJunction("p.valid", steps, "a"), KEEP))
-        .containsExactly("KEEP p.window []");
+  void keepsWindowsWithOnChangeKeep() {
+    graph.commit(
+        putJunction("p.window", WINDOW.replace("'15m'", "'15m','onChange':'keep'"), "valid", "b"));
 
-    assertThat(commit(putJunction("p.valid", steps.replace("> 0", "> 1"), "a"), KEEP))
-        .containsExactly("SPLIT p.window []");
+    assertThat(commit(putFilter())).containsExactly("KEEP p.window []");
+    assertThat(commit(putEmitter("p.out", "new", "window")))
+        .containsExactly("REROUTE p.window [p.out]");
   }
 
   @Test
-  void splitsASortForALaterFilterOnlyIfRecordsCanMoveToAnotherPath() {
-    graph.commit(
-        putJunction("p.sort", SORT, "a"),
-        putFilter("p.sorted", 0, "sort"),
-        putFilter("p.direct", 0, "a"),
-        putFilter("p.merged", 0, "sorted"),
-        putEmitter("p.raw", "raw", "direct"),
-        putEmitter("p.final", "final", "merged"));
-    assertThat(commit(putFilter("p.sorted", 1, "sort"), putFilter("p.direct", 1, "a")))
-        .containsExactly("KEEP p.sort []");
-    assertThat(commit(putFilter("p.merged", 0, "sorted", "direct")))
-        .containsExactly("KEEP p.sort []");
-    assertThat(commit(putFilter("p.merged", 7, "sorted", "direct")))
-        .containsExactly("KEEP p.sort []");
-    assertThat(commit(putFilter("p.direct", 2, "a"))).containsExactly("KEEP p.sort []");
+  void splitsWindowsThatADestinationLeavesAndAnnouncesItsSiblings() {
+    assertThat(commit(putEmitter("q.chart", "chart", "p.window")))
+        .containsExactly("REROUTE p.window [q.chart]");
 
-    assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
+    PlanResult.Plan plan = graph.commit(putEmitter("q.chart", "chart", "p.window:late"));
+
+    assertThat(formatBarriers(plan)).containsExactly("SPLIT p.window<-[p.a, p.b]");
+    assertThat(TestGraph.formatGates(plan))
+        .containsExactly("p.out<-p.a,p.b", "p.window<-p.a,p.b", "q.chart<-p.a,p.b");
   }
 
   @Test
-  void splitsAFilteredSortWithAnotherPathDespiteKeepWindows() {
+  void splitsWindowsThatADestinationJoinsAfterItHasHadTheirRecords() {
     graph.commit(
-        putFilter("p.own", 3, "a"),
-        putJunction("p.sort", SORT, "own"),
-        putFilter("p.sorted", 0, "sort"),
-        putEmitter("p.final", "final", "sorted", "a"));
-
-    assertThat(commit(putFilter("p.sorted", 1, "sort"), KEEP)).containsExactly("SPLIT p.sort []");
-    assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
+        putEmitter("p.raw", "raw", "a"),
+        putEmitter("p.former", "former", "b"),
+        putJunction("p.sum", STATE, "a"));
+    assertThat(commit(putEmitter("p.raw", "raw", "window")))
+        .containsExactly("SPLIT p.window [p.raw]");
+    assertThat(commit(Operation.delete("p.former"))).isEmpty();
+    assertThat(commit(putEmitter("p.later", "former", "window")))
+        .containsExactly("SPLIT p.window [p.later]");
+    assertThat(commit(putJunction("p.sum", STATE, "window")))
+        .containsExactly("SPLIT p.window [p.sum]");
   }
 
   @Test
-  void splitsASortOnceForADestinationThatHadAPathAroundIt() {
-    graph.commit(
-        putJunction("p.sort", SORT, "a"),
-        putFilter("p.sorted", 0, "sort"),
-        putFilter("p.sibling", 0, "sort"),
-        putEmitter("p.other", "other", "sibling"),
-        putEmitter("p.final", "final", "sorted"),
-        putEmitter("p.raw", "final", "a"));
-    PlanSummary removal = graph.commit(Operation.delete("p.raw")).summary();
-    assertThat(removal.windows()).isEmpty();
-    assertThat(removal.diff()).extracting(PlanSummary.NodeDiff::node).containsExactly("p.raw");
-    assertThat(removal.gates()).extracting(PlanSummary.Gate::node).containsExactly("p.raw");
-    assertThat(commit(putFilter("p.sibling", 1, "sort"))).containsExactly("KEEP p.sort []");
-    assertThat(
-            commit(
-                putJunction("p.sort", SORT.replace("[", "[{'filter':'size(meter) > 1'},"), "a"),
-                KEEP))
-        .containsExactly("KEEP p.sort []");
-
-    assertThat(commit(putFilter("p.sorted", 2, "sort"))).containsExactly("SPLIT p.sort []");
-    assertThat(commit(putFilter("p.sorted", 3, "sort"))).containsExactly("KEEP p.sort []");
+  void releasesSplitWindowsBeforeTheBarrierOnlyForALaterStatefulStep() {
+    assertThat(formatBarriers(graph.commit(putJunction("p.sum", STATE, "window"))))
+        .containsExactly("KEEP p.window<-[p.a, p.b]");
+    assertThat(formatBarriers(graph.commit(putFilter()))).containsExactly("DRAIN p.window<-[p.a]");
   }
 
   @Test
-  void splitsASortThatASecondEmitterOfADestinationJoinsOrLeaves() {
-    graph.commit(
-        putJunction("p.sort", SORT, "a"),
-        putEmitter("p.other", "other", "sort"),
-        putEmitter("p.raw", "final", "a"));
-
-    assertThat(commit(putEmitter("p.final", "final", "sort"))).containsExactly("SPLIT p.sort []");
-    assertThat(commit(Operation.delete("p.final"))).containsExactly("SPLIT p.sort []");
-    assertThat(commit(putEmitter("p.new", "new", "sort", "a")))
-        .containsExactly("REROUTE p.sort [p.new]");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      value = {
-        "{'set':{'meter':'meter + meter'}} | SPLIT",
-        "{'drop':['meter']} | SPLIT",
-        "{'explode':{'values':'[meter]','as':'copy'}} | KEEP",
-        "{'set':{'other':'meter'}} | KEEP"
-      })
-  void splitsASortForAFilterAfterTheMergeOnlyIfOnePathWritesItsField(String step, String effect) {
-    graph.commit(
-        putJunction("p.common", "'steps':[{'set':{'meter':'meter.trim()'}}]", "a"),
-        putJunction("p.sort", SORT, "common"),
-        putJunction("p.direct", "'steps':[" + step + "]", "common"),
-        putFilter("p.merged", 0, "sort", "direct"),
-        putEmitter("p.final", "final", "merged"));
-
-    assertThat(commit(putFilter("p.merged", 1, "sort", "direct")))
-        .containsExactly(effect + " p.sort []");
-  }
-
-  @Test
-  void splitsASortWhenTheWritersOfAFilteredFieldSwapTheirPaths() {
-    String steps = "'steps':[{'set':{'isSelected':%b}}]";
-    graph.commit(
-        putJunction("p.sort", SORT, "a"),
-        putJunction("p.first", steps.formatted(true), "sort"),
-        putJunction("p.second", steps.formatted(false), "a"),
-        putJunction("p.merged", "'steps':[{'filter':'isSelected'}]", "first", "second"),
-        putEmitter("p.final", "final", "merged"));
-
-    assertThat(
-            commit(
-                putJunction("p.first", steps.formatted(true), "a"),
-                putJunction("p.second", steps.formatted(false), "sort")))
-        .containsExactly("SPLIT p.sort []");
-  }
-
-  @Test
-  void keepsASortForEditsOfOnlyThePathAroundIt() {
-    String steps = "'steps':[{'set':{'meter':'meter + meter'}}]";
+  void drainsASortOnlyForItsOwnStepOrALaterStatefulOne() {
     commitFilteredSort();
+    String filtered = SORT.replace("[", "[{'filter':'size(meter) > 1'},");
+    for (Operation edit :
+        List.of(
+            putFilter("p.sorted", 1, "sort"),
+            putEmitter("p.final", "second", "sorted"),
+            putEmitter("p.final", "second", "a"),
+            putJunction("p.sort", filtered, "a"),
+            putJunction("p.sum", STATE, "sorted"),
+            putEmitter("p.totals", "totals", "sum"))) {
+      assertThat(commit(edit)).as("%s", edit).containsExactly("HOLD p.sort []");
+    }
+    for (Operation edit :
+        List.of(
+            putFilter("p.sorted", 2, "sort"),
+            putJunction("p.sort", SORT, "a"),
+            putJunction("p.sum", STATE, "a"),
+            putJunction("p.sort", SORT.replace("1m", "2m"), "a"))) {
+      assertThat(commit(edit)).as("%s", edit).containsExactly("DRAIN p.sort []");
+    }
+  }
+
+  @Test
+  void drainsASortBeforeALaterWindowSplits() {
+    graph.commit(putJunction("p.sort", SORT, "a"), putJunction("p.window", WINDOW, "sort"));
+
+    assertThat(formatBarriers(graph.commit(putEmitter("p.other", "other", "window"))))
+        .containsExactly("KEEP p.sort<-[p.a]", "KEEP p.window<-[p.sort]");
+    assertThat(formatBarriers(graph.commit(Operation.delete("p.other"))))
+        .containsExactly("DRAIN p.sort<-[p.a]", "SPLIT p.window<-[p.sort]");
+  }
+
+  @Test
+  void ordersTheBarriersOfSwappedJunctionsByTheOldGraph() {
+    graph.commit(putJunction("p.first", SORT, "a"), putJunction("p.second", SORT, "first"));
 
     assertThat(
-            commit(putJunction("p.direct", steps, "a"), putFilter("p.sorted", 0, "sort", "direct")))
-        .containsExactly("KEEP p.sort []");
-    assertThat(commit(putJunction("p.direct", steps.replace(" + meter", ".trim()"), "a")))
-        .containsExactly("KEEP p.sort []");
-    assertThat(commit(Operation.delete("p.direct"), putFilter("p.sorted", 0, "sort")))
-        .containsExactly("KEEP p.sort []");
-    graph.commit(
-        putJunction("p.direct", steps, "a"),
-        putJunction("p.writer", steps, "sort"),
-        putFilter("p.sorted", 0, "writer", "direct"));
-    assertThat(commit(putFilter("p.sorted", 0, "direct", "writer")))
-        .containsExactly("KEEP p.sort []");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "'steps':[{'filter':'meter != \\'name\\' && size(meter) > %d'}] | merged | KEEP",
-        "'steps':[{'filter':'fields[\\'name\\'] != string(%d)'}] | merged | SPLIT",
-        "'routes':[{'name':'name','when':'size(meter) > %d'}] | merged:name | KEEP",
-        "'routes':[{'name':'valid','when':'name != string(%d)'}] | merged:valid | SPLIT"
-      })
-  void splitsASortOnlyForAFieldThatAConditionReads(String logic, String input, String effect) {
-    graph.commit(
-        putJunction("p.sort", SORT, "a"),
-        putJunction("p.direct", "'steps':[{'set':{'name':'meter'}}]", "a"),
-        putJunction("p.merged", logic.formatted(0), "sort", "direct"),
-        putEmitter("p.final", "final", input));
-
-    assertThat(commit(putJunction("p.merged", logic.formatted(1), "sort", "direct")))
-        .containsExactly(effect + " p.sort []");
+            formatBarriers(
+                graph.commit(
+                    putJunction("p.first", SORT, "second"), putJunction("p.second", SORT, "a"))))
+        .containsExactly("DRAIN p.first<-[p.a]", "KEEP p.second<-[p.a, p.first]");
   }
 
   @Test
-  void keepsASortWhoseInputThePathAroundItHasAlwaysDropped() {
-    Operation direct = putJunction("p.direct", "'steps':[{'filter':'size(meter) <= 3'}]", "a");
-    graph.commit(
-        direct,
-        putFilter("p.own", 3, "a"),
-        putJunction("p.sort", SORT, "own"),
-        putFilter("p.sorted", 0, "sort"),
-        putEmitter("p.final", "final", "sorted", "direct"));
-    assertThat(commit(putFilter("p.sorted", 1, "sort"))).containsExactly("KEEP p.sort []");
-
-    assertThat(commit(putFilter("p.sorted", 2, "sort"), putFilter("p.direct", 0, "a")))
-        .containsExactly("SPLIT p.sort []");
-    assertThat(commit(direct)).containsExactly("KEEP p.sort []");
-    assertThat(commit(putFilter("p.sorted", 4, "sort"))).containsExactly("SPLIT p.sort []");
-    assertThat(commit(putFilter("p.sorted", 5, "sort"))).containsExactly("KEEP p.sort []");
-    graph.commit(
-        putJunction(
-            "p.direct",
-            "'steps':[{'set':{'meter':'meter.trim()'}},{'filter':'size(meter) <= 3'}]",
-            "a"));
-    assertThat(commit(putFilter("p.sorted", 6, "sort"))).containsExactly("SPLIT p.sort []");
-  }
-
-  @Test
-  void splitsASortThatARedirectedEmitterLeavesOrJoins() {
+  void reportsOnlyAddedPathsThroughAndAroundASort() {
     commitFilteredSort();
-    graph.commit(putEmitter("p.other", "other", "sort"));
-
-    assertThat(commit(putEmitter("p.final", "second", "a"), REDIRECT))
-        .containsExactly("SPLIT p.sort []");
-    assertThat(commit(putEmitter("p.final", "third", "sorted", "a"), REDIRECT))
-        .containsExactly("SPLIT p.sort []");
-    assertThat(
-            commit(
-                putEmitter("p.final", "fourth", "sorted", "a"),
-                putFilter("p.sorted", 1, "sort"),
-                REDIRECT))
-        .containsExactly("SPLIT p.sort []");
-  }
-
-  @Test
-  void splitsAKeptSortIfAnEditBeforeItMovesAKeyAroundIt() {
-    String steps = "'steps':[{'set':{'isLong':'size(meter) > %d'}}]";
-    graph.commit(
-        putJunction("p.classify", steps.formatted(1), "a"),
-        putJunction("p.sort", SORT, "classify"),
-        putJunction("p.sorted", "'steps':[{'filter':'isLong'}]", "sort"),
-        putJunction("p.direct", "'steps':[{'filter':'!isLong'}]", "classify"),
-        putEmitter("p.final", "final", "sorted", "direct"));
-
-    assertThat(commit(putJunction("p.classify", steps.formatted(2), "a"), KEEP))
-        .containsExactly("SPLIT p.sort []");
+    assertThat(commitAndFindBypass(putEmitter("p.raw", "raw", "a"))).isNull();
+    assertThat(commitAndFindBypass(putEmitter("p.final", "final", "sorted", "window", "b")))
+        .isNull();
+    assertThat(commitAndFindBypass(putEmitter("p.raw", "final", "a")))
+        .contains("the sink of", "p.sort", "allowReorder");
+    assertThat(commitAndFindBypass(putFilter("p.sorted", 1, "sort"))).isNull();
+    assertThat(commitAndFindBypass(putJunction("p.sum", STATE, "a", "sort")))
+        .contains("the state of p.sum");
   }
 
   /** Parsing every ingestor's definition for each ingestor allocated twice the bound. */
@@ -294,61 +205,9 @@ class WindowEffectsTest {
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     assertThat(commit(putEmitter("p.final", "standby", "sort", "all"), REDIRECT))
-        .containsExactly("REROUTE p.sort [p.final]");
+        .containsExactly("HOLD p.sort []");
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(240L << 20);
-  }
-
-  @Test
-  void keepsASortWhoseEmitterIsOnlyRedirected() {
-    commitFilteredSort();
-    graph.commit(putEmitter("p.final", "final", "sorted", "a"));
-    for (String sink : List.of("standby", "final")) {
-      assertThat(commit(putEmitter("p.final", sink, "sorted", "a"), REDIRECT))
-          .containsExactly("REROUTE p.sort [p.final]");
-    }
-    graph.commit(putEmitter("p.final", "final", "sorted"), putEmitter("p.raw", "final", "a"));
-
-    assertThat(commit(putEmitter("p.final", "third", "sorted"), REDIRECT))
-        .containsExactly("REROUTE p.sort [p.final]");
-  }
-
-  @Test
-  void splitsASortWhoseFilterChangesWhileItsEmitterLeavesASharedSink() {
-    commitFilteredSort();
-    graph.commit(putEmitter("p.raw", "final", "a"));
-
-    assertThat(
-            commit(
-                putEmitter("p.final", "second", "sorted"),
-                putFilter("p.sorted", 1, "sort"),
-                REDIRECT))
-        .containsExactly("SPLIT p.sort []");
-  }
-
-  @Test
-  void splitsASortThatCanRepeatWhatARedirectedEmitterHasDelivered() {
-    commitFilteredSort();
-    graph.commit(putEmitter("p.raw", "final", "a"));
-
-    assertThat(
-            commit(putEmitter("p.raw", "second", "a"), putFilter("p.sorted", 1, "sort"), REDIRECT))
-        .containsExactly("SPLIT p.sort []");
-    assertThat(
-            commit(
-                putEmitter("p.raw", "third", "a"), putEmitter("p.new", "second", "sort"), REDIRECT))
-        .containsExactly("SPLIT p.sort []");
-  }
-
-  @Test
-  void remembersAFormerPathAroundASortAcrossARedirect() {
-    commitFilteredSort();
-    graph.commit(putEmitter("p.raw", "final", "a"));
-    graph.commit(Operation.delete("p.raw"));
-
-    assertThat(commit(putEmitter("p.final", "second", "sorted"), REDIRECT))
-        .containsExactly("REROUTE p.sort [p.final]");
-    assertThat(commit(putFilter("p.sorted", 1, "sort"))).containsExactly("SPLIT p.sort []");
   }
 
   @Test
@@ -356,7 +215,7 @@ class WindowEffectsTest {
     graph.commit(putEmitter("p.raw", "raw", "a"));
 
     assertThat(commit(Operation.delete("p.out"), putEmitter("p.raw", "new", "a"), REDIRECT))
-        .containsExactly("SPLIT p.window []");
+        .containsExactly("SPLIT p.window [p.out]");
   }
 
   /** A traversal for each pair of emitters took over a minute. */
@@ -371,26 +230,12 @@ class WindowEffectsTest {
     graph.commit(operations.toArray(Operation[]::new));
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
 
-    assertThat(commit(putFilter("p.merged", 1, "sort", "a"))).containsExactly("KEEP p.sort []");
+    assertThat(commit(putFilter("p.merged", 1, "sort", "a"))).containsExactly("HOLD p.sort []");
 
     assertThat(
             Duration.ofNanos(
                 ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos))
         .isLessThan(Duration.ofSeconds(20));
-  }
-
-  @Test
-  void keepsASortForAFilterOfItsOwnRoute() {
-    graph.commit(
-        putJunction("p.router", "'routes':[{'name':'held','when':'size(meter) > 5'}]", "a"),
-        putJunction("p.sort", SORT, "router:held"),
-        putFilter("p.sorted", 0, "sort"),
-        putEmitter("p.final", "final", "sorted", "router:default"));
-
-    assertThat(commit(putFilter("p.sorted", 1, "sort"))).containsExactly("KEEP p.sort []");
-    assertThat(
-            commit(putFilter("p.sorted", 2, "sort"), putEmitter("p.final", "final", "sorted", "a")))
-        .containsExactly("SPLIT p.sort []");
   }
 
   @Test
@@ -431,20 +276,35 @@ class WindowEffectsTest {
   }
 
   @Test
-  void splitsWindowsThatLoseAllTheirDestinations() {
+  void splitsWindowsForAMovedSinkUnlessItsBacklogIsRedirected() {
     assertThat(commit(putEmitter("p.out", "second", "window")))
+        .containsExactly("SPLIT p.window [p.out]");
+    assertThat(commit(putEmitter("p.out", "third", "window"), REDIRECT))
         .containsExactly("REROUTE p.window [p.out]");
-    assertThat(commit(putEmitter("p.out", "third", "window"), new Operation.RedirectBacklog()))
-        .containsExactly("REROUTE p.window [p.out]");
-    graph.commit(putEmitter("p.other", "other", "window"));
-    assertThat(commit(Operation.delete("p.out"))).containsExactly("REROUTE p.window [p.out]");
-    assertThat(commit(Operation.delete("p.other"))).containsExactly("SPLIT p.window []");
   }
 
   @Test
   void coversKeepWindowsWithThePlanHash() {
     assertThat(((PlanResult.Plan) graph.plan(putFilter(), KEEP)).summary().planHash())
         .isNotEqualTo(((PlanResult.Plan) graph.plan(putFilter())).summary().planHash());
+  }
+
+  private String commitAndFindBypass(Operation operation) {
+    return SortBypasses.findConflict(graph.getGraph(), graph.commit(operation));
+  }
+
+  private List<String> formatBarriers(PlanResult.Plan plan) {
+    return plan.summary().streams().stream()
+        .map(stream ->
+            stream.release()
+                + " "
+                + stream.node()
+                + "<-"
+                + stream.inputKeys().stream()
+                    .map(key -> plan.graph().getNodeByKey(key).nodeId())
+                    .sorted()
+                    .toList())
+        .toList();
   }
 
   private void commitFilteredSort() {
