@@ -11,6 +11,9 @@ import java.util.List;
 final class KeyWindowsCodec {
   private static final int VERSION = 2;
 
+  /** Durations and zone offsets are whole milliseconds. */
+  private static final long SIZE_UNIT_NANOS = 1_000_000;
+
   private static final int FIXED_WIDTH_FLAG = 1;
   private static final int PROGRESS_FLAG = 2;
   private static final int DUE_FLAG = 4;
@@ -141,7 +144,10 @@ final class KeyWindowsCodec {
     long startNanos = input.readLong();
     OpenWindow window =
         new OpenWindow(
-            logicHash, streamRevision, startNanos, isSort ? startNanos + 1 : input.readLong());
+            logicHash,
+            streamRevision,
+            startNanos,
+            startNanos + (isSort ? 1 : input.readVarint() * SIZE_UNIT_NANOS));
     window.partial = (flags & PARTIAL_WINDOW_FLAG) != 0;
     window.isPartialRecord = (flags & PARTIAL_RECORD_FLAG) != 0;
     window.partitionId = input.readVarint();
@@ -174,7 +180,7 @@ final class KeyWindowsCodec {
     output.writeVarint(window.streamRevision);
     output.writeLong(window.startNanos);
     if (!step.timing().isSort()) {
-      output.writeLong(window.endNanos);
+      output.writeVarint((window.endNanos - window.startNanos) / SIZE_UNIT_NANOS);
     }
     output.writeVarint(window.partitionId);
     output.writeVarint(window.recordNumber);
