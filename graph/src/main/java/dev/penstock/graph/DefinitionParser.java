@@ -72,7 +72,7 @@ final class DefinitionParser {
               "key", "schema", "partitions", "maxBacklog", "producerExpiry", "source", "format");
       case RELAY -> List.of("inputs", "durability", "maxBacklog");
       case JUNCTION -> List.of("inputs", "steps", "routes", "resetState", "maxBacklog");
-      case EMITTER -> List.of("inputs", "sink", "format", "onReject");
+      case EMITTER -> List.of("inputs", "sink", "format", "tags", "onReject");
     };
   }
 
@@ -175,10 +175,27 @@ final class DefinitionParser {
         logic.set("format", json.has("format") ? json.get("format") : logic.stringNode("json"));
         logic.set(
             "onReject", json.has("onReject") ? json.get("onReject") : logic.stringNode("retry"));
+        addTags(logic);
         logic.setAll(LiteralHeaders.extractLogic(json.path("sink")));
       }
     }
     return logic.toString();
+  }
+
+  /** An empty list changes no output, so it is no part of {@code logic}. */
+  private void addTags(ObjectNode logic) {
+    JsonNode tags = json.get("tags");
+    if (tags == null) {
+      return;
+    }
+    if (!tags.isArray() || !tags.valueStream().allMatch(JsonNode::isString)) {
+      addProblem("tags", "Expected a list of field names, but found " + tags);
+    } else if (!tags.isEmpty()) {
+      logic.set("tags", tags);
+      if (!logic.path("format").asString("").equals("influx")) {
+        addProblem("tags", "Only 'format: influx' has tags; remove 'tags'");
+      }
+    }
   }
 
   private List<NodeDefinition.Input> readInputs() {

@@ -131,6 +131,6 @@ final class FlowFactory {
     KeyFields fields = KeyTracing.mergeInputs(links);
     return node.expressionVersion() < EmitterVersion.CURRENT
         ? new KeyFields(fields.names())
-        : fields;
+        : fields.withTagNames(node.getLogic().tags());
   }
 }

@@ -65,7 +65,8 @@ final class KeyTracing {
         }
       }
     }
-    return new KeyFields(List.copyOf(names), followsWindow, List.copyOf(boundNames), overlapNanos);
+    return new KeyFields(
+        List.copyOf(names), followsWindow, List.copyOf(boundNames), overlapNanos, List.of());
   }
 
   /** Returns whether {@code flow} certainly gets all records of a key or none. */
@@ -103,7 +104,8 @@ final class KeyTracing {
         inputs.stream().flatMap(input -> input.names().stream()).distinct().sorted().toList(),
         inputs.stream().anyMatch(KeyFields::followsWindow),
         inputs.stream().flatMap(input -> input.windowBoundNames().stream()).distinct().toList(),
-        inputs.stream().mapToLong(KeyFields::overlapNanos).max().orElse(0));
+        inputs.stream().mapToLong(KeyFields::overlapNanos).max().orElse(0),
+        List.of());
   }
 
   /** Returns the fields that {@code step} sets from an expression with one of {@code names}. */

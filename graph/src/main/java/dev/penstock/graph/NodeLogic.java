@@ -13,8 +13,10 @@ import tools.jackson.databind.JsonNode;
  * @param stepTypes a junction's step types in order, such as {@code filter}
  * @param holdingStep its {@code window} or {@code sort}, if it has one
  * @param format an emitter's format, or empty if the definition has none
+ * @param tags an emitter's {@code tags}
  */
-public record NodeLogic(List<String> stepTypes, @Nullable HoldingStep holdingStep, String format) {
+public record NodeLogic(
+    List<String> stepTypes, @Nullable HoldingStep holdingStep, String format, List<String> tags) {
   /** The keys are compared by identity, and an entry lives as long as its node version. */
   private static final LoadingCache<String, NodeLogic> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
@@ -72,6 +74,7 @@ public record NodeLogic(List<String> stepTypes, @Nullable HoldingStep holdingSte
     return new NodeLogic(
         logic.path("steps").valueStream().flatMap(step -> step.propertyNames().stream()).toList(),
         holdingStep,
-        logic.path("format").asString(""));
+        logic.path("format").asString(""),
+        logic.path("tags").valueStream().map(JsonNode::asString).toList());
   }
 }

@@ -35,8 +35,6 @@ final class NodeResolver {
   private final long identitySeed;
   private final int featureLevel;
   private final Map<String, Restoration> restorations;
-  private final Map<String, String> removedTables;
-  private final long revision;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
 
@@ -51,14 +49,10 @@ final class NodeResolver {
       StateResolver states,
       long identitySeed,
       int featureLevel,
-      long revision,
       Map<String, Restoration> restorations,
-      Map<String, String> removedTables,
       List<NodeProblem> problems) {
     this.restorations = restorations;
-    this.removedTables = removedTables;
     this.featureLevel = featureLevel;
-    this.revision = revision;
     this.compiler = compiler;
     this.connectors = connectors;
     this.graph = graph;
@@ -322,16 +316,9 @@ final class NodeResolver {
     if (old != null && keepsSuffixes) {
       sink = retainFormerHeaders(definition, old);
     }
-    if (featureLevel >= Planner.VERSIONED_LOGIC_LEVEL) {
-      sink =
-          FormerFields.addToSink(
-              sink,
-              destination,
-              old == null ? graph.findNode(definition.nodeId()) : old,
-              removedTables.get(definition.nodeId()),
-              schema,
-              revision);
-    }
+    sink =
+        RemovedColumns.addUndecidedFields(
+            sink, schema, old == null ? graph.findNode(definition.nodeId()) : old);
     return new GraphNode.Sink(
         sink.toString(),
         destination,

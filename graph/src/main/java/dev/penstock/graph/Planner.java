@@ -169,9 +169,7 @@ public final class Planner {
             states,
             identitySeed,
             featureLevel,
-            revision,
             restorations,
-            removedTables,
             problems);
 
     GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
@@ -191,6 +189,14 @@ public final class Planner {
       }
       removals.checkRemovedParts(resolved, problems);
       states.checkRenamedNodes(graph, resolved, transition.graph());
+      if (!isRestoration(graph, resolved)) {
+        for (GraphNode node : resolved.upserts()) {
+          GraphNode renamed = renames.findOldNode(node.nodeId());
+          GraphNode old = renamed == null ? graph.findNode(node.nodeId()) : renamed;
+          PointTags.checkEmitter(transition.graph(), node, old, problems);
+          RemovedColumns.checkEmitter(node, old, problems);
+        }
+      }
       CopyCounts.checkCopies(graph, transition, problems);
       if (!problems.isEmpty()) {
         return new PlanResult.Invalid(List.copyOf(problems));
@@ -227,6 +233,16 @@ public final class Planner {
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
     }
+  }
+
+  /** Returns whether every edit restores an earlier definition, as in a revert or a rollback. */
+  private boolean isRestoration(Graph graph, GraphDelta delta) {
+    return delta.upserts().stream()
+        .allMatch(node -> {
+          GraphNode old = graph.findNode(node.nodeId());
+          return restorations.containsKey(node.nodeId())
+              || (old != null && old.definitionJson().equals(node.definitionJson()));
+        });
   }
 
   /** Returns the subscription of the node's source, or null if there is no node or no source. */

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.JsonNode;
 
 class ConnectorScopeTest {
   private final TestGraph graph = new TestGraph();
@@ -95,56 +94,6 @@ class ConnectorScopeTest {
       assertThat(graph.getNode("p.out").sink().sinkJson())
           .contains("\"formerHeaders\":{\"X-Unit\":\"kWh\"}");
     }
-  }
-
-  @Test
-  void retainsTheFieldsThatAPostgresEmitterHasLost() {
-    String steps = "'steps':[{'set':{'%s':'kwh'}}]";
-    graph.commit(
-        put("p.in", METERS),
-        TestGraph.putJunction("p.copy", steps.formatted("a"), "in"),
-        put("p.out", "{'kind':'emitter','inputs':['copy'],'sink':{'type':'postgres','url':'a'}}"));
-    for (String field : List.of("b", "c", "a")) {
-      graph.commit(TestGraph.putJunction("p.copy", steps.formatted(field), "in"));
-    }
-    assertThat(readFormerFields().toString())
-        .isEqualTo("{\"_id\":[1],\"a\":[1,2,4],\"b\":[2,3],\"c\":[3,4]}");
-  }
-
-  @Test
-  void retainsTheFieldsOfATableWhileTheEmitterHasOtherDestinations() {
-    graph.commit(put("p.in", METERS));
-    commitFieldAndSink("a", "postgres", "first");
-    commitFieldAndSink("b", "postgres", "second");
-    assertThat(readFormerFields().has("a")).isFalse();
-    commitFieldAndSink("b", "http", "third");
-    commitFieldAndSink("c", "postgres", "first");
-
-    JsonNode bounds = readFormerFields();
-    assertThat(List.of("_id", "kwh", "a", "b", "c"))
-        .map(name -> bounds.path(name).toString())
-        .containsExactly("[2,3,5]", "[2,3,5]", "[2,3]", "", "[5]");
-  }
-
-  @Test
-  void retainsTheFieldsOfATableThatGainsTls() {
-    graph.commit(put("p.in", METERS));
-    commitFieldAndSink("a", "postgres", "postgres://host/d/t");
-    commitFieldAndSink("b", "postgres", "postgres+tls://host/d/t");
-    assertThat(readFormerFields().toString()).isEqualTo("{\"_id\":[2],\"a\":[2,3],\"b\":[3]}");
-  }
-
-  private void commitFieldAndSink(String field, String type, String url) {
-    graph.commit(
-        TestGraph.putJunction("p.copy", "'steps':[{'set':{'%s':'kwh'}}]".formatted(field), "in"),
-        put(
-            "p.out",
-            "{'kind':'emitter','inputs':['copy'],'sink':{'type':'%s','url':'%s'}}"
-                .formatted(type, url)));
-  }
-
-  private JsonNode readFormerFields() {
-    return GraphJson.MAPPER.readTree(graph.getNode("p.out").sink().sinkJson()).path("formerFields");
   }
 
   private static Operation putSource(String properties) {

@@ -144,7 +144,7 @@ final class TestGraph {
   }
 
   PlanResult plan(Operation... operations) {
-    return planner.withRevision(++seed).plan(graph, List.of(operations), seed);
+    return planner.plan(graph, List.of(operations), ++seed);
   }
 
   PlanResult.Plan commit(Operation... operations) {

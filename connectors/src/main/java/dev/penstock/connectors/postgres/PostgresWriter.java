@@ -361,7 +361,7 @@ final class PostgresWriter implements SessionSink.Writer {
   private Map<String, String> correctRows(Target current, Chunk chunk) throws SQLException {
     RowCorrection correction =
         RowCorrection.applyCorrections(
-            connection, settings.resetColumns(), current.table, current.schema);
+            connection, session.getProperties(), current.table, current.schema);
     if (chunk.acceptsFailures() || correction.errorsById().isEmpty()) {
       return correction.errorsById();
     }

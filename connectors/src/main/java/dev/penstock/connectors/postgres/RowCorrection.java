@@ -1,5 +1,7 @@
 package dev.penstock.connectors.postgres;
 
+import dev.penstock.connectors.PropertyReader;
+import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -42,9 +44,9 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
    * gets an error, because it could be a second row there.
    */
   static RowCorrection applyCorrections(
-      Connection connection, List<String> resetColumns, TargetTable table, Schema schema)
+      Connection connection, PropertyReader sink, TargetTable table, Schema schema)
       throws SQLException {
-    RowCorrection correction = planStatements(connection, resetColumns, table, schema);
+    RowCorrection correction = planStatements(connection, sink, table, schema);
     Savepoint start = connection.setSavepoint();
     PostgresWriter.executeSql(connection, correction.sql);
     List<String> redirectedIds =
@@ -78,7 +80,7 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
 
   /** Compares the staged records with the table's rows. */
   private static RowCorrection planStatements(
-      Connection connection, List<String> resetColumns, TargetTable table, Schema schema)
+      Connection connection, PropertyReader sink, TargetTable table, Schema schema)
       throws SQLException {
     String difference = table.formatDifference(schema);
     String replacement = table.formatUpsertStatement(schema);
@@ -101,7 +103,8 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
       differingIds.forEach(id -> errorsById.put(id, error));
     }
     Map<String, Set<ResetColumn>> resetsById = new HashMap<>();
-    for (ResetColumn column : ResetColumn.listColumns(resetColumns, table, schema)) {
+    for (ResetColumn column :
+        ResetColumn.listColumns(PostgresSettings.read(sink).resetColumns(), table, schema)) {
       List<String> staleIds = queryIds(connection, "JOIN", table, column.staleCondition());
       if (!column.isUpdatable()) {
         String error =
@@ -113,6 +116,14 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
       } else {
         staleIds.forEach(id -> resetsById.computeIfAbsent(id, _ -> new HashSet<>()).add(column));
       }
+    }
+    var undecidedNames = sink.readValue(SinkConnection.FORMER_FIELDS_PROPERTY).propertyNames();
+    for (ResetColumn column : ResetColumn.listColumns(List.copyOf(undecidedNames), table, schema)) {
+      String error =
+          "Column %s of table %s may keep the value of a removed field; list it in the sink's resetColumns or keepColumns"
+              .formatted(column.quotedName(), table.name());
+      queryIds(connection, "JOIN", table, column.staleCondition())
+          .forEach(id -> errorsById.putIfAbsent(id, error));
     }
     // A CHECK may span the columns, so one statement changes all of a row. A trigger on INSERT may
     // change the fields, so it must see them first.

@@ -47,8 +47,7 @@ record TargetTable(
         pg_catalog.has_column_privilege(a.attrelid, a.attnum, 'UPDATE'),
         COALESCE((SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef
           WHERE adrelid = a.attrelid AND adnum = a.attnum),
-          pg_catalog.pg_get_expr(t.typdefaultbin, 0), 'NULL'),
-        a.attidentity <> ''
+          pg_catalog.pg_get_expr(t.typdefaultbin, 0), 'NULL')
       FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
       WHERE a.attrelid = pg_catalog.to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum
@@ -76,8 +75,7 @@ record TargetTable(
       boolean writable,
       boolean readable,
       boolean updatable,
-      String defaultExpression,
-      boolean isIdentity) {
+      String defaultExpression) {
 
     boolean canStore(FieldType fieldType) {
       boolean isText = category.equals("S");
@@ -125,8 +123,7 @@ record TargetTable(
                 row.getBoolean(6),
                 row.getBoolean(7),
                 row.getBoolean(8),
-                row.getString(9),
-                row.getBoolean(10)));
+                row.getString(9)));
       }
     }
     return columns;

@@ -15,8 +15,8 @@ import tools.jackson.databind.JsonNode;
  */
 public interface SinkConnection {
   /**
-   * The property of a stored sink that maps each field that the emitter has gained or lost to an
-   * array of revisions: alternately the first with the field and the first without it.
+   * The property of a stored sink whose keys are fields that the emitter has lost without a
+   * decision in {@code resetColumns} or {@code keepColumns}.
    */
   String FORMER_FIELDS_PROPERTY = "formerFields";
 

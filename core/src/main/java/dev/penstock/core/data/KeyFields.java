@@ -11,10 +11,19 @@ import java.util.List;
  *     step last
  * @param overlapNanos the length of an interval that contains the starts of all windows with one
  *     first record; 0 without a sliding window
+ * @param tagNames the emitter's {@code tags}
  */
 public record KeyFields(
-    List<String> names, boolean followsWindow, List<String> windowBoundNames, long overlapNanos) {
+    List<String> names,
+    boolean followsWindow,
+    List<String> windowBoundNames,
+    long overlapNanos,
+    List<String> tagNames) {
   public KeyFields(List<String> names) {
-    this(names, false, List.of(), 0);
+    this(names, false, List.of(), 0, List.of());
+  }
+
+  public KeyFields withTagNames(List<String> newTagNames) {
+    return new KeyFields(names, followsWindow, windowBoundNames, overlapNanos, newTagNames);
   }
 }

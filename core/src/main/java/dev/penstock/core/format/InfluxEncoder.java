@@ -13,7 +13,10 @@ import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes line protocol. Required strings are tags, unless the protocol cannot spell the value. */
+/**
+ * Writes line protocol. Required strings and declared fields are tags, unless the protocol cannot
+ * spell the value.
+ */
 final class InfluxEncoder implements Encoder {
   /** It exceeds the number of records in one request. */
   private static final long INGEST_INTERVAL_NANOS = 10_000_000;
@@ -43,16 +46,16 @@ final class InfluxEncoder implements Encoder {
             .map(field ->
                 (field.name().replaceAll("[,= ]", "\\\\$0") + "=").getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
+    windows = new InfluxWindows(schema, keyFields);
+    series = new InfluxSeriesWriter(schema, labels, keyFields, windows);
     needsPrefix = new boolean[schema.size()];
     for (int field = 0; keyFields != null && field < schema.size(); field++) {
       needsPrefix[field] =
-          InfluxSeriesWriter.isRequiredString(schema, field)
+          series.isTagField(field)
               && field != InfluxFormat.findMeasurementField(schema)
               && renamed.indexOf(InfluxFormat.UNTAGGED_PREFIX + renamed.getField(field).name()) < 0;
     }
     timeField = InfluxFormat.findTimeField(schema);
-    windows = new InfluxWindows(schema, keyFields);
-    series = new InfluxSeriesWriter(schema, labels, keyFields, windows);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.penstock.core.format;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
+import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.LongColumn;
@@ -10,9 +11,9 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,8 @@ final class InfluxSeriesWriter {
   private final byte[][] labels;
   private final InfluxWindows windows;
   private final int measurementField;
-  private final int[] requiredStringFields;
+  private final int[] tagFields;
+  private final BitSet tagFieldSet = new BitSet();
 
   /** Whether each field may hold the key. Another field's value can equal the key by chance. */
   private final boolean[] mayHoldKey;
@@ -48,10 +50,18 @@ final class InfluxSeriesWriter {
     }
     this.labels = labels;
     measurementField = InfluxFormat.findMeasurementField(schema);
-    requiredStringFields =
-        IntStream.range(0, schema.size())
-            .filter(field -> isRequiredString(schema, field))
-            .toArray();
+    for (int index = 0; index < schema.size(); index++) {
+      Field field = schema.getField(index);
+      boolean isDeclared = keyFields != null && keyFields.tagNames().contains(field.name());
+      tagFieldSet.set(
+          index,
+          switch (field.type()) {
+            case STRING -> isDeclared || !field.optional();
+            case INT, BOOL -> isDeclared;
+            default -> false;
+          });
+    }
+    tagFields = tagFieldSet.stream().toArray();
   }
 
   void writeSeries(Records records, int row, boolean hasEventTime, OutputBuffer output) {
@@ -64,12 +74,20 @@ final class InfluxSeriesWriter {
     byte[] key = getBytes(records.keys(), row);
     boolean hasKey = false;
     OutputBuffer untagged = new OutputBuffer(0);
-    for (int field : requiredStringFields) {
-      byte[] value = getBytes(batch.columns().get(field), row);
+    for (int field : tagFields) {
+      Column column = batch.columns().get(field);
+      if (column.isNull(row)) {
+        continue;
+      }
+      Field definition = batch.schema().getField(field);
+      byte[] value =
+          definition.type() == FieldType.BOOL
+              ? String.valueOf(batch.getValue(row, field)).getBytes(StandardCharsets.UTF_8)
+              : getBytes(column, row);
       hasKey |= mayHoldKey[field] && Arrays.equals(value, key);
       if (!isTag(batch, field, row)) {
-        // An absent tag already identifies an empty value.
-        if (value.length > 0 || field == measurementField) {
+        // An absent tag already identifies an empty value, unless it means null.
+        if (value.length > 0 || definition.optional() || field == measurementField) {
           appendValue(labels[field], value, untagged);
         }
       } else if (field != measurementField) {
@@ -104,10 +122,12 @@ final class InfluxSeriesWriter {
 
   /** Returns whether {@link #writeSeries} writes the value of {@code field}. */
   boolean isTag(Batch batch, int field, int row) {
-    if (!isRequiredString(batch.schema(), field)) {
+    if (!isTagField(field) || batch.columns().get(field).isNull(row)) {
       return false;
     }
-    BytesColumn column = (BytesColumn) batch.columns().get(field);
+    if (!(batch.columns().get(field) instanceof BytesColumn column)) {
+      return true;
+    }
     int start = column.offsets()[row];
     return isSpellable(column.data(), start, column.offsets()[row + 1])
         && (field != measurementField || column.data()[start] != '#');
@@ -131,8 +151,9 @@ final class InfluxSeriesWriter {
     };
   }
 
-  static boolean isRequiredString(Schema schema, int field) {
-    return schema.getField(field).type() == FieldType.STRING && !schema.getField(field).optional();
+  /** Returns whether {@code field} is a tag in every row whose value a tag can hold. */
+  boolean isTagField(int field) {
+    return tagFieldSet.get(field);
   }
 
   /** A tag has no escape for a backslash, which is literal unless it could start an escape. */

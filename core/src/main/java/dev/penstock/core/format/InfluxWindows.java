@@ -58,14 +58,15 @@ final class InfluxWindows {
 
   /** Returns whether another output of the row's series may have the same time. */
   boolean needsTimeOffset(Records records, int row) {
+    // The parts of a window have one series, and their first records can have one time.
+    if (records.provenance() != null && records.provenance().isPartial(row)) {
+      return true;
+    }
     if (!isTimeWindowBound) {
       return overlapNanos > 0 && boundField < 0;
     }
-    if (partialField >= 0) {
-      return Boolean.TRUE.equals(records.batch().getValue(row, partialField));
-    }
-    return records.provenance() != null
-        ? records.provenance().isPartial(row)
+    return partialField >= 0
+        ? Boolean.TRUE.equals(records.batch().getValue(row, partialField))
         : hasSuffix(records, row, LATE_SUFFIX) || hasSuffix(records, row, IDLE_SUFFIX);
   }
 

@@ -9,6 +9,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -47,6 +49,56 @@ class InfluxTest {
     sendRecords(
         "large", IntStream.range(0, 20_000).mapToObj(n -> Map.of("meter", "m", "n", n)).toList());
     waitUntilCount("large", 40_000);
+  }
+
+  @Test
+  void keepsReadingsApartByTheirDeclaredTagsAndReplacesACorrectedOne() throws Exception {
+    Map<String, String> schema = new HashMap<>(READING);
+    schema.putAll(Map.of("channel", "int?", "export", "bool?", "phase", "string?"));
+    createPipeline("tagged", schema, List.of(NO_STEP), "steps", "channel", "export", "phase");
+    List<Map<String, ?>> tagSets =
+        List.of(
+            Map.of(),
+            Map.of("channel", 0),
+            Map.of("channel", 1),
+            Map.of("export", true),
+            Map.of("export", false),
+            Map.of("phase", ""),
+            Map.of("phase", "L1"),
+            Map.of("phase", "L\\"));
+    List<Map<String, Object>> records = new ArrayList<>();
+    for (int kwh : List.of(900, 1)) {
+      for (Map<String, ?> tags : tagSets) {
+        records.add(new HashMap<>(tags));
+        records.getLast().putAll(Map.of("meter", "m", "time", TIME, "kwh", kwh));
+      }
+    }
+    sendRecords("tagged", records);
+
+    waitUntil(() ->
+        assertThat(influx.queryRows("tagged", "SELECT sum(kwh) FROM penstock").at("/0/1").asInt(0))
+            .isEqualTo(tagSets.size()));
+    assertThat(
+            influx.queryRows(
+                "tagged", "SELECT kwh FROM penstock WHERE channel = '1' OR export = 'true'"))
+        .hasSize(2);
+  }
+
+  @Test
+  void replacesACorrectedReadingBehindASort() throws Exception {
+    createPipeline("sorted", READING, Map.of("sort", Map.of("time", "time", "lateness", "2s")));
+    sendRecords("sorted", List.of(Map.of("meter", "m", "time", TIME, "kwh", 900)));
+    waitUntilCount("sorted", 1);
+    String body =
+        """
+        {"meter": "m", "time": "2026-03-02T08:00:00Z", "kwh": 9}
+        {"meter": "m", "time": "2026-03-02T08:15:00Z", "kwh": 1}
+        """;
+    assertThat(cluster.postRecords("sorted.in", 2, body).statusCode()).isEqualTo(200);
+
+    waitUntil(() ->
+        assertThat(influx.queryRows("sorted", "SELECT sum(kwh) FROM penstock").at("/0/1").asInt(0))
+            .isEqualTo(10));
   }
 
   @Test
@@ -251,7 +303,7 @@ class InfluxTest {
   }
 
   private static void createPipeline(
-      String name, Map<String, String> schema, List<?> steps, String emitterInput)
+      String name, Map<String, String> schema, List<?> steps, String emitterInput, String... tags)
       throws Exception {
     cluster.applyChange(
         Map.of(
@@ -265,6 +317,8 @@ class InfluxTest {
                     List.of(emitterInput),
                     "format",
                     "influx",
+                    "tags",
+                    List.of(tags),
                     "sink",
                     Map.of("type", "http", "url", influx.createDatabase(name)))));
   }

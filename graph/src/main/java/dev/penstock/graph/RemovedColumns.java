@@ -1,0 +1,67 @@
+package dev.penstock.graph;
+
+import static dev.penstock.core.connector.SinkConnection.FORMER_FIELDS_PROPERTY;
+
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.Schema;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Requires a decision for each field that a PostgreSQL emitter loses: a correction either resets
+ * its column, or keeps it for another program.
+ */
+final class RemovedColumns {
+  private RemovedColumns() {}
+
+  static void checkEmitter(GraphNode emitter, @Nullable GraphNode old, List<NodeProblem> problems) {
+    if (old == null || old.inputSchema().equals(emitter.inputSchema())) {
+      return;
+    }
+    List<String> names =
+        readSink(emitter).path(FORMER_FIELDS_PROPERTY).propertyNames().stream()
+            .filter(name -> old.inputSchema().indexOf(name) >= 0)
+            .toList();
+    if (!names.isEmpty()) {
+      problems.add(
+          new NodeProblem(
+              emitter.nodeId(),
+              "sink.resetColumns",
+              "The emitter loses the fields %s; list each in the sink's 'resetColumns' if a correction must reset its column, or else in 'keepColumns'"
+                  .formatted(names)));
+    }
+  }
+
+  /**
+   * Returns {@code sink} with the removed fields for which it has no decision. A revert is accepted
+   * with those, and a correction then reports their values.
+   */
+  static JsonNode addUndecidedFields(JsonNode sink, Schema schema, @Nullable GraphNode old) {
+    if (old == null || !sink.path("type").asString("").equals("postgres")) {
+      return sink;
+    }
+    JsonNode oldSink = readSink(old);
+    JsonNode resetColumns = sink.path("resetColumns");
+    if (Stream.of("type", "table", "resetColumns")
+            .anyMatch(name -> !sink.path(name).equals(oldSink.path(name)))
+        || (resetColumns.isArray() && resetColumns.isEmpty())) {
+      return sink;
+    }
+    ObjectNode undecided = oldSink.withObjectProperty(FORMER_FIELDS_PROPERTY);
+    old.inputSchema().fields().forEach(field -> undecided.put(field.name(), true));
+    undecided.remove(schema.fields().stream().map(Field::name).toList());
+    resetColumns.forEach(name -> undecided.remove(name.asString()));
+    sink.path("keepColumns").forEach(name -> undecided.remove(name.asString()));
+    return undecided.isEmpty()
+        ? sink
+        : sink.asObject().deepCopy().set(FORMER_FIELDS_PROPERTY, undecided);
+  }
+
+  private static JsonNode readSink(GraphNode node) {
+    GraphNode.Sink sink = node.sink();
+    return GraphJson.MAPPER.readTree(sink == null ? "{}" : sink.sinkJson());
+  }
+}

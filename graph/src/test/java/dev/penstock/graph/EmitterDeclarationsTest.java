@@ -1,0 +1,115 @@
+package dev.penstock.graph;
+
+import static dev.penstock.graph.TestGraph.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a change must state {@code tags} or {@code resetColumns}. */
+class EmitterDeclarationsTest {
+  private final TestGraph graph = new TestGraph();
+
+  @BeforeEach
+  void addIngestor() {
+    graph.commit(putIngestor(""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int", "int?", "bool", "string?"})
+  void requiresTagsForAGainedFieldThatMayDistinguishReadings(String type) {
+    Operation addition = putIngestor(",'channel':'%s'".formatted(type));
+    assertRefused("[channel]", addition, putInflux("in", ""));
+    graph.commit(putInflux("in", ""));
+    assertRefused("'tags'", addition);
+    graph.commit(addition, putInflux("in", ",'tags':[]"));
+    assertThat(graph.commit(putInflux("in", ",'tags':['channel']")).flowChanges()).hasSize(1);
+  }
+
+  @Test
+  void requiresNoTagsForTheKeyOrTheFieldsOfAWindow() {
+    String steps =
+        "'steps':[{'window':{'time':'time','size':'1h','aggregates':{'total':{'sum':'meter'}}}}]";
+    assertThat(graph.plan(TestGraph.putJunction("p.hourly", steps, "in"), putInflux("hourly", "")))
+        .isInstanceOf(PlanResult.Plan.class);
+  }
+
+  @Test
+  void requiresNoTagsOfARevertOrOfALaterEditThatAddsNoField() {
+    graph.commit(putInflux("in", ""));
+    graph.setRestoration("p.in", new Restoration(0, true));
+    graph.commit(putIngestor(",'channel':'int'"));
+    assertThat(graph.plan(putInflux("in", ",'onReject':'deadLetter'")))
+        .isInstanceOf(PlanResult.Plan.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "['absent']|Unknown field",
+        "['kwh']|type double",
+        "'meter'|Expected a list",
+        "[1]|Expected a list"
+      })
+  void refusesInvalidTags(String tags, String expectedError) {
+    assertRefused(expectedError, putInflux("in", ",'tags':" + tags));
+  }
+
+  @Test
+  void requiresADecisionForEachFieldThatAPostgresEmitterLoses() {
+    graph.commit(putIngestor(",'a':'int','b':'int','c':'int'"), putPostgres(""));
+    Operation firstRemoval = putIngestor(",'b':'int','c':'int'");
+    assertRefused("resetColumns", firstRemoval);
+    graph.commit(firstRemoval, putPostgres(",'resetColumns':['a']"));
+    assertRefused("[b]", putIngestor(",'c':'int'"));
+    graph.commit(
+        putIngestor(",'c':'int'"), putPostgres(",'resetColumns':['a'],'keepColumns':['b']"));
+    graph.commit(putPostgres(",'resetColumns':[]"));
+    graph.commit(putIngestor(""));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).doesNotContain("formerFields");
+  }
+
+  @Test
+  void retainsTheFieldThatARevertRemovesUntilItIsDecided() {
+    graph.commit(putIngestor(",'a':'int'"), putPostgres(""));
+    graph.setRestoration("p.in", new Restoration(0, true));
+    graph.commit(putIngestor(""));
+    graph.commit(putPostgres(",'timeout':'5s'"));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).contains("\"formerFields\":{\"a\":true}");
+    graph.commit(putPostgres(",'keepColumns':['a']"));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).doesNotContain("formerFields");
+  }
+
+  private void assertRefused(String expectedError, Operation... operations) {
+    assertThat(graph.findProblems(operations))
+        .singleElement()
+        .asString()
+        .contains("p.out", expectedError);
+  }
+
+  private static Operation putIngestor(String extraFields) {
+    return put(
+        "p.in",
+        "{'kind':'ingestor','key':'meter','schema':{'meter':'int','time':'timestamp','kwh':'double'%s}}"
+            .formatted(extraFields));
+  }
+
+  private static Operation putInflux(String input, String properties) {
+    return put(
+        "p.out",
+        "{'kind':'emitter','inputs':['%s'],'format':'influx','sink':{'url':'a'}%s}"
+            .formatted(input, properties));
+  }
+
+  private static Operation putPostgres(String properties) {
+    return put(
+        "p.out",
+        "{'kind':'emitter','inputs':['in'],'sink':{'type':'postgres','url':'a'%s}}"
+            .formatted(properties));
+  }
+}
