@@ -156,6 +156,7 @@ interface Change {
   maxPauseMillis: number;
   waitingMillis?: number;
   discards: { node: string; state: string[]; reason: string; keys?: number }[];
+  keyMoves: { from: string; to: string }[];
   windows: { node: string; effect: string; emitters: string[]; count?: number }[];
 }
 

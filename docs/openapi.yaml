@@ -705,6 +705,7 @@ components:
         committedAt: {type: string, format: date-time}
         activeAt: {type: string, format: date-time}
         discards: {type: array, items: {$ref: "#/components/schemas/Discard"}}
+        keyMoves: {type: array, items: {type: object, properties: {from: {type: string}, to: {type: string}}}}
         windows: {type: array, items: {$ref: "#/components/schemas/OpenWindows"}}
         scope: {$ref: "#/components/schemas/Scope"}
         diff: {type: array, items: {$ref: "#/components/schemas/NodeDiff"}}

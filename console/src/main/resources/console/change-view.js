@@ -28,7 +28,7 @@ const DISCARD_REASONS = {
 const ACTION_ORDER = ["remove", "replace", "rename", "edit", "add"];
 
 /** Returns what the change does that a revert cannot undo. @param {Change} change @returns {Child[]} */
-export function createStateEffects({ discards, windows, diff }) {
+export function createStateEffects({ discards, keyMoves, windows, diff }) {
   const listedIds = new Set(discards.map(({ node }) => node));
   const removedIds = diff
     .filter(({ action, renamedTo }) => action === "remove" && !renamedTo)
@@ -38,6 +38,7 @@ export function createStateEffects({ discards, windows, diff }) {
       "error",
       `Discards state: ${node} loses ${state.join(", ")}${keys === undefined ? "" : ` of ${formatCount(keys, "key")}`}, because ${DISCARD_REASONS[reason] ?? reason}. A revert does not restore it.`,
     ]),
+    ...keyMoves.map(({ from, to }) => ["error", `Keys can move from ${from} to ${to} without their state.`]),
     // Changes of release 0.1.0 have only this flag.
     ...diff
       .filter(({ node, resetState }) => resetState && !listedIds.has(node))

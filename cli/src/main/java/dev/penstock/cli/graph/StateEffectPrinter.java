@@ -11,11 +11,21 @@ final class StateEffectPrinter {
   /** Prints a line for each effect, and then an empty line if there was any. */
   static void printEffects(JsonNode change, Consumer<String> printer) {
     change.path("discards").forEach(discard -> printer.accept(formatDiscard(discard)));
+    change
+        .path("keyMoves")
+        .forEach(move -> printer.accept("Warning: " + formatKeyMove(move) + "."));
     boolean isPlanned = change.path("state").asString("").equals("planned");
     change.path("windows").forEach(windows -> printer.accept(formatWindows(windows, isPlanned)));
-    if (!change.path("discards").isEmpty() || !change.path("windows").isEmpty()) {
+    if (!change.path("discards").isEmpty()
+        || !change.path("windows").isEmpty()
+        || !change.path("keyMoves").isEmpty()) {
       printer.accept("");
     }
+  }
+
+  static String formatKeyMove(JsonNode move) {
+    return "keys can move from %s to %s without their state"
+        .formatted(move.path("from").asString(), move.path("to").asString());
   }
 
   private static String formatDiscard(JsonNode discard) {

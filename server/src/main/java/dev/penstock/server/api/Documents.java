@@ -59,6 +59,7 @@ final class Documents {
     PlanSummary plan = change.plan();
     ArrayNode discards = document.putArray("discards");
     ArrayNode windows = document.putArray("windows");
+    ArrayNode keyMoves = document.putArray("keyMoves");
     ObjectNode scope = document.putObject("scope");
     ArrayNode gates = scope.putArray("gates");
     putStrings(scope, "pipelines", plan == null ? List.of() : plan.pipelines());
@@ -67,6 +68,9 @@ final class Documents {
       document.put("planHash", plan.planHash());
       StateEffectDocuments.addDiscards(discards, plan, tablesByNode);
       StateEffectDocuments.addWindows(windows, plan, tablesByNode);
+      plan.keyMoves()
+          .forEach(
+              move -> keyMoves.addObject().put("from", move.fromNode()).put("to", move.toNode()));
       plan.gates()
           .forEach(gate ->
               putStrings(
