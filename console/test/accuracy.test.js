@@ -121,7 +121,7 @@ test("names the backlog that a redirecting change leaves at an earlier sink", as
   await openPage("graph/split/split.out");
   await waitForElement('.card.error[data-vertex="split.out"]', "backlog 12");
   await planEdit("/rejecting", "/split");
-  await page.check("#redirectBacklog");
+  await page.selectOption("#redirectBacklog", "true");
   await waitForElement("#review .notice", /of 5 records.*is redirected/);
   await waitForElement("#review .notice", /of 7 records.*stays at .*\/rejecting/);
   await driver.applyPlan();

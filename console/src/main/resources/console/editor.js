@@ -18,7 +18,7 @@ const NEW_PIPELINE_SOURCE = `pipelines:
         sink: {type: http, url: "http://127.0.0.1:9000/"}
 `;
 /** The flags of a change request, which are also the ids of their checkboxes. */
-const FLAG_NAMES = ["resetState", "keepWindows", "redirectBacklog"];
+const FLAG_NAMES = ["resetState", "keepWindows", "allowReorder"];
 const ERROR_PAGE_SIZE = 20;
 /** Starts the detail of a 503 whose change the leader has abandoned before proposing it. */
 const NOT_COMMITTED_PREFIX = "The change was not committed: ";
@@ -60,6 +60,7 @@ export class Editor {
     this.#requestRender = requestRender;
     this.#handleCommit = handleCommit;
     FLAG_NAMES.forEach((name) => getElement(name).addEventListener("input", () => this.#planChange()));
+    getElement("redirectBacklog").addEventListener("input", () => this.#planChange());
     getElement("override").addEventListener("input", () => this.render());
     getElement("plan").addEventListener("click", () => this.#planChange());
     getElement("apply").addEventListener("click", () => {
@@ -193,6 +194,7 @@ export class Editor {
     getElement("editor-title").textContent = title;
     getControl("message").value = "";
     FLAG_NAMES.forEach((name) => (getControl(name).checked = false));
+    getControl("redirectBacklog").value = "";
     this.#setOpen(true);
   }
 
@@ -225,8 +227,10 @@ export class Editor {
       throw new Error("Another change has edited this pipeline. Copy your text, and open the editor again.");
     }
     const { lines = {}, ...draft } = await fetchExactJson(this.#draftPath, this.#getText());
+    const redirectBacklog = getControl("redirectBacklog").value;
     const request = {
       ...draft,
+      ...(redirectBacklog ? { redirectBacklog: redirectBacklog === "true" } : {}),
       ...Object.fromEntries(FLAG_NAMES.map((name) => [name, getControl(name).checked])),
     };
     try {
@@ -281,9 +285,7 @@ export class Editor {
   /** Returns whether the change is known to be committed. */
   async #applyPlan() {
     const { id, planHash } = /** @type {Change} */ (this.plan);
-    // A server of release 0.2.0 rejects the property allowReorder, even with the value false.
-    const overrides = getControl("override").checked ? { allowReorder: true } : {};
-    const request = { ...this.#request, id, planHash, ...overrides, message: getControl("message").value };
+    const request = { ...this.#request, id, planHash, message: getControl("message").value };
     const isRepetition = this.#unconfirmedTextsById.has(id);
     this.#unconfirmedTextsById.set(id, this.#getText());
     this.#showApplyNotice("neutral", "Applying…");

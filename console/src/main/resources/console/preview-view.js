@@ -13,7 +13,7 @@ function isUnavailable({ complete, ingestors }) {
 
 /** @param {Preview | string} preview */
 export function needsOverride(preview) {
-  return typeof preview === "string" || isUnavailable(preview) || preview.refusals.length > 0;
+  return typeof preview === "string" || !preview.complete || preview.refusals.length > 0;
 }
 
 /** @param {Preview | string} preview */
@@ -24,7 +24,7 @@ export function createRefusals(preview) {
       : [
           ...preview.refusals.map((text) => ["error", text]),
           ...preview.notes.map((text) =>
-            isUnavailable(preview) ? ["error", `There is no preview. ${text}`] : ["warning", text],
+            isUnavailable(preview) ? ["error", `There is no preview. ${text}`] : ["error", text],
           ),
           ...preview.warnings.map((text) => ["warning", text]),
         ];

@@ -9,7 +9,6 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.graph.Operation;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,7 +140,7 @@ final class ScopedChangeTest {
                     List.of(operations),
                     List.of("north"),
                     false,
-                    Map.of())));
+                    false)));
   }
 
   private static Operation createEmitter(String nodeId, String sink) {

@@ -39,7 +39,8 @@ public record GraphDelta(List<GraphNode> upserts, List<String> removedNodeIds) {
         .toList();
   }
 
-  private static @Nullable GraphNode findOldVersion(Graph before, GraphNode node) {
+  /** Returns the node of {@code before} that has the key of {@code node}, or else its id. */
+  public static @Nullable GraphNode findOldVersion(Graph before, GraphNode node) {
     GraphNode sameNode = before.findNodeByKey(node.nodeKey());
     return sameNode != null ? sameNode : before.findNode(node.nodeId());
   }

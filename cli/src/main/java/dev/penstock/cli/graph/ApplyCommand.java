@@ -3,6 +3,9 @@ package dev.penstock.cli.graph;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,26 +21,47 @@ public final class ApplyCommand extends FileChangeCommand {
   @Option(
       names = "--force",
       description =
-          "Commit although the preview fails on records that pass today, silences a sink or may reorder keys.")
+          "Commit although the preview is incomplete, fails on records that pass today or silences a sink. Implies --allow-reorder.")
   private boolean force;
 
   @Override
   int handlePlan(ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan)
       throws IOException {
-    JsonNode refusals = plan.path("preview").path("refusals");
+    List<String> refusals = new ArrayList<>();
+    plan.path("preview").path("refusals").forEach(refusal -> refusals.add(refusal.asString()));
+    if (!plan.path("preview").path("complete").asBoolean(true) && affectsExistingIngestor(plan)) {
+      refusals.add(
+          "not all recent records in scope were checked (divide the change, or raise --preview-timeout)");
+    }
     if (!force && !refusals.isEmpty()) {
       printPlan(terminal, plan);
       throw new IOException(
-          refusals
-              .valueStream()
-              .map(JsonNode::asString)
+          refusals.stream()
               .collect(
                   Collectors.joining(
                       "; ",
                       "Nothing was changed, because in the preview ",
                       ". Pass --force to commit anyway")));
     }
-    commitPlan(api, terminal, request, plan, options, force);
+    commitPlan(api, terminal, request, plan, options);
     return 0;
+  }
+
+  @Override
+  boolean isForced() {
+    return force;
+  }
+
+  private static boolean affectsExistingIngestor(JsonNode plan) {
+    Set<JsonNode> addedIds =
+        plan.path("diff")
+            .valueStream()
+            .filter(node -> node.path("action").asString().equals("add"))
+            .map(node -> node.path("node"))
+            .collect(Collectors.toSet());
+    return !plan.at("/scope/gates")
+        .valueStream()
+        .flatMap(gate -> gate.path("ingestors").valueStream())
+        .allMatch(addedIds::contains);
   }
 }

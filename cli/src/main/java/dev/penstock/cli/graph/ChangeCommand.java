@@ -7,6 +7,7 @@ import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,14 +25,22 @@ abstract class ChangeCommand extends ApiCommand {
   @Option(
       names = "--redirect-backlog",
       description =
-          "Deliver the backlogs of the emitters that the change moves to their new sinks, in order.")
-  private boolean redirectBacklog;
+          "Deliver the backlogs of the emitters that the change moves to their new sinks, in order; with =false, leave them. A new host or scheme needs one of the two.")
+  private @Nullable Boolean redirectBacklog;
+
+  @Option(names = "--allow-reorder", description = "Accept paths both through and around a sort.")
+  private boolean allowReorder;
 
   @Option(
       names = "--preview-timeout",
       paramLabel = "SECONDS",
-      description = "The time limit of the preview on recent records; 0 skips it. Default: 3.")
-  private int previewTimeoutSeconds = 3;
+      description = "The time limit of the preview on recent records; 0 skips it. Default: 10.")
+  private int previewTimeoutSeconds = 10;
+
+  /** Returns whether the command has {@code --force}. */
+  boolean isForced() {
+    return false;
+  }
 
   /** Returns the plan of a request that has {@code operations}, and adds its id and flags. */
   final JsonNode planChange(ApiClient api, ObjectNode request) throws IOException {
@@ -44,8 +53,11 @@ abstract class ChangeCommand extends ApiCommand {
       return unchanged;
     }
     request.put("id", UUID.randomUUID().toString()).put("resetState", resetState);
-    if (redirectBacklog) {
-      request.put("redirectBacklog", true);
+    if (redirectBacklog != null) {
+      request.put("redirectBacklog", redirectBacklog);
+    }
+    if (allowReorder || isForced()) {
+      request.put("allowReorder", true);
     }
     if (keepWindows) {
       request.put("keepWindows", true);
@@ -89,30 +101,9 @@ abstract class ChangeCommand extends ApiCommand {
         && String.valueOf(e.getMessage()).contains("allowReorder=true (--force)");
   }
 
-  /**
-   * Accepts a reordering only after a refusal, because release 0.2.0 does not know that property.
-   */
-  private static JsonNode postChange(ApiClient api, ObjectNode request, boolean allowsReorder)
-      throws IOException {
-    try {
-      return api.post("/v1/changes", request);
-    } catch (ApiException e) {
-      if (!allowsReorder || !isOrderConflict(e)) {
-        throw e;
-      }
-      request.put("id", UUID.randomUUID().toString()).put("allowReorder", true);
-      return api.post("/v1/changes", request);
-    }
-  }
-
   /** Shows {@code plan}, asks, and commits it. Every retry has the same id. */
   final void commitPlan(
-      ApiClient api,
-      Terminal terminal,
-      ObjectNode request,
-      JsonNode plan,
-      CommitOptions options,
-      boolean allowsReorder)
+      ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan, CommitOptions options)
       throws IOException {
     if (plan.path("diff").isEmpty()) {
       printPlan(terminal, plan);
@@ -131,7 +122,7 @@ abstract class ChangeCommand extends ApiCommand {
     }
     JsonNode change;
     try {
-      change = postChange(api, request, allowsReorder);
+      change = api.post("/v1/changes", request);
     } catch (ApiException e) {
       throw e;
     } catch (IOException e) {

@@ -57,7 +57,7 @@ public abstract class UndoCommand extends ChangeCommand {
         if (dryRun) {
           printPlan(terminal, plan);
         } else {
-          commitPlan(api, terminal, request, plan, options, force);
+          commitPlan(api, terminal, request, plan, options);
         }
         return 0;
       } catch (ApiException e) {
@@ -71,5 +71,10 @@ public abstract class UndoCommand extends ChangeCommand {
         }
       }
     }
+  }
+
+  @Override
+  boolean isForced() {
+    return force;
   }
 }

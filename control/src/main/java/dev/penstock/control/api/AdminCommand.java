@@ -125,10 +125,7 @@ public sealed interface AdminCommand {
    *     the most advanced of its {@link NodeFlows#heldConsumers} stands
    * @param allowMixedRevisions accepts a result that neither revision would give
    * @param firstRevision a lower bound of the revisions of the backlog's records
-   * @param keepsInputNames whether id suffixes keep the earlier names of renamed nodes, and
-   *     consumers store the segments that keep their logic, from feature level 2
-   * @param checksConsumerOrder whether a stateless junction's consumers must keep the order against
-   *     other emitters of their sinks
+   * @param allowReorder accepts that records which only the current logic passes follow later ones
    */
   record ReprocessBacklog(
       String nodeId,
@@ -137,11 +134,29 @@ public sealed interface AdminCommand {
       Map<Long, Long> consumedNumbers,
       boolean allowMixedRevisions,
       long firstRevision,
-      boolean keepsInputNames,
-      boolean checksConsumerOrder)
+      boolean allowReorder)
       implements EmitterCommand {
+    public ReprocessBacklog(
+        String nodeId,
+        long beforeRevision,
+        @Nullable RepairLimits limits,
+        Map<Long, Long> consumedNumbers,
+        boolean allowMixedRevisions,
+        long firstRevision,
+        boolean allowReorder,
+        boolean requiresOrder) {
+      this(
+          nodeId,
+          beforeRevision,
+          limits,
+          consumedNumbers,
+          allowMixedRevisions,
+          firstRevision,
+          allowReorder && !requiresOrder);
+    }
+
     public ReprocessBacklog(String nodeId, long beforeRevision) {
-      this(nodeId, beforeRevision, null, Map.of(), false, 0, true, false);
+      this(nodeId, beforeRevision, null, Map.of(), false, 0, true);
     }
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the revision that the change was planned against
  * @param problems why the change is invalid; then there are no flows
- * @param ingestors the first {@link #MAX_INGESTOR_COUNT} of the {@code ingestorCount} in scope
+ * @param ingestors the first {@link #MAX_INGESTOR_COUNT} of the {@code ingestorCount} in scope.
+ *     Beyond that limit, new ingestors do not count, because they have no records
  * @param flowCountsByEmitter for each emitter in scope that the change leaves in the graph, the
  *     number of ingestors that will reach it, in scope or not
  */

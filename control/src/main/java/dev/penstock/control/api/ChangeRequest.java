@@ -2,7 +2,6 @@ package dev.penstock.control.api;
 
 import dev.penstock.graph.Operation;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     conflicts only if it edited one of them
  * @param planHash if set, the change is refused unless its plan still has this hash
  * @param scopes the pipelines to which the author is limited; empty for no limit
- * @param requiresOrder whether to refuse, from feature level 2, a change after which emitters of
- *     one sink cannot keep the order of a key
- * @param orderConflicts by node id, why new records would overtake that emitter's backlog unless
- *     the change redirects it
+ * @param requiresOrder whether to refuse a change after which emitters of one sink cannot keep the
+ *     order of a key
+ * @param keepsBacklog whether it states that backlogs stay with the sinks that emitters leave
  */
 public record ChangeRequest(
     String id,
@@ -31,7 +29,7 @@ public record ChangeRequest(
     List<Operation> operations,
     List<String> scopes,
     boolean requiresOrder,
-    Map<String, String> orderConflicts) {
+    boolean keepsBacklog) {
   /** Creates a request of an author without scopes. */
   public ChangeRequest(
       String id,
@@ -53,7 +51,7 @@ public record ChangeRequest(
         operations,
         List.of(),
         false,
-        Map.of());
+        false);
   }
 
   /** Creates a request that depends on the whole graph if it has a base revision. */
@@ -66,20 +64,5 @@ public record ChangeRequest(
       boolean dryRun,
       List<Operation> operations) {
     this(id, author, message, baseRevision, List.of(), planHash, dryRun, operations);
-  }
-
-  public ChangeRequest withOrderConflicts(Map<String, String> conflicts) {
-    return new ChangeRequest(
-        id,
-        author,
-        message,
-        baseRevision,
-        dependsOn,
-        planHash,
-        dryRun,
-        operations,
-        scopes,
-        requiresOrder,
-        conflicts);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusal set exactly in state {@code REFUSED}
  * @param gateTimes kept for recent revisions only, and for a bounded number of gates
  * @param maxPauseNanos the longest time that one of its gates was closed after draining
+ * @param redirectsAlias whether it gave a sink another host or scheme and redirected the backlog
  */
 public record ChangeView(
     String id,
@@ -27,7 +28,8 @@ public record ChangeView(
     long committedNanos,
     long activeNanos,
     List<Report.GatePassed> gateTimes,
-    long maxPauseNanos) {
+    long maxPauseNanos,
+    boolean redirectsAlias) {
   /** The states, in the order in which a change passes them. */
   public enum State {
     PLANNED,
@@ -63,6 +65,7 @@ public record ChangeView(
         committedNanos,
         newActiveNanos,
         newGateTimes,
-        newMaxPauseNanos);
+        newMaxPauseNanos,
+        redirectsAlias);
   }
 }

@@ -5,7 +5,6 @@ import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.EmitterRepair;
-import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +23,6 @@ import java.util.stream.Collectors;
  *     before its last change, the keys have the revision 0, and stand for all segments of a
  *     consumer
  * @param readerKeys for a stateless junction, the nodes whose segments evaluate it
- * @param partialDeliveries what current and former tasks have reported to this leader
  */
 public record NodeFlows(
     long revision,
@@ -36,8 +34,7 @@ public record NodeFlows(
     List<FlowGraph> flows,
     List<CursorKey> heldConsumers,
     List<Long> readerKeys,
-    List<EmitterRepair.SuffixedRange> suffixedRanges,
-    List<Report.PartlyDelivered> partialDeliveries) {
+    List<EmitterRepair.SuffixedRange> suffixedRanges) {
   /** Returns the keys of the nodes that have the segments. */
   public Set<Long> getNodeKeys() {
     return segments.stream().map(segment -> segment.node().nodeKey()).collect(Collectors.toSet());

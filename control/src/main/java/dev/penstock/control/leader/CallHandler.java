@@ -12,6 +12,7 @@ import dev.penstock.control.state.AdminValidator;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.RedirectOrder;
+import dev.penstock.control.state.ReprocessOrderCheck;
 import dev.penstock.control.state.RevisionMixCheck;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -158,6 +159,7 @@ final class CallHandler {
     Result result = findOutcome(call);
     if (result == null && call.command() instanceof AdminCommand.ReprocessBacklog reprocess) {
       result = RevisionMixCheck.findFailure(state, reprocess);
+      result = result == null ? ReprocessOrderCheck.findFailure(state, reprocess) : result;
     }
     if (result == null && holdId != 0) {
       result = admitHeldCommand((AdminCommand.EmitterCommand) call.command(), holdId);

@@ -81,6 +81,7 @@ final class ChangeAttempt {
         committedNanos,
         0,
         List.of(),
-        0);
+        0,
+        plan != null && SinkAliasCheck.redirectsAlias(request, plan.baseGraph(), plan.delta()));
   }
 }

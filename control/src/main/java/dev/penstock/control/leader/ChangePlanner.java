@@ -22,10 +22,8 @@ import dev.penstock.graph.SortBypasses;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +168,8 @@ final class ChangePlanner {
           yield createConflict(planConflict);
         }
         List<NodeProblem> problems =
-            PartitionLimits.findProblems(graph, plan.graph(), plan.flowChanges());
+            new ArrayList<>(SinkAliasCheck.findProblems(request, graph, plan));
+        problems.addAll(PartitionLimits.findProblems(graph, plan.graph(), plan.flowChanges()));
         if (!problems.isEmpty()) {
           yield createInvalid(problems);
         }
@@ -190,16 +189,6 @@ final class ChangePlanner {
 
   private static @Nullable String findOrderConflict(
       ChangeRequest request, Graph graph, PlanResult.Plan plan) {
-    Map<String, String> conflicts = new TreeMap<>(request.orderConflicts());
-    if (request.operations().contains(new Operation.RedirectBacklog())) {
-      for (GraphNode moved : plan.delta().findMovedEmitters(graph)) {
-        conflicts.remove(
-            Objects.requireNonNullElse(graph.findNodeByKey(moved.nodeKey()), moved).nodeId());
-      }
-    }
-    if (!conflicts.isEmpty()) {
-      return conflicts.values().iterator().next();
-    }
     return request.requiresOrder() ? SortBypasses.findConflict(graph, plan) : null;
   }
 

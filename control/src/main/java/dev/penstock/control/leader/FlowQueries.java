@@ -96,10 +96,7 @@ final class FlowQueries {
                     .distinct()
                     .toList()
                 : List.of(),
-            newest.repair().suffixedRanges(),
-            flows.stream()
-                .flatMap(flow -> context.partialDeliveries.getReports(flow.id()).stream())
-                .toList()),
+            newest.repair().suffixedRanges()),
         holdId);
   }
 
@@ -189,10 +186,20 @@ final class FlowQueries {
     }
     List<CandidateFlows.Ingestor> ingestors =
         changesByIngestor.values().stream()
+            .sorted(Comparator.comparing(FlowQueries::isNewIngestor))
             .limit(CandidateFlows.MAX_INGESTOR_COUNT)
             .map(changes -> compareFlows(graph, plan.graph(), changes))
             .toList();
-    return new CandidateFlows(revision, List.of(), changesByIngestor.size(), ingestors, flowCounts);
+    int existingCount =
+        (int)
+            changesByIngestor.values().stream().filter(changes -> !isNewIngestor(changes)).count();
+    return new CandidateFlows(
+        revision, List.of(), Math.max(existingCount, ingestors.size()), ingestors, flowCounts);
+  }
+
+  private static boolean isNewIngestor(List<FlowChange> changes) {
+    return changes.stream().allMatch(change -> change.oldNode() == null)
+        && changes.stream().anyMatch(change -> change.nodeKey() == change.ingestorKey());
   }
 
   /**

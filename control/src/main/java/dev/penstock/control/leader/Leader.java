@@ -105,7 +105,7 @@ final class Leader {
   void handleApplied(LogEntry entry, StateDelta delta) {
     statuses.handleDelta(delta);
     costs.handleDelta(delta);
-    context.partialDeliveries.handleDelta(delta);
+
     progress.handleDelta(delta);
     slices.handleDelta(delta);
     barrierHolds.handleDelta(delta);
@@ -128,7 +128,7 @@ final class Leader {
       }
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);
       case Report.SegmentFinished finished -> progress.handleFinished(finished);
-      case Report.PartlyDelivered partial -> context.partialDeliveries.addReport(partial);
+      case Report.PartlyDelivered _ -> {}
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
       case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
       case Report.GatePassed gate -> progress.handleGate(gate);

@@ -19,7 +19,6 @@ final class LeaderContext {
   final Environment environment;
   final ControlState state;
   final long term;
-  final PartialDeliveries partialDeliveries;
 
   private final Map<Long, Runnable> proposals = new HashMap<>();
   private long nextSequence;
@@ -29,7 +28,7 @@ final class LeaderContext {
     this.environment = environment;
     this.state = state;
     this.term = term;
-    partialDeliveries = new PartialDeliveries(state);
+
     this.nextSequence = generateId();
   }
 

@@ -430,11 +430,9 @@ final class BacklogEditor {
       AdminCommand.ReprocessBacklog command) {
 
     FlowRecord.Version restored =
-        command.keepsInputNames()
-            ? InputNames.restoreNames(state, ingestorId, old, current)
-            : current;
+        true ? InputNames.restoreNames(state, ingestorId, old, current) : current;
     intermediateSignatures.add(restored.signature());
-    return command.keepsInputNames()
+    return true
             || Stream.of(old, restored)
                 .allMatch(version -> state.flows.getProgram(version.signature()).hasOwnSuffix())
         ? keepEmitterSuffix(old, restored)

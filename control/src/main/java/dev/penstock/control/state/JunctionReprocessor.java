@@ -194,11 +194,8 @@ public final class JunctionReprocessor {
         flow,
         replaced,
         old -> backlogs.keepIdSuffixes(flow.ingestorId(), old, current.version(), command));
-    if (command.keepsInputNames()) {
-      backlogs.putNode(
-          UnchangedRanges.recordReprocess(
-              state, flow, replaced, selected.getLast().closeRevision()));
-    }
+    backlogs.putNode(
+        UnchangedRanges.recordReprocess(state, flow, replaced, selected.getLast().closeRevision()));
     (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);
   }
 

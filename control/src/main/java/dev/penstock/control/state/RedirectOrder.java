@@ -118,26 +118,6 @@ public final class RedirectOrder {
       return new RedirectOrder(state, sink.destination(), planner)
           .findConflict(command.nodeId(), reprocess.beforeRevision(), false);
     }
-    return reprocess.checksConsumerOrder()
-        ? findConsumerConflict(state, current, reprocess.beforeRevision())
-        : null;
-  }
-
-  private static @Nullable String findConsumerConflict(
-      ControlState state, GraphNode junction, long beforeRevision) {
-    Map<String, RedirectOrder> checks = new TreeMap<>();
-    for (FlowRecord flow : state.flows.findReaders(junction.nodeKey())) {
-      String destination = flow.segments().getLast().version().destination();
-      if (destination != null && !SinkAddress.parseDestination(destination).hasStreamPerEmitter()) {
-        String siblingId =
-            checks
-                .computeIfAbsent(destination, _ -> new RedirectOrder(state, destination, null))
-                .findSiblingOfReprocess(flow, beforeRevision);
-        if (siblingId != null) {
-          return describeCommandConflict(junction.nodeId(), destination, siblingId);
-        }
-      }
-    }
     return null;
   }
 
@@ -146,10 +126,7 @@ public final class RedirectOrder {
     for (NodeRecord node : state.findNodes(nodeId)) {
       for (FlowId id : state.flows.getIdsByNode(node.getKey())) {
         FlowRecord flow = state.flows.get(id);
-        String siblingId = includesEndedFlows ? null : findSiblingOfReprocess(flow, beforeRevision);
-        if (siblingId != null) {
-          return describeCommandConflict(nodeId, destination, siblingId);
-        }
+
         List<FlowRecord.Segment> moved =
             streamMovableSegments(flow)
                 .filter(segment -> segment.isClosed() && segment.closeRevision() <= beforeRevision)
@@ -167,42 +144,6 @@ public final class RedirectOrder {
       }
     }
     return null;
-  }
-
-  /** A reprocess can add outputs, for which another emitter of the sink has not been waiting. */
-  private @Nullable String findSiblingOfReprocess(FlowRecord flow, long beforeRevision) {
-    FlowRecord.Segment first = flow.segments().getFirst();
-    if (!first.isClosed()
-        || first.closeRevision() > beforeRevision
-        || flow.segments().getLast().isClosed()) {
-      return null;
-    }
-    return usesByIngestor.getOrDefault(flow.id().ingestorKey(), List.of()).stream()
-        .filter(use ->
-            !use.flowId().equals(flow.id())
-                && (hasOtherPartOfKey(use, first) || sharesEditedSelection(use, flow)))
-        .map(SinkUse::nodeId)
-        .findFirst()
-        .orElse(null);
-  }
-
-  /**
-   * An emitter that was edited together with {@code flow} has not delivered what only the current
-   * logic passes.
-   */
-  private boolean sharesEditedSelection(SinkUse use, FlowRecord flow) {
-    FlowRecord.Segment first = flow.segments().getFirst();
-    FlowRecord sibling = state.flows.find(use.flowId());
-    boolean isCopy =
-        sibling != null
-            && state.sharedSinks.hasAllRecords(
-                sibling.segments().getLast(), flow.segments().getLast());
-    return use.selectionRevision() > Math.max(first.openRevision(), use.startRevision())
-        && (isCopy || !selectsWholeKeys(use))
-        && !state
-            .flows
-            .getSelection(first)
-            .equals(state.flows.getSelection(flow.segments().getLast()));
   }
 
   /** Returns the text with which a redirect or a reprocess is refused. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a reprocess that would give a result which neither the earlier nor the current revision
- * gives. Only the leader checks this, so that stored commands replay as they did.
+ * gives.
  */
 public final class RevisionMixCheck {
   private final ControlState state;
@@ -37,11 +37,8 @@ public final class RevisionMixCheck {
       return null;
     }
     RevisionMixCheck check = new RevisionMixCheck(state);
-    Map<Long, List<Range>> rangesByNodeKey =
-        state.findNodes(command.nodeId()).stream()
-            .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
-            .flatMap(flow -> check.listReprocessedRanges(flow, command.beforeRevision()))
-            .filter(range -> !range.getCurrent().isClosed())
+    Map<Long, List<BacklogRange>> rangesByNodeKey =
+        BacklogRange.listReprocessed(state, command).stream()
             .collect(Collectors.groupingBy(range -> range.flow().id().nodeKey()));
     return rangesByNodeKey.values().stream()
         .flatMap(ranges ->
@@ -63,46 +60,11 @@ public final class RevisionMixCheck {
         .orElse(null);
   }
 
-  /** Some closed segments of a flow, oldest first. */
-  private record Range(FlowRecord flow, List<FlowRecord.Segment> segments) {
-    FlowRecord.Segment getCurrent() {
-      return flow.segments().getLast();
-    }
-
-    Stream<FlowRecord.Version> streamEarlierVersions() {
-      return segments.stream().map(FlowRecord.Segment::version).distinct();
-    }
-  }
-
-  private Stream<Range> listReprocessedRanges(FlowRecord flow, long beforeRevision) {
-    Range range = new Range(flow, BacklogEditor.selectSegments(flow, beforeRevision));
-    if (range.segments().isEmpty() || range.getCurrent().isClosed()) {
-      return Stream.empty();
-    }
-    return UnreadNodes.deliversRecords(getNode(range))
-        ? Stream.of(range)
-        : listReaders(range).filter(reader -> UnreadNodes.deliversRecords(getNode(reader)));
-  }
-
-  /** Returns the segments of the same revisions that evaluate the range's node or read its log. */
-  private Stream<Range> listReaders(Range range) {
-    FlowId id = range.flow().id();
-    return state.flows.getIdsByIngestor(id.ingestorKey()).stream()
-        .filter(other -> !other.equals(id))
-        .map(state.flows::get)
-        .map(flow ->
-            new Range(
-                flow,
-                JunctionReprocessor.selectReaderSegments(
-                    state, flow, id.nodeKey(), range.segments())))
-        .filter(reader -> !reader.segments().isEmpty());
-  }
-
   /** {@code ranges} belong to one node, and have no record from before {@code firstRevision}. */
-  private Optional<String> findMovedRecords(List<Range> ranges, long firstRevision) {
+  private Optional<String> findMovedRecords(List<BacklogRange> ranges, long firstRevision) {
     LongSummaryStatistics revisions =
         ranges.stream()
-            .map(Range::segments)
+            .map(BacklogRange::segments)
             .flatMapToLong(segments ->
                 LongStream.of(
                     segments.getFirst().openRevision(), segments.getLast().closeRevision()))
@@ -110,11 +72,11 @@ public final class RevisionMixCheck {
     return new MovedRecordCheck(
             state,
             getNode(ranges.getFirst()).definition(),
-            ranges.stream().map(Range::flow).toList())
+            ranges.stream().map(BacklogRange::flow).toList())
         .findRisk(Math.max(revisions.getMin(), firstRevision), revisions.getMax());
   }
 
-  private Optional<String> findLostValues(Range range) {
+  private Optional<String> findLostValues(BacklogRange range) {
     long ingestorKey = range.flow().id().ingestorKey();
     Schema current = state.getNode(ingestorKey).definition().outputSchema();
     return range
@@ -127,7 +89,7 @@ public final class RevisionMixCheck {
   }
 
   /** The nodes behind a log read a record with the logic of its own revision. */
-  private Optional<String> findEditedConsumer(Range range) {
+  private Optional<String> findEditedConsumer(BacklogRange range) {
     return listDownstreamRanges(range).stream()
         .filter(reader ->
             reader
@@ -143,13 +105,13 @@ public final class RevisionMixCheck {
   /**
    * A change splits open windows only after the backlog, so they can have records of both logics.
    */
-  private Optional<String> findMixedWindow(Range range) {
+  private Optional<String> findMixedWindow(BacklogRange range) {
     List<String> logic = listJunctionLogic(range.getCurrent().version());
     if (range.streamEarlierVersions().map(this::listJunctionLogic).allMatch(logic::equals)) {
       return Optional.empty();
     }
     return Stream.concat(Stream.of(range), listDownstreamRanges(range).stream())
-        .flatMap(Range::streamEarlierVersions)
+        .flatMap(BacklogRange::streamEarlierVersions)
         .map(version -> state.flows.getProgram(version.signature()))
         .filter(node -> node.hasStep("window"))
         .findFirst()
@@ -171,13 +133,13 @@ public final class RevisionMixCheck {
   }
 
   /** Returns the segments that read the range's log, directly or through other logs. */
-  private List<Range> listDownstreamRanges(Range range) {
-    List<Range> ranges = new ArrayList<>(List.of(range));
+  private List<BacklogRange> listDownstreamRanges(BacklogRange range) {
+    List<BacklogRange> ranges = new ArrayList<>(List.of(range));
     Set<FlowId> visitedIds = new HashSet<>();
     for (int index = 0; index < ranges.size(); index++) {
-      Range owner = ranges.get(index);
+      BacklogRange owner = ranges.get(index);
       if (getNode(owner).definition().ownsLog() && visitedIds.add(owner.flow().id())) {
-        listReaders(owner).forEach(ranges::add);
+        owner.streamReaders(state).forEach(ranges::add);
       }
     }
     return ranges.subList(1, ranges.size());
@@ -200,7 +162,7 @@ public final class RevisionMixCheck {
         .toList();
   }
 
-  private NodeRecord getNode(Range range) {
+  private NodeRecord getNode(BacklogRange range) {
     return state.getNode(range.flow().id().nodeKey());
   }
 }

@@ -71,7 +71,8 @@ class ChangeHistoryTest {
                   0,
                   0,
                   List.of(),
-                  0)));
+                  0,
+                  false)));
     }
   }
 }

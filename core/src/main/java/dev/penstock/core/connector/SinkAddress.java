@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,8 +18,6 @@ import java.util.stream.Stream;
 public record SinkAddress(String resource, Set<String> endpoints) {
   private static final Pattern DESTINATION =
       Pattern.compile("([^:]+)://([^/?]*)/?(.*)", Pattern.DOTALL);
-  private static final Pattern ENDPOINT =
-      Pattern.compile("(?<scheme>[^:]+)://(?<host>.+?)(?<port>:\\d+|)");
 
   public static SinkAddress parseDestination(String destination) {
     Matcher parts = DESTINATION.matcher(destination);
@@ -48,47 +45,23 @@ public record SinkAddress(String resource, Set<String> endpoints) {
   }
 
   /**
-   * Returns whether both may be one sink under another host name or scheme. Two ports of one host
-   * are two servers.
+   * Returns whether two destinations name one resource with another scheme or with no host name in
+   * common, so that only their user knows whether they are one sink. Two ports of one host are two
+   * servers.
    */
-  public boolean isPossibleAlias(SinkAddress other) {
-    return resource.equals(other.resource) && Collections.disjoint(listHosts(), other.listHosts());
+  public static boolean isPossibleAlias(String destination, String other) {
+    return parseDestination(destination).resource.equals(parseDestination(other).resource)
+        && Collections.disjoint(listHosts(destination), listHosts(other));
   }
 
-  /**
-   * Returns whether both are {@linkplain #isPossibleAlias possible aliases} whose hosts have a
-   * common network address, and either the same scheme and port or another scheme and port.
-   */
-  public boolean isResolvedAlias(SinkAddress other, Function<String, Set<?>> resolveHost) {
-    return isPossibleAlias(other)
-        && endpoints.stream()
-            .anyMatch(first ->
-                other.endpoints.stream()
-                    .anyMatch(second -> isOneServer(first, second, resolveHost)));
-  }
-
-  private static boolean isOneServer(
-      String firstEndpoint, String secondEndpoint, Function<String, Set<?>> resolveHost) {
-    Matcher first = ENDPOINT.matcher(firstEndpoint);
-    Matcher second = ENDPOINT.matcher(secondEndpoint);
-    return first.matches()
-        && second.matches()
-        && canBothAnswer(first, second)
-        && (first.group("host").equals(second.group("host"))
-            || !Collections.disjoint(
-                resolveHost.apply(first.group("host")), resolveHost.apply(second.group("host"))));
-  }
-
-  /** One port speaks one scheme. An empty port is the default of its scheme. */
-  private static boolean canBothAnswer(Matcher first, Matcher second) {
-    boolean isSamePort = first.group("port").equals(second.group("port"));
-    return first.group("scheme").equals(second.group("scheme"))
-        ? isSamePort
-        : !isSamePort || first.group("port").isEmpty();
-  }
-
-  private List<String> listHosts() {
-    return endpoints.stream().map(endpoint -> endpoint.replaceFirst(":\\d+$", "")).toList();
+  /** Returns the scheme and host of each server, as they are written. */
+  private static List<String> listHosts(String destination) {
+    Matcher parts = DESTINATION.matcher(destination.toLowerCase(Locale.ROOT));
+    return parts.matches()
+        ? Stream.of(parts.group(2).split(",", -1))
+            .map(server -> parts.group(1) + "://" + server.replaceFirst(":\\d+$", ""))
+            .toList()
+        : List.of(destination);
   }
 
   private static String normalizeEndpoint(String endpoint) {

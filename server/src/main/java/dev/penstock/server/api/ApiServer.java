@@ -72,7 +72,7 @@ public final class ApiServer implements AutoCloseable {
     RepairServices repair = new RepairServices(control, inspector, compiler, connectors);
     endpoints.addAll(new ChangeEndpoints(repair).getEndpoints());
     endpoints.addAll(new GraphFileEndpoints(control).getEndpoints());
-    endpoints.addAll(new RevisionEndpoints(control).getEndpoints());
+    endpoints.addAll(new RevisionEndpoints(control, connectors).getEndpoints());
     endpoints.addAll(new StatusEndpoints(serverName, control, inspector).getEndpoints());
     endpoints.addAll(new TableEndpoints(tables).getEndpoints());
     endpoints.addAll(new AdminEndpoints(control).getEndpoints());

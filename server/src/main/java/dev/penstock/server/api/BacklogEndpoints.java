@@ -2,6 +2,7 @@ package dev.penstock.server.api;
 
 import static dev.penstock.server.api.Futures.awaitResult;
 
+import com.google.common.primitives.Longs;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.EmitterHold;
 import dev.penstock.control.api.FlowGraph;
@@ -21,8 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +32,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** Shows and repairs the backlog of an emitter or a junction, and pauses it. */
 final class BacklogEndpoints {
   private static final int MAX_BODY_BYTES = 4 << 20;
-  private static final Pattern END_POSITION = Pattern.compile("(\\d{1,19})\\.(-1|\\d{1,18})");
 
   private final RepairServices services;
 
@@ -174,11 +172,14 @@ final class BacklogEndpoints {
     String text = parts[1];
     Map<Long, Long> positions = new TreeMap<>();
     for (String part : text.isEmpty() ? new String[0] : text.split("_", -1)) {
-      Matcher matcher = END_POSITION.matcher(part);
-      if (!matcher.matches()) {
+      List<Long> values =
+          Stream.of(part.split("\\.", 2))
+              .flatMap(value -> Stream.ofNullable(Longs.tryParse(value)))
+              .toList();
+      if (values.size() != 2) {
         throw body.createProblem("end", "the 'end' of the node's backlog");
       }
-      positions.put(Long.parseUnsignedLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
+      positions.put(values.getFirst(), values.getLast());
     }
     return positions;
   }
@@ -331,17 +332,7 @@ final class BacklogEndpoints {
       limits = limits.withHold(hold.holdId());
       consumedNumbers = HeldConsumers.findRecordNumbers(hold.flows(), tasks.readHeldLanes());
     }
-    String overtakenId =
-        limits.holdId() == 0 || body.getFlag("allowReorder")
-            ? null
-            : tasks.findOvertakenEmitter(beforeRevision);
-    if (overtakenId != null) {
-      awaitResult(services.control().releaseEmitter(new EmitterHold(limits.holdId(), flows)));
-      throw new HttpProblem(
-          409,
-          "The sink of %s has acknowledged a part of the backlog, so records that only the current logic passes may arrive after later ones of their keys. To accept that, set allowReorder=true (--allow-reorder)"
-              .formatted(overtakenId));
-    }
+
     return new AdminCommand.ReprocessBacklog(
         flows.node().nodeId(),
         beforeRevision,
@@ -349,8 +340,7 @@ final class BacklogEndpoints {
         consumedNumbers,
         body.getFlag("allowMixedRevisions"),
         firstRevision,
-        true,
-        flows.isStatelessJunction() && !body.getFlag("allowReorder") && tasks.hasReadPastACursor());
+        body.getFlag("allowReorder"));
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {

@@ -10,7 +10,6 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphLimits;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
-import dev.penstock.graph.PlanSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,12 +27,11 @@ final class ChangeEndpoints {
   private static final int DEFAULT_HISTORY_LIMIT = 50;
   private static final int MAX_HISTORY_LIMIT = 1000;
 
-  private final RepairServices services;
   private final ControlClient control;
   private final Inspector inspector;
 
   ChangeEndpoints(RepairServices services) {
-    this.services = services;
+
     inspector = services.inspector();
     control = services.control();
   }
@@ -49,23 +47,7 @@ final class ChangeEndpoints {
   private void postChange(Call call) throws IOException {
     call.allowParameters("dryRun", "planHash");
     ChangeRequest request = readRequest(call, call.getFlag("dryRun"));
-    if (!call.token().scopes().isEmpty()
-        && !request.dryRun()
-        && request.operations().contains(new Operation.AllowStateReset())) {
-      // The permission to reset state reaches downstream, possibly into other pipelines. The leader
-      // checks the plan that commits, except one of release 0.2.0 during a rolling upgrade.
-      PlanSummary plan = awaitResult(control.submitChange(copyAsDryRun(request))).plan();
-      if (plan != null) {
-        plan.diff().forEach(node -> call.requireScope(NodeIds.getPipeline(node.node())));
-      }
-    }
 
-    if (request.requiresOrder()) {
-      // The leader records the refusal, so that no other attempt with this id can commit.
-      request =
-          request.withOrderConflicts(
-              new AliasCheck(services, request.operations()).findConflicts());
-    }
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
       case PLANNED ->
@@ -89,21 +71,6 @@ final class ChangeEndpoints {
         throw problem;
       }
     }
-  }
-
-  private static ChangeRequest copyAsDryRun(ChangeRequest request) {
-    return new ChangeRequest(
-        request.id(),
-        request.author(),
-        request.message(),
-        request.baseRevision(),
-        request.dependsOn(),
-        request.planHash(),
-        true,
-        request.operations(),
-        request.scopes(),
-        false,
-        Map.of());
   }
 
   /** Reads a change whose operations are all in the token's scope. */
@@ -167,8 +134,8 @@ final class ChangeEndpoints {
         dryRun,
         operations,
         call.token().scopes(),
-        !body.getFlag("allowReorder") && !dryRun,
-        Map.of());
+        !body.getFlag("allowReorder"),
+        body.has("redirectBacklog") && !body.getFlag("redirectBacklog"));
   }
 
   private static List<String> readDependencies(RequestObject body) {

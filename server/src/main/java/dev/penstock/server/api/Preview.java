@@ -77,14 +77,13 @@ final class Preview {
   /** Runs the preview of a change that has the given {@code redirectBacklog}. */
   ObjectNode runPreview(boolean redirectBacklog) {
     List<String> warnings = new ArrayList<>();
-    List<String> refusals = new ArrayList<>();
-    ArrayNode backlogs =
-        new PreviewBacklogs(services, redirectBacklog).readBacklogs(candidate, refusals);
+
+    ArrayNode backlogs = new PreviewBacklogs(services, redirectBacklog).readBacklogs(candidate);
     int previewedCount = 0;
     for (CandidateFlows.Ingestor ingestor : candidate.ingestors()) {
       try {
         if (isVisible.test(ingestor.nodeId())) {
-          SharedSinkWarnings.checkIngestor(services.control(), ingestor, warnings, refusals);
+          SharedSinkWarnings.checkIngestor(services.control(), ingestor, warnings);
         }
         previewIngestor(ingestor);
       } catch (HttpProblem problem) {
@@ -110,7 +109,7 @@ final class Preview {
     Documents.putStrings(document, "warnings", warnings);
     report.putResults(document);
     cost.putResults(document);
-    refusals.forEach(document.withArrayProperty("refusals")::add);
+
     return document.set("ingestors", ingestors).set("backlogs", backlogs);
   }
 

@@ -38,7 +38,7 @@ final class PreviewBacklogs {
   }
 
   /** Lists the emitters in scope that have a backlog, which will finish under the current logic. */
-  ArrayNode readBacklogs(CandidateFlows candidate, List<String> refusals) {
+  ArrayNode readBacklogs(CandidateFlows candidate) {
     Map<Long, FlowNode> oldNodes = new HashMap<>();
     Map<String, FlowNode> newNodes = new HashMap<>();
     Map<Long, FlowNode> newNodesByKey = new HashMap<>();
@@ -64,9 +64,7 @@ final class PreviewBacklogs {
         String destination = Objects.requireNonNull(oldNodes.get(emitter.nodeKey())).destination();
         FlowNode newNode =
             newNodesByKey.getOrDefault(emitter.nodeKey(), newNodes.get(emitter.nodeId()));
-        if (newNode != null && !redirectBacklog) {
-          SharedSinkWarnings.findAliasWarning(destination, newNode).ifPresent(refusals::add);
-        }
+
         Map<String, String> errors = nodeStatus.getSinkErrors();
         String newDestination = newNode == null ? null : newNode.destination();
         if (newDestination == null || newDestination.equals(destination)) {

@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Previews a change on recent records. It commits and delivers nothing. */
 final class PreviewEndpoint {
   private static final int THREAD_COUNT = 2;
-  private static final long DEFAULT_TIMEOUT_MILLIS = 3000;
+  private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   private final RepairServices services;

@@ -7,9 +7,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
-import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks that a repair restarts: those of its node and, for a stateless junction, those of the
@@ -82,100 +78,8 @@ final class RepairedTasks {
   }
 
   List<Inspector.LaneProgress> readHeldLanes() {
-    return listHeldLanes(sampleServers(List.of()));
-  }
-
-  /**
-   * Returns an emitter whose sink has records that follow one which its earlier logic has dropped
-   * and which a reprocess would evaluate again, or null. The tasks must be held. Their deliveries
-   * in progress get until {@link #TIMEOUT} to finish.
-   */
-  @Nullable String findOvertakenEmitter(long beforeRevision) {
-    List<NodeFlows> emitters =
-        nodesByKey.values().stream()
-            .filter(node -> node.kind() == NodeKind.EMITTER && !node.removed())
-            .map(node -> awaitResult(services.control().getNodeFlows(node.nodeId())))
-            .toList();
-    List<NodeFlows.Segment> segments =
-        emitters.stream()
-            .flatMap(emitter -> selectEditedSegments(emitter, beforeRevision))
-            .toList();
-    List<Report.PartlyDelivered> reports =
-        emitters.stream().flatMap(emitter -> emitter.partialDeliveries().stream()).toList();
-    return segments.isEmpty() || pollUntil(() -> sampleOvertakenEmitter(segments, reports) == null)
-        ? null
-        : sampleOvertakenEmitter(segments, reports);
-  }
-
-  /** Returns whether a held emitter has read a record that it or another one has not finished. */
-  boolean hasReadPastACursor() {
-    ClusterSample sample = sampleServers(List.of());
-    Map<Long, Long> readNumbers = new HashMap<>();
-    Set<Long> emitterKeys = new HashSet<>();
-    for (Inspector.LaneProgress lane : listHeldLanes(sample)) {
-      if (lane.destination() != null) {
-        emitterKeys.add(lane.cursor().nodeKey());
-        readNumbers.merge(lane.cursor().partitionId(), lane.readNumber(), Math::max);
-      }
-    }
-    return new InputCursors(services.inspector(), flows, sample)
-        .listCursors(emitterKeys).stream()
-            .anyMatch(cursor ->
-                cursor.backlog().recordCount() > 0
-                    && cursor.backlog().nextRecordNumber()
-                        < readNumbers.getOrDefault(cursor.getKey().partitionId(), Long.MAX_VALUE));
-  }
-
-  /** Returns the segments that keep their destination, and get other logic upstream. */
-  private static Stream<NodeFlows.Segment> selectEditedSegments(
-      NodeFlows emitter, long beforeRevision) {
-    Map<Long, FlowNode> currentByIngestor = new HashMap<>();
-    emitter.segments().stream()
-        .filter(segment -> segment.closeRevision() == 0)
-        .forEach(segment -> currentByIngestor.put(segment.ingestorKey(), segment.node()));
-    return emitter.segments().stream()
-        .filter(segment -> {
-          FlowNode current = currentByIngestor.get(segment.ingestorKey());
-          return segment.isClosedBy(beforeRevision)
-              && current != null
-              && Objects.equals(current.destination(), segment.node().destination())
-              && !current.inputs().equals(segment.node().inputs());
-        });
-  }
-
-  private @Nullable String sampleOvertakenEmitter(
-      List<NodeFlows.Segment> segments, List<Report.PartlyDelivered> reports) {
-    ClusterSample sample = sampleServers(segments);
-    InputCursors cursors = new InputCursors(services.inspector(), flows, sample);
-    List<Inspector.LaneProgress> lanes = listHeldLanes(sample);
-    reports.forEach(report ->
-        lanes.add(
-            new Inspector.LaneProgress(
-                new CursorKey(report.nodeKey(), report.partitionId(), 0),
-                report.destination(),
-                0,
-                report.overtakenNumber())));
-    for (Inspector.LaneProgress lane : lanes) {
-      for (InputCursors.Cursor cursor : cursors.listCursors(Set.of(lane.cursor().nodeKey()))) {
-        if (cursor.getKey().partitionId() == lane.cursor().partitionId()
-            && cursor.backlog().recordCount() > 0
-            && cursor.backlog().nextRecordNumber() < lane.overtakenNumber()
-            && segments.stream()
-                .anyMatch(segment ->
-                    segment.containsCursor(cursor.getKey())
-                        && Objects.equals(segment.node().destination(), lane.destination()))) {
-          return Objects.requireNonNull(nodesByKey.get(lane.cursor().nodeKey())).nodeId();
-        }
-      }
-    }
-    return null;
-  }
-
-  private ClusterSample sampleServers(List<NodeFlows.Segment> segments) {
-    return new ClusterSample(services.inspector(), List.copyOf(nodesByKey.values()), segments);
-  }
-
-  private List<Inspector.LaneProgress> listHeldLanes(ClusterSample sample) {
+    ClusterSample sample =
+        new ClusterSample(services.inspector(), List.copyOf(nodesByKey.values()), List.of());
     List<Inspector.LaneProgress> lanes = new ArrayList<>();
     for (NodePlacement node : nodesByKey.values()) {
       for (int index = 0; index < node.instances().size(); index++) {

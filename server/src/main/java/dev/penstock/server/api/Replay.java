@@ -11,11 +11,11 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
+import dev.penstock.server.api.ReplayCursor.Range;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,7 +36,6 @@ final class Replay {
   private static final int MIN_DELIVERIES_PER_SECOND = 4;
   private static final long FIRST_DELIVERY_RECORD_COUNT = 100;
   private static final int MAX_DELIVERY_GROWTH = 4;
-  private static final String NEXT_VERSION = "v1";
 
   /**
    * Which records to replay, and how.
@@ -56,19 +54,6 @@ final class Replay {
 
     boolean hasEnded(Origin origin) {
       return origin.revision() >= beforeRevision;
-    }
-  }
-
-  /**
-   * What remains of one partition.
-   *
-   * @param firstNumber the records below this number have been replayed, also in the entry at
-   *     {@code offset}
-   */
-  private record Range(
-      long partitionId, long offset, long endOffset, long recordCount, long firstNumber) {
-    String format() {
-      return partitionId + "." + offset + "." + endOffset + "." + recordCount + "." + firstNumber;
     }
   }
 
@@ -163,22 +148,9 @@ final class Replay {
 
   /** Continues after the step that returned {@code next}. */
   void restoreRanges(String next) {
-    List<String> parts = List.of(next.split("_", -1));
-    for (String part : parts.subList(1, parts.size())) {
-      if (!part.matches("\\d{1,19}(\\.\\d{1,18}){3,5}")) {
-        ranges.clear();
-        break;
-      }
-      long[] values =
-          Arrays.copyOf(
-              Arrays.stream(part.split("\\.", -1)).mapToLong(Long::parseUnsignedLong).toArray(), 6);
-      ranges.add(new Range(values[0], values[1], values[2], values[3], values[4]));
-      deliveryRecordCount = Math.max(deliveryRecordCount, values[5]);
-    }
-    if (!parts.getFirst().equals(NEXT_VERSION) || ranges.isEmpty()) {
-      throw new HttpProblem(
-          400, "Invalid property 'next'; expected the value from the previous response");
-    }
+    ReplayCursor cursor = ReplayCursor.parse(next);
+    ranges.addAll(cursor.ranges());
+    deliveryRecordCount = Math.max(deliveryRecordCount, cursor.deliveryRecordCount());
   }
 
   /**
@@ -231,11 +203,7 @@ final class Replay {
             .put("remainingRecords", ranges.stream().mapToLong(Range::recordCount).sum());
     Documents.putStrings(document, "notes", notes);
     if (!ranges.isEmpty()) {
-      document.put(
-          "next",
-          ranges.stream()
-              .map(range -> range.format() + "." + deliveryRecordCount)
-              .collect(Collectors.joining("_", NEXT_VERSION + "_", "")));
+      document.put("next", new ReplayCursor(List.copyOf(ranges), deliveryRecordCount).format());
     }
     return document;
   }

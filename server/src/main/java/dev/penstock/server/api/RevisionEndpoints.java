@@ -5,7 +5,11 @@ import static dev.penstock.server.api.Futures.awaitResult;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.GraphView;
+import dev.penstock.control.api.HistoryFilter;
+import dev.penstock.core.connector.Connectors;
+import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.GraphFile;
+import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.Operations;
@@ -18,7 +22,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -27,9 +35,13 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class RevisionEndpoints {
 
-  private final ControlClient control;
+  private static final int MAX_SEARCHED_CHANGE_COUNT = 100;
 
-  RevisionEndpoints(ControlClient control) {
+  private final ControlClient control;
+  private final Connectors connectors;
+
+  RevisionEndpoints(ControlClient control, Connectors connectors) {
+    this.connectors = connectors;
     this.control = control;
   }
 
@@ -73,7 +85,8 @@ final class RevisionEndpoints {
     sendDraft(
         call,
         "Roll back to revision " + revision,
-        current.revision(),
+        current,
+        revision + 1,
         List.of(),
         Operations.createRestoration(
             current.definitionJsonByNodeId(),
@@ -121,7 +134,8 @@ final class RevisionEndpoints {
     sendDraft(
         call,
         "Revert revision " + revision,
-        current.revision(),
+        current,
+        revision,
         plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
         Operations.createRestoration(after, before, newIds));
   }
@@ -143,18 +157,68 @@ final class RevisionEndpoints {
         });
   }
 
-  private static void sendDraft(
+  private void sendDraft(
       Call call,
       String message,
-      long baseRevision,
+      GraphView current,
+      long firstUndoneRevision,
       List<String> dependsOn,
       List<Operation> operations) {
     ObjectNode draft =
-        Documents.createObject().put("message", message).put("baseRevision", baseRevision);
+        Documents.createObject().put("message", message).put("baseRevision", current.revision());
+    putRedirectBacklog(draft, current, firstUndoneRevision, operations);
     if (!dependsOn.isEmpty()) {
       Documents.putStrings(draft, "dependsOn", dependsOn);
     }
     draft.set("operations", Operations.renderOperations(operations));
     call.sendJson(draft);
+  }
+
+  /** A draft that restores a sink's host or scheme states what the undone change has stated. */
+  private void putRedirectBacklog(
+      ObjectNode draft, GraphView current, long firstUndoneRevision, List<Operation> operations) {
+    Map<String, String> currentDestinations = new HashMap<>();
+    Set<String> restoredDestinations = new HashSet<>();
+    Consumer<String> addCurrent =
+        nodeId ->
+            findDestination(current.definitionJsonByNodeId().getOrDefault(nodeId, "{}"))
+                .ifPresent(destination -> currentDestinations.put(nodeId, destination));
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Put put) {
+        addCurrent.accept(put.nodeId());
+        findDestination(put.definitionJson()).ifPresent(restoredDestinations::add);
+      } else if (operation instanceof Operation.Delete(String nodeId)) {
+        addCurrent.accept(nodeId);
+      }
+    }
+    Map<String, List<String>> restoredByResource =
+        restoredDestinations.stream()
+            .collect(
+                Collectors.groupingBy(
+                    destination -> SinkAddress.parseDestination(destination).resource()));
+    currentDestinations
+        .values()
+        .removeIf(destination ->
+            restoredByResource
+                .getOrDefault(SinkAddress.parseDestination(destination).resource(), List.of())
+                .stream()
+                .noneMatch(restored -> SinkAddress.isPossibleAlias(destination, restored)));
+    if (!currentDestinations.isEmpty()) {
+      HistoryFilter filter =
+          new HistoryFilter(List.of(), List.copyOf(currentDestinations.keySet()), "");
+      draft.put(
+          "redirectBacklog",
+          awaitResult(
+                  control.searchHistory(current.revision() + 1, MAX_SEARCHED_CHANGE_COUNT, filter))
+              .stream()
+              .anyMatch(
+                  change -> change.revision() >= firstUndoneRevision && change.redirectsAlias()));
+    }
+  }
+
+  private Optional<String> findDestination(String definitionJson) {
+    return Optional.of(GraphJson.MAPPER.readTree(definitionJson).path("sink"))
+        .filter(JsonNode::isObject)
+        .map(connectors::getDestination);
   }
 }

@@ -37,7 +37,7 @@ class ChangeEndpointsTest {
 
   static ChangeView createChange(
       ChangeView.State state, @Nullable PlanSummary plan, ChangeView.@Nullable Refusal refusal) {
-    return new ChangeView("c", state, 7, "admin", "", plan, refusal, 1, 0, 0, List.of(), 0);
+    return new ChangeView("c", state, 7, "admin", "", plan, refusal, 1, 0, 0, List.of(), 0, false);
   }
 
   @Test
@@ -64,9 +64,13 @@ class ChangeEndpointsTest {
                 "admin",
                 "m",
                 6L,
+                List.of(),
                 "h",
                 true,
-                List.of(new Operation.Put("p.x", "{\"z\":0.0,\"a\":1}", true))));
+                List.of(new Operation.Put("p.x", "{\"z\":0.0,\"a\":1}", true)),
+                List.of(),
+                true,
+                false));
     assertThat(response.format("/state") + response.format("/planHash") + response.format("/scope"))
         .isEqualTo("'planned''h'{'gates':[{'node':'p.x','ingestors':['p.in']}],'pipelines':['p']}");
   }

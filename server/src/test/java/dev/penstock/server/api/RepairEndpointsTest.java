@@ -264,7 +264,8 @@ class RepairEndpointsTest {
                         0,
                         revision * 1_000_000_000,
                         List.of(),
-                        0))
+                        0,
+                        false))
                 .toList());
   }
 
@@ -349,7 +350,6 @@ class RepairEndpointsTest {
         List.of(flow),
         List.of(),
         List.of(emitter.nodeKey()),
-        List.of(),
         List.of());
   }
 }

@@ -384,14 +384,7 @@ final class JunctionRepairTest {
   private AdminCommand createReprocess(long consumedNumber) {
     long key = cluster.scripted.getNode("p.in").nodeKey();
     return new AdminCommand.ReprocessBacklog(
-        "p.work",
-        2,
-        null,
-        Map.of(key, consumedNumber, key + 1, consumedNumber),
-        false,
-        0,
-        true,
-        false);
+        "p.work", 2, null, Map.of(key, consumedNumber, key + 1, consumedNumber), false, 0, true);
   }
 
   private void dropRecordsAndResume(long beforeRevision, List<String> scopes) {

@@ -203,8 +203,7 @@ final class OutputIdTest {
 
   private List<String> reprocessAndListSuffixes() {
     AdminCommand command =
-        new AdminCommand.ReprocessBacklog(
-            "p.out", Long.MAX_VALUE, null, Map.of(), true, 0, true, false);
+        new AdminCommand.ReprocessBacklog("p.out", Long.MAX_VALUE, null, Map.of(), true, 0, true);
     cluster.members.await(member -> member.control().runCommand("operator", command));
     cluster.simulation.runFor(Duration.ofSeconds(3));
     cluster.members.stalledDestinations.clear();

@@ -191,8 +191,7 @@ final class RedirectOrderTest {
             Map.of(),
             true,
             0,
-            true,
-            false);
+            true);
     String outcome =
         cluster.scripted.members.await(member ->
             member

@@ -238,7 +238,7 @@ final class RevisionMixTest {
   private String submitReprocess(String nodeId, boolean allowMixedRevisions) {
     AdminCommand command =
         new AdminCommand.ReprocessBacklog(
-            nodeId, Long.MAX_VALUE, null, Map.of(), allowMixedRevisions, 0, true, false);
+            nodeId, Long.MAX_VALUE, null, Map.of(), allowMixedRevisions, 0, true);
     return cluster.scripted.members.await(member ->
         member
             .control()

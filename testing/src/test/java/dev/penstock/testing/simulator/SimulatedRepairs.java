@@ -126,8 +126,7 @@ final class SimulatedRepairs {
                   Map.of(),
                   true,
                   firstRevision,
-                  true,
-                  false),
+                  true),
               isCommitted -> {
                 if (isCommitted) {
                   cluster.history.reprocesses.add(reprocess);
