@@ -111,6 +111,7 @@ def write_graph(pipeline, sink_port):
             "kind": "emitter",
             "inputs": ["copy" if name == "held" else "in"],
             "format": "binary" if name == "held" else name,
+            **({"tags": []} if name == "influx" else {}),
             "sink": {"type": "http", "url": f"http://127.0.0.1:{sink_port}/{name}"},
         }
     Path("graph.json").write_text(json.dumps({"pipelines": {pipeline: {"nodes": nodes}}}))

@@ -695,7 +695,7 @@ class RepairTest {
         file,
         Files.readString(file)
                 .replace("[source]", "[first]")
-                .replace("onReject:", "format: " + format + ", onReject:")
+                .replace("onReject:", "format: " + format + (format.equals("influx") ? ", tags: []" : "") + ", onReject:")
             + "      first: {kind: junction, inputs: [source], steps: ["
             + firstSteps
             + "]}");
