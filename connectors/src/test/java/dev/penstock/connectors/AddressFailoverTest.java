@@ -28,7 +28,8 @@ class AddressFailoverTest {
 
   @ParameterizedTest
   @ValueSource(ints = {DROP_CONNECTION, 503})
-  void leavesAnAddressThatAcceptsConnectionsButNoRequest(int status, @TempDir Path secrets) throws IOException {
+  void leavesAnAddressThatAcceptsConnectionsButNoRequest(int status, @TempDir Path secrets)
+      throws IOException {
     try (SinkFixture fixture = new SinkFixture(secrets)) {
       HttpServer failing = startServer("127.0.0.2", status, fixture);
       HttpServer healthy = startServer("127.0.0.3", 200, fixture);
@@ -47,14 +48,17 @@ class AddressFailoverTest {
   void noticesThatTheNameHasLostAConnectionsAddress() {
     PeerAddress listed = connectPeer("127.0.0.3");
     PeerAddress former = connectPeer("127.0.0.4");
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
-      assertThat(listed.checkStale()).isFalse();
-      assertThat(former.checkStale()).isTrue();
-    });
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          assertThat(listed.checkStale()).isFalse();
+          assertThat(former.checkStale()).isTrue();
+        });
   }
 
   private PeerAddress connectPeer(String address) {
-    PeerAddress peer = new PeerAddress(InetSocketAddress.createUnresolved(TestNameService.HOST, port));
+    PeerAddress peer =
+        new PeerAddress(InetSocketAddress.createUnresolved(TestNameService.HOST, port));
     peer.recordConnection(
         new EmbeddedChannel() {
           @Override
@@ -65,19 +69,25 @@ class AddressFailoverTest {
     return peer;
   }
 
-  private HttpServer startServer(String address, int status, SinkFixture fixture) throws IOException {
+  private HttpServer startServer(String address, int status, SinkFixture fixture)
+      throws IOException {
     HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(address), port), 0, "/", exchange -> {
-          try (exchange) {
-            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-            if (status == 200) {
-              fixture.bodies.add(body);
-            }
-            if (status != DROP_CONNECTION) {
-              exchange.sendResponseHeaders(status, -1);
-            }
-          }
-        });
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.ofLiteral(address), port),
+            0,
+            "/",
+            exchange -> {
+              try (exchange) {
+                String body =
+                    new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                if (status == 200) {
+                  fixture.bodies.add(body);
+                }
+                if (status != DROP_CONNECTION) {
+                  exchange.sendResponseHeaders(status, -1);
+                }
+              }
+            });
     server.start();
     return server;
   }

@@ -19,9 +19,12 @@ public final class TestNameService extends InetAddressResolverProvider {
   public InetAddressResolver get(Configuration configuration) {
     return new InetAddressResolver() {
       @Override
-      public Stream<InetAddress> lookupByName(String host, LookupPolicy policy) throws UnknownHostException {
+      public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
+          throws UnknownHostException {
         return host.equals(HOST)
-            ? Stream.of(InetAddress.getByAddress(host, new byte[] {127, 0, 0, 2}), InetAddress.getByAddress(host, new byte[] {127, 0, 0, 3}))
+            ? Stream.of(
+                InetAddress.getByAddress(host, new byte[] {127, 0, 0, 2}),
+                InetAddress.getByAddress(host, new byte[] {127, 0, 0, 3}))
             : configuration.builtinResolver().lookupByName(host, policy);
       }
 

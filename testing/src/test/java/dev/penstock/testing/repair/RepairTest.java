@@ -695,7 +695,12 @@ class RepairTest {
         file,
         Files.readString(file)
                 .replace("[source]", "[first]")
-                .replace("onReject:", "format: " + format + (format.equals("influx") ? ", tags: []" : "") + ", onReject:")
+                .replace(
+                    "onReject:",
+                    "format: "
+                        + format
+                        + (format.equals("influx") ? ", tags: []" : "")
+                        + ", onReject:")
             + "      first: {kind: junction, inputs: [source], steps: ["
             + firstSteps
             + "]}");
