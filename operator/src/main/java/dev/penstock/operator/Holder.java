@@ -28,6 +28,11 @@ public interface Holder {
     StreamHistory.read(store).addInputChange(revision, ingestTimeNanos);
   }
 
+  /** Records that inputs up to {@code ingestTimeNanos} were discarded, so windows may lack them. */
+  static void recordDiscard(StateStore store, long ingestTimeNanos) {
+    StreamHistory.read(store).addDiscard(ingestTimeNanos);
+  }
+
   /** Runs the steps and routes. The old parts of a key precede its other outputs. */
   Emission processRecords(Records input, StateContext state);
 

@@ -32,6 +32,7 @@ public final class StreamHistory {
   private long inputChangeCount;
   private long inputChangeRevision;
   private long inputChangeNanos;
+  private long discardNanos;
 
   private StreamHistory(PagedStateStore store) {
     this.store = store;
@@ -68,6 +69,16 @@ public final class StreamHistory {
       inputChangeCount++;
     }
     inputChangeNanos = Math.max(inputChangeNanos, ingestTimeNanos);
+    writeEntry();
+  }
+
+  /** Returns the latest ingest time of a discarded input, or 0. */
+  public long getDiscardNanos() {
+    return discardNanos;
+  }
+
+  public void addDiscard(long ingestTimeNanos) {
+    discardNanos = Math.max(discardNanos, ingestTimeNanos);
     writeEntry();
   }
 
@@ -120,6 +131,7 @@ public final class StreamHistory {
     inputChangeCount = input.readVarint();
     inputChangeRevision = input.readVarint();
     inputChangeNanos = input.readLong();
+    discardNanos = input.readLong();
     for (int count = input.readLength(); count > 0; count--) {
       ranges.add(
           new ClosedRange(
@@ -134,6 +146,7 @@ public final class StreamHistory {
     output.writeVarint(inputChangeCount);
     output.writeVarint(inputChangeRevision);
     output.writeLong(inputChangeNanos);
+    output.writeLong(discardNanos);
     output.writeVarint(ranges.size());
     for (ClosedRange range : ranges) {
       output.writeVarint(range.closeRevision);

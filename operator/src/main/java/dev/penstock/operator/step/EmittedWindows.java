@@ -70,9 +70,15 @@ final class EmittedWindows {
 
   /** Adds a window of {@code entry}. {@code originRow} is the input row that has emitted it. */
   void addWindow(OpenWindow window, KeyWindows entry, byte[] key, int originRow, boolean isLate) {
-    window.partial |= isLate || window.startNanos < entry.incompleteUntilNanos;
+    long incompleteUntilNanos =
+        history.getDiscardNanos() == 0
+            ? entry.incompleteUntilNanos
+            : Math.max(
+                entry.incompleteUntilNanos,
+                step.timing().getEventTimeLimitNanos(history.getDiscardNanos()));
+    window.partial |= isLate || window.startNanos < incompleteUntilNanos;
     fixedWidthKey = entry.fixedWidthKey;
-    rows.add(new Row(window, key, entry.incompleteUntilNanos, isLate));
+    rows.add(new Row(window, key, incompleteUntilNanos, isLate));
     originRows.add(originRow);
   }
 

@@ -47,7 +47,7 @@ final class KeyWindows {
    */
   void applyInputChanges(StreamHistory history, WindowTiming timing) {
     if (history.getInputChangeCount() > inputChangeCount + 1) {
-      markIncomplete(history.getInputChangeNanos() + timing.maxSkewNanos() + 1);
+      markIncomplete(timing.getEventTimeLimitNanos(history.getInputChangeNanos()));
     }
     inputChangeCount = history.getInputChangeCount();
   }

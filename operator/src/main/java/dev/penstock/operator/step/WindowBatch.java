@@ -129,7 +129,7 @@ final class WindowBatch {
     if (provenance != null) {
       entry.markIncomplete(provenance.getIncompleteUntilNanos(row));
     }
-    boolean isSkewed = timeNanos > nowNanos + timing.maxSkewNanos();
+    boolean isSkewed = timeNanos >= timing.getEventTimeLimitNanos(nowNanos);
     WindowBoundaries rule = timing.boundaries();
     if (rule != null) {
       addToWindows(entry, row, rule, isSkewed);

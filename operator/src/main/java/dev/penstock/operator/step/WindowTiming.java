@@ -69,6 +69,11 @@ record WindowTiming(
     return boundaries == null;
   }
 
+  /** Returns the first event time that is too far ahead of {@code ingestTimeNanos}. */
+  long getEventTimeLimitNanos(long ingestTimeNanos) {
+    return ingestTimeNanos + maxSkewNanos + 1;
+  }
+
   /** Returns whether no window of {@code timeNanos} would end outside the range of timestamps. */
   boolean isInRange(long timeNanos) {
     long marginNanos = sizeNanos + latenessNanos;

@@ -4,7 +4,6 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.graph.Operation;
-import dev.penstock.testing.KnownBugs;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import java.time.Duration;
 import java.util.HashMap;
@@ -147,8 +146,7 @@ final class ManyDueKeysTest {
         .forEach(fields ->
             ranksByKey.merge(
                 fields.get("key"), String.valueOf(fields.get("rank")), String::concat));
-    KnownBugs.expectFailure(
-        "state-3", () -> assertThat(Set.copyOf(ranksByKey.values())).containsOnly("123", "13"));
+    assertThat(Set.copyOf(ranksByKey.values())).containsOnly("123", "13");
   }
 
   private static Operation createRankingSort() {

@@ -6,7 +6,6 @@ import static dev.penstock.testing.simulator.WindowCompletenessTest.createJuncti
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.graph.Operation;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -187,10 +186,10 @@ final class SortRewiringTest {
     applyChange(createJunction("sort", "'a'", SORT), createEmitter("sort', 'b"));
     deliverNextRecord();
 
-    KnownBugs.expectFailure("history-63", this::assertDeliveredInOrder);
+    assertDeliveredInOrder();
   }
 
-  /** Releasing 1 makes the partition of p.a the owner of the key, so it also emits 102. */
+  /** Leaves 1 in the backlog of p.out, and 100 to 102 in the sort. */
   private void holdRecords() {
     cluster.setPaused("p.out", true);
     cluster.appendTimes("p.a", 1, 100, 101);

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -95,22 +94,18 @@ final class StateChangeTest {
   }
 
   @Test
-  void splitsNoWindowOfAnEmitterOutsideTheScope() {
+  void splitsTheWindowsThatASinkLeaves() {
     startGraph(WINDOW);
     cluster.applyChange(List.of(createSecondEmitter()));
     cluster.appendRecords("p.a", List.of("a"));
 
     cluster.applyChange(List.of(Operation.delete("p.out")));
-    cluster.appendRecords("p.a", List.of("a"));
+    cluster.appendRecords("p.a", List.of("a", "a"));
     finishOutputs();
 
     assertThat(cluster.getOutputs())
-        .filteredOn(output -> output.destination() == 2)
-        .extracting(output -> output.fields().get("recordCount"))
-        .containsExactly(2L);
-    expectFailure(
-        "K30",
-        () -> assertThat(cluster.getOutputs()).anyMatch(output -> output.destination() == 1));
+        .extracting(output -> output.destination() + ":" + output.fields().get("recordCount"))
+        .containsExactlyInAnyOrder("1:1", "2:1", "2:2");
   }
 
   @ParameterizedTest
@@ -135,8 +130,12 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 2);
     finishOutputs();
 
-    assertThat(getOutputs("k")).hasSize(3).extracting(fields -> fields.get("time")).isSorted();
-    expectFailure("K30", () -> assertThat(cluster.getOutputs().getFirst().destination()).isOne());
+    assertThat(cluster.getOutputs())
+        .extracting(
+            RunHistory.Output::destination,
+            StateChangeTest::getSecond,
+            output -> output.fields().get("n"))
+        .containsExactlyInAnyOrder(tuple(1, 1L, 1L), tuple(2, 2L, 2L), tuple(1, 5L, 3L));
   }
 
   @ParameterizedTest
@@ -153,18 +152,19 @@ final class StateChangeTest {
         deletesState
             ? List.of(Operation.delete("p.out"), Operation.delete("p.count"), createSecondEmitter())
             : List.of(Operation.delete("p.out")));
-    assertThat(cluster.getOutputs()).hasSize(2);
+    assertThat(cluster.getOutputs()).hasSize(deletesState ? 2 : 0);
     if (!deletesState) {
       cluster.applyChange(List.of(createEmitter(input)));
     }
     cluster.appendTimes("p.a", 2, 6);
     finishOutputs();
 
-    // State that continues must not see 2 after 5, so that record is a dead letter.
     assertThat(cluster.getOutputs())
         .extracting(output -> output.destination() + ":" + getSecond(output))
         .containsExactlyElementsOf(
-            deletesState ? List.of("1:1", "1:5", "2:2", "2:6") : List.of("1:1", "1:5", "1:6"));
+            deletesState
+                ? List.of("1:1", "1:5", "2:2", "2:6")
+                : List.of("1:1", "1:2", "1:5", "1:6"));
   }
 
   @ParameterizedTest
@@ -207,9 +207,9 @@ final class StateChangeTest {
     finishOutputs();
 
     assertThat(listSeconds(1))
-        .isEqualTo(newInput.equals("a") ? List.of(1L, 2L, 3L, 4L, 0L) : List.of(1L, 2L, 3L, 4L));
-    // The sort has released 2, so 0 is its dead letter.
-    assertThat(listSeconds(2)).containsExactly(1L, 2L, 3L, 4L);
+        .isEqualTo(
+            newInput.equals("a") ? List.of(1L, 2L, 3L, 4L, 0L) : List.of(1L, 2L, 0L, 3L, 4L));
+    assertThat(listSeconds(2)).containsExactly(0L, 1L, 2L, 3L, 4L);
   }
 
   @ParameterizedTest
@@ -280,9 +280,8 @@ final class StateChangeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"size(key) != 1, true", "size(key) > 2, false"})
-  void sortsAnOlderRecordAfterAnEditBehindASortWhoseInputTheOtherPathDrops(
-      String directFilter, boolean isProvablyDisjoint) {
+  @ValueSource(strings = {"size(key) != 1", "size(key) > 2"})
+  void sortsAnOlderRecordAfterAnEditBehindASortWhoseInputTheOtherPathDrops(String directFilter) {
     startGraph("{'filter': 'size(key) == 1'}, " + SORT);
     cluster.applyChange(
         List.of(
@@ -295,12 +294,7 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 2, 6);
     finishOutputs();
 
-    if (isProvablyDisjoint) {
-      assertThat(listSeconds(1)).containsExactly(1L, 2L, 5L, 6L);
-    } else {
-      assertThat(listSeconds(1)).containsSubsequence(1L, 5L, 6L);
-      expectFailure("history-90", () -> assertThat(listSeconds(1)).contains(2L));
-    }
+    assertThat(listSeconds(1)).containsExactly(1L, 2L, 5L, 6L);
   }
 
   @ParameterizedTest
@@ -342,8 +336,7 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 3, 4);
     finishOutputs();
 
-    assertThat(listSeconds(1)).endsWith(3L, 4L);
-    expectFailure("history-71", () -> assertThat(listSeconds(1)).startsWith(1L, 2L));
+    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
   }
 
   @Test
@@ -369,7 +362,7 @@ final class StateChangeTest {
     finishOutputs();
 
     assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
-    expectFailure("history-110", () -> assertThat(listSeconds(1)).isSorted());
+    assertThat(listSeconds(1)).isSorted();
   }
 
   @ParameterizedTest
@@ -422,7 +415,7 @@ final class StateChangeTest {
   }
 
   @Test
-  void keepsTheOrderOfASortForStateThatIsDisconnectedAndReconnected() {
+  void losesNoSortedRecordWhenStateIsDisconnectedAndReconnected() {
     startGraph(SORT);
     cluster.applyChange(List.of(createCounter("'junction', 'b'"), createEmitter("count")));
     cluster.appendTimes("p.a", 1, 5);
@@ -432,7 +425,7 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 2, 6);
     finishOutputs();
 
-    assertThat(listSeconds(1)).containsExactly(1L, 5L, 6L);
+    assertThat(listSeconds(1)).containsExactly(1L, 5L, 2L, 6L);
   }
 
   @Test
@@ -450,8 +443,7 @@ final class StateChangeTest {
     finishOutputs();
 
     assertThat(getOutputs("a")).hasSize(1);
-    expectFailure(
-        "state-50", () -> assertThat(getOutputs("a").getFirst()).doesNotContainKey("factor"));
+    assertThat(getOutputs("a").getFirst()).doesNotContainKey("factor");
   }
 
   @Test
@@ -499,7 +491,7 @@ final class StateChangeTest {
   }
 
   @Test
-  void emitsTheWindowsOfAReplacedIngestorAndKeepsTheOthers() {
+  void keepsTheWindowsOfAReplacedIngestor() {
     startGraph(WINDOW);
     cluster.appendRecords("p.a", List.of("a"));
     cluster.appendRecords("p.b", List.of("b"));
@@ -511,8 +503,12 @@ final class StateChangeTest {
             createJunction(WINDOW + ", {'set': {'v': 2}}"),
             KEEP));
 
-    assertThat(getOutputs("a")).hasSize(1);
-    assertThat(getOutputs("b")).isEmpty();
+    assertThat(cluster.getOutputs()).isEmpty();
+    cluster.appendRecords("p.b", List.of("b"));
+    finishOutputs();
+
+    assertThat(getOutputs("a")).extracting(fields -> fields.get("recordCount")).containsExactly(1L);
+    assertThat(getOutputs("b")).extracting(fields -> fields.get("recordCount")).containsExactly(2L);
   }
 
   private void startGraph(String steps) {

@@ -1,13 +1,14 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window of {@code p.minutes} is marked complete exactly if it has all its records. */
 final class WindowCompletenessTest {
+  private static final long START_EPOCH_SECONDS = 1_800_000_000;
   private static final String MINUTE =
-      "{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}";
+      "{'window': {'time': 'time', 'size': '60s', 'maxClockSkew': '5s', 'idleTimeout': '1h'}}";
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
@@ -44,7 +46,8 @@ final class WindowCompletenessTest {
     cluster.applyChange(
         List.of(new Operation.Put(junction.nodeId(), junction.definitionJson(), true)));
     // The reset has discarded the watermark, so the first two records are not late.
-    cluster.appendTimes("p.a", 1, 2, 63, 120, 180);
+    cluster.appendTimes("p.a", 1, 2, 63);
+    appendLaterMinute();
 
     assertThat(awaitWindows()).containsExactly("1 false", "3 true", "2 true", "1 true", "1 false");
   }
@@ -56,7 +59,8 @@ final class WindowCompletenessTest {
     String steps =
         "{'set': {'readAt': 'time'}}, " + MINUTE.replace("'time': 'time'", "'time': 'readAt'");
     cluster.applyChange(List.of(createJunction("minutes", "'a'", steps)));
-    cluster.appendTimes("p.a", 63, 64, 120, 180);
+    cluster.appendTimes("p.a", 63, 64);
+    appendLaterMinute();
 
     assertThat(awaitWindows()).containsExactly("3 true", "2 true", "1 false");
   }
@@ -64,7 +68,8 @@ final class WindowCompletenessTest {
   @Test
   void marksTheRestOfASplitWindowAsPartialAfterItsRemovalIsReverted() {
     splitAndRestoreWindow();
-    cluster.appendTimes("p.a", 63, 64, 120, 180);
+    cluster.appendTimes("p.a", 63, 64);
+    appendLaterMinute();
 
     assertThat(awaitWindows()).containsExactly("3 true", "2 true", "1 false");
   }
@@ -82,9 +87,10 @@ final class WindowCompletenessTest {
                 : createJunction("minutes", "'a'", ""),
             createJunction(name, "'" + input + "'", MINUTE),
             createEmitter(name, destination)));
-    cluster.appendTimes("p.a", 63, 64, 120, 180);
+    cluster.appendTimes("p.a", 63, 64);
+    appendLaterMinute();
 
-    assertThat(awaitWindows()).containsExactly("3 true", "2 " + (destination == 1), "1 false");
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true", "1 false");
   }
 
   @ParameterizedTest
@@ -109,9 +115,7 @@ final class WindowCompletenessTest {
     cluster.applyChange(List.of(createJunction("next", "'a'", MINUTE), createEmitter("next", 1)));
     cluster.appendTimes("p.a", 63, 64, 120);
 
-    List<String> windows = awaitWindows();
-    assertThat(windows).hasSize(2).startsWith("3 true");
-    expectFailure("history-92", () -> assertThat(windows).endsWith("2 true"));
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true");
   }
 
   @Test
@@ -120,8 +124,21 @@ final class WindowCompletenessTest {
     cluster.appendTimes("p.a", 0, 63, 64, 120);
 
     List<String> windows = awaitWindows();
-    expectFailure(
-        "history-80", () -> assertThat(windows).containsExactly("3 true", "1 true", "2 true"));
+    assertThat(windows).containsExactly("3 true", "1 true", "2 true");
+  }
+
+  @Test
+  void marksAWindowPartialWhoseRecordsWereDiscarded() {
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 0);
+    cluster.setPaused("p.minutes", true);
+    cluster.appendTimes("p.a", 1);
+    AdminCommand discard = cluster.createWholeDiscard("p.minutes", "p.a");
+    cluster.members.await(member -> member.control().runCommand("operator", discard));
+    cluster.setPaused("p.minutes", false);
+    appendLaterMinute();
+
+    assertThat(awaitWindows()).containsExactly("1 true", "1 false");
   }
 
   @Test
@@ -265,10 +282,9 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("4 false");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {32, 33})
-  void completesAChainedWindowPromptlyWithManyIngestors(int ingestorCount) {
-    List<String> names = IntStream.range(0, ingestorCount).mapToObj(index -> "in" + index).toList();
+  @Test
+  void completesAChainedWindowPromptlyWithManyIngestors() {
+    List<String> names = IntStream.range(0, 33).mapToObj(index -> "in" + index).toList();
     String inputs = "'" + String.join("', '", names) + "'";
     startGraph(
         Stream.concat(
@@ -282,17 +298,11 @@ final class WindowCompletenessTest {
     appendWithIdleGaps("p." + names.getLast(), 15);
     names.forEach(name -> cluster.appendTimes("p." + name, 60));
 
-    List<String> windows = awaitWindows();
-    if (ingestorCount <= 32) {
-      assertThat(windows).containsExactly("2 false");
-    } else {
-      expectFailure("state-12", () -> assertThat(windows).containsExactly("2 false"));
-    }
+    assertThat(awaitWindows()).containsExactly("2 false");
   }
 
   private void appendQuarters() {
     for (long second = 0; second <= 75; second += 15) {
-      // The ingestor that passes a window last emits it.
       for (String nodeId : second <= 15 ? List.of("p.a", "p.b") : List.of("p.b", "p.a")) {
         cluster.appendTimes(nodeId, second);
       }
@@ -345,7 +355,7 @@ final class WindowCompletenessTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsTheOrderOfASharedKeyWhenAChangeHasOnlyOneIngestorInScope(boolean disconnectsOwner) {
+  void keepsTheOrderOfASharedKeyWhenAChangeHasOnlyOneIngestorInScope(boolean disconnectsIngestor) {
     startGraph(
         createNode("p.b", "data-2", INGESTOR),
         createJunction("left", "'a'", ""),
@@ -360,25 +370,21 @@ final class WindowCompletenessTest {
           List.of(
               minute < 3
                   ? createJunction("left", "'a'", filter)
-                  : disconnectsOwner
+                  : disconnectsIngestor
                       ? createJunction("minutes", "'right'", MINUTE)
                       : createJunction("right", "'b'", filter)));
     }
-    if (disconnectsOwner) {
+    if (disconnectsIngestor) {
       cluster.appendTimes("p.b", 240, 300);
     }
     cluster.setPaused("p.out", false);
 
-    assertThat(awaitWindows()).hasSize(disconnectsOwner ? 5 : 4);
-    if (disconnectsOwner) {
-      expectFailure("K8", this::assertWindowsSorted);
-    } else {
-      assertWindowsSorted();
-    }
+    assertThat(awaitWindows()).hasSize(disconnectsIngestor ? 5 : 4);
+    assertWindowsSorted();
   }
 
   @Test
-  void emitsTheWindowsThatAnotherIngestorHasSplitBeforeTheOwnersNextBarrier() {
+  void emitsTheWindowsThatAnotherIngestorHasSplitUnderTheirRevisionAfterAFailover() {
     startGraph(
         createNode("p.b", "data-2", INGESTOR),
         createJunction("left", "'a'", ""),
@@ -402,6 +408,16 @@ final class WindowCompletenessTest {
 
     assertThat(awaitWindows()).containsExactly("1 true", "1 true");
     assertThat(cluster.getOutputs()).allMatch(output -> output.destination() == 1);
+  }
+
+  /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
+  private void appendLaterMinute() {
+    cluster.simulation.runFor(Duration.ofSeconds(130));
+    long endSeconds =
+        (START_EPOCH_SECONDS + TimeUnit.NANOSECONDS.toSeconds(cluster.simulation.getNowNanos()))
+            / 60
+            * 60;
+    cluster.appendTimes("p.a", endSeconds - 60, endSeconds);
   }
 
   private void splitAndRemoveWindow() {

@@ -35,9 +35,8 @@ final class WindowSplitTest {
                 "'kind': 'emitter', 'inputs': ['window'], 'sink': {'destination': 1}")));
   }
 
-  /** Only the outputs of one partition have an order, so a key's must stay in its partition. */
   @Test
-  void emitsASplitWindowInThePartitionOfItsKey() {
+  void givesASplitWindowTheIdOfItsFirstRecord() {
     cluster.appendRecords("p.a", List.of("a"));
     cluster.appendRecords("p.b", List.of("b"));
 
@@ -53,7 +52,7 @@ final class WindowSplitTest {
   }
 
   @Test
-  void emitsAnIdleWindowInThePartitionOfItsKey() {
+  void emitsTheIdleWindowsOfOneIngestorWhileAnotherIsBusy() {
     List<String> silentKeys = IntStream.range(0, 20_000).mapToObj(index -> "a" + index).toList();
     List<String> busyKeys = Collections.nCopies(20_000, "b");
     cluster.appendRecords("p.a", silentKeys);
@@ -69,18 +68,18 @@ final class WindowSplitTest {
   }
 
   @Test
-  void leavesTheWindowsOfAFlowOutsideTheScopeOpen() {
+  void splitsTheWindowsOfAllIngestors() {
     cluster.appendRecords("p.a", List.of("a", "both"));
     cluster.appendRecords("p.b", List.of("b", "both", "joined"));
 
     cluster.applyChange(List.of(createFilter(1)));
-    assertThat(sumRecordCounts()).isEqualTo(Map.of("a", 1L, "both", 2L));
+    assertThat(sumRecordCounts()).isEqualTo(Map.of("a", 1L, "both", 2L, "b", 1L, "joined", 1L));
     cluster.appendRecords("p.b", List.of("b"));
     cluster.appendRecords("p.a", List.of("joined"));
     cluster.simulation.runFor(Duration.ofMinutes(2));
 
     assertThat(sumRecordCounts()).isEqualTo(Map.of("a", 1L, "both", 2L, "b", 2L, "joined", 2L));
-    assertThat(cluster.getOutputs()).hasSize(4);
+    assertThat(cluster.getOutputs()).hasSize(6);
   }
 
   @Test

@@ -15,39 +15,39 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The owner of a sort's key reaches a barrier while another ingestor's flush is unfinished. */
-final class UnfinishedFlushTest {
+/** A sort reaches a barrier while its backlog is full. */
+final class UnfinishedDrainTest {
   private static final List<String> HELD_KEYS =
       IntStream.range(0, 20).mapToObj(i -> "held" + i).toList();
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
   @Test
-  void releasesNoRecordThatTheFlushKeeps() {
+  void releasesNoRecordAtAnEditUpstream() {
     createGraph();
-    suspendFlush();
+    editUpstream();
 
-    resumeFlush();
+    resumeDelivery();
 
     assertHeldKeysAreSorted();
   }
 
   @Test
-  void releasesNoRecordThatTheFlushKeepsAfterFailover() {
+  void releasesNoRecordAtAnEditUpstreamAfterFailover() {
     createGraph();
-    suspendFlush();
+    editUpstream();
     String primary = getSortPrimary();
     cluster.simulation.getServer(primary).kill();
     cluster.simulation.runFor(Duration.ofSeconds(10));
     assertThat(getSortPrimary()).isNotEqualTo(primary);
 
-    resumeFlush();
+    resumeDelivery();
 
     assertHeldKeysAreSorted();
   }
 
   @Test
-  void exceedsMaxBacklogIfDownstreamWindowAwaitsTheOwner() {
+  void exceedsMaxBacklogIfADownstreamWindowAwaitsTheDrain() {
     createGraph();
     cluster.applyChange(
         List.of(
@@ -56,11 +56,11 @@ final class UnfinishedFlushTest {
                 "data-1",
                 "'kind': 'junction', 'inputs': ['sort'], 'steps': [{'window': {'time': 'time', 'size': '1h', 'idleTimeout': '8s'}}]"),
             createEmitter("p.totals", "data-2", "window", 3)));
-    suspendFlush();
+    editUpstream();
 
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
-    // p.out is still paused, so only a flush beyond maxBacklog can have emitted all keys of p.a.
+    // p.out is still paused, so only a drain beyond maxBacklog can have emitted all keys of p.a.
     assertThat(
             cluster.getOutputs().stream()
                 .filter(output -> output.destination() == 3)
@@ -72,21 +72,18 @@ final class UnfinishedFlushTest {
   }
 
   @Test
-  void leavesKeysToAnOwnerWhoseFlushHasYetToScanThem() {
+  void drainsEachKeyInOrderBehindItsBacklog() {
     createGraph();
     appendBulkKeys();
     appendTimes("p.a", 0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(2));
     cluster.setPaused("p.out", true);
-    // The owner p.a releases 100 to 300 into its backlog, behind which it must also flush the
-    // others.
     for (long time = 200; time <= 400; time += 100) {
       appendTimes("p.a", time);
       cluster.simulation.runFor(Duration.ofSeconds(2));
     }
     appendTimes("p.b", 401);
 
-    // The last partition to reach the barrier is the first to flush, and fills its backlog.
     cluster.setPaused("p.left", true);
     cluster.applyChange(List.of(createSort("61s")));
     cluster.setPaused("p.left", false);
@@ -127,21 +124,19 @@ final class UnfinishedFlushTest {
     }
   }
 
-  /** Leaves the flush of p.a unfinished, and p.b at a later barrier. */
-  private void suspendFlush() {
+  /** Holds more than maxBacklog, and then sends a barrier through p.a and another through p.b. */
+  private void editUpstream() {
     appendBulkKeys();
-    // The release of 0 makes p.b the owner of the keys.
     appendTimes("p.b", 0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(2));
     appendTimes("p.c", 101);
 
-    // The flush of p.a fills its backlog before it has scanned all keys.
     cluster.setPaused("p.out", true);
     cluster.applyChange(List.of(createJunction("left", "'a'", "{'filter': true}")));
     cluster.applyChange(List.of(createEmitter("p.other", "data-2", "b", 2)));
   }
 
-  private void resumeFlush() {
+  private void resumeDelivery() {
     cluster.setPaused("p.out", false);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     appendTimes("p.b", 90, 200);

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The windows of a key leave through {@code p.b}, which lags behind {@code p.a}. */
-final class LaggingOwnerTest {
+/** A window has a key from {@code p.b}, which lags behind {@code p.a}. */
+final class LaggingIngestorTest {
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
   @ParameterizedTest

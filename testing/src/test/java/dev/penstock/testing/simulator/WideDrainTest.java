@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 
-/** A flush whose barriers each exceed a subscription's window, and together the feed budget. */
-final class WideFlushTest {
+/** A drain whose barriers each exceed a subscription's window, and together the feed budget. */
+final class WideDrainTest {
   @Test
   void alignsBarriersThatExceedTheFeedBudget() {
     ScriptedCluster cluster =
