@@ -269,7 +269,7 @@ export class Editor {
       const preview = await fetchExactJson("/v1/previews", JSON.stringify(request)).catch(getErrorMessage);
       return () => {
         this.#request = request;
-        this.#needsOverride = needsOverride(preview);
+        this.#needsOverride = needsOverride(preview) || plan.keyMoves.length > 0;
         this.#showReview(plan, [
           createRefusals(preview),
           ...createStateEffects(plan),

@@ -21,7 +21,7 @@ public final class ApplyCommand extends FileChangeCommand {
   @Option(
       names = "--force",
       description =
-          "Commit although the preview is incomplete, fails on records that pass today or silences a sink. Implies --allow-reorder.")
+          "Commit although keys move without their state, or the preview is incomplete, fails on records that pass today or silences a sink. Implies --allow-reorder.")
   private boolean force;
 
   @Override
@@ -42,6 +42,13 @@ public final class ApplyCommand extends FileChangeCommand {
                       "; ",
                       "Nothing was changed, because in the preview ",
                       ". Pass --force to commit anyway")));
+    }
+    if (!force && !plan.path("keyMoves").isEmpty()) {
+      printPlan(terminal, plan);
+      throw new IOException(
+          "Nothing was changed, because "
+              + StateEffectPrinter.formatKeyMove(plan.path("keyMoves").path(0))
+              + ". Select the keys inside one junction, or pass --force to commit anyway");
     }
     commitPlan(api, terminal, request, plan, options);
     return 0;
