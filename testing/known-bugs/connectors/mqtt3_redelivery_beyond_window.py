@@ -14,7 +14,8 @@ def main() -> bool:
     cluster, sink = Cluster(1), HttpSink()
     broker = Mosquitto(f'max_queued_messages 0\npersistence true\npersistence_location {DIRECTORY}/\n')
     nodes = {'p.in': {'kind': 'ingestor', 'key': 'meter', 'schema': {'meter': 'string', 'n': 'int'}, 'source': {
-        'type': 'mqtt', 'address': broker.address, 'version': '5' if IS_CONTROL else '3.1.1', 'topics': ['d'], 'identity': ['meter']}}}
+        'type': 'mqtt', 'address': broker.address, 'version': '5' if IS_CONTROL else '3.1.1', 'topics': ['d'], 'identity': ['meter'],
+        'redelivery': 'drop'}}}
     cluster.commit_change(nodes | {'p.out': {'kind': 'emitter', 'inputs': ['in'], 'sink': sink.definition}})
     require(wait_until(lambda: broker.count_subscriptions('d'), 60), 'No subscription')
     sent_count = 0

@@ -23,6 +23,9 @@ public interface SinkType {
   /** Reads every property of {@code sink}, which collects the problems. */
   void validateSink(PropertyReader sink, String format, Schema schema);
 
+  /** Adds the problems that refuse an edit of the emitter, although a stored one runs with them. */
+  default void validateEdit(PropertyReader sink) {}
+
   /** Returns the text that identifies where a valid {@code sink} delivers. */
   String getDestination(JsonNode sink);
 

@@ -27,7 +27,6 @@ import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,7 +67,7 @@ class MosquittoTest {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private MosquittoProcess broker;
   private SinkFixture fixture;
-  private static final String OVERLAPPING_FILTERS = "in/#\", \"+/alarm";
+  private String sourceProperties = "";
   private String topicPattern = "in";
   private SourceConnection latestSource;
   private long[] storedHashes = new long[0];
@@ -341,59 +340,10 @@ class MosquittoTest {
         .isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
-  void requestsManyRetainedMessagesOnlyOnceInVersion3(boolean losesFilter, boolean hasOverlap)
-      throws Exception {
-    topicPattern = hasOverlap ? OVERLAPPING_FILTERS : "in/#";
-    int retainedCount = 200;
-    readRetainedAndCloseSource(retainedCount);
-    if (losesFilter) {
-      Mqtt5BlockingClient client = subscribeClient("meters", "other");
-      client.unsubscribeWith().topicFilter("in/#").send();
-      client.disconnect();
-    }
-
-    BlockingQueue<Object> values = openSource("3.1.1");
-    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped", 2);
-    Thread.sleep(Duration.ofSeconds(3));
-    publishValues(1000, 1001);
-
-    assertThat(values.take()).isEqualTo(1000L);
-    assertThat(broker.countInLog("Sending PUBLISH to meters (d0, q1, r1")).isEqualTo(retainedCount);
-  }
-
-  /** Such a connection gets a copy of a message for each matching filter. */
   @Test
-  void staysInVersion3WithOverlappingFilters() throws Exception {
-    assumeThat(countVersion5Connections("in/load", "other/alarm"))
-        .as("Expected failure: bugId=connectors-122")
-        .isZero();
-  }
-
-  private long countVersion5Connections(String... topics) throws Exception {
-    topicPattern = OVERLAPPING_FILTERS;
-    readRetainedAndCloseSource(200);
-    publishMessages(
-        Flowable.range(0, topics.length)
-            .map(
-                index -> createMessage(1000 + index, false).extend().topic(topics[index]).build()));
-    assertThat(openSource("3.1.1").take()).isEqualTo(1000L);
-    Thread.sleep(Duration.ofSeconds(3));
-    assertThat(broker.countInLog(" as meters (p2")).isGreaterThan(1);
-    return broker.countInLog(" as meters (p5");
-  }
-
-  private void readRetainedAndCloseSource(int retainedCount) throws Exception {
-    startBroker("sys_interval 1");
-    publishMessages(
-        Flowable.range(0, retainedCount)
-            .map(index -> createMessage(index, true).extend().topic("in/" + index).build()));
-    openSource("3.1.1");
-    broker.waitForLog("Received PUBACK from meters (", retainedCount);
-    await().until(() -> positions.containsKey("mqtt-drops\nmqtt://" + broker.getAddress()));
-    latestSource.close();
-    broker.waitForLog("Client meters disconnected");
+  void requestsNoRetainedMessagesAgainInATrustedIdleSession() throws Exception {
+    sourceProperties = ",'resubscribe':false";
+    assertThat(countRetainedAfterReconnection(false)).isZero();
   }
 
   private int countRetainedAfterReconnection(boolean hasMessage) throws Exception {
@@ -690,20 +640,21 @@ class MosquittoTest {
   void rejectsOnlyTheRecordAboveTheMessageSizeLimit(
       String version, String setting, int oversizedIndex) throws Exception {
     startBroker(setting + " 200");
-    // Before any acknowledgement, a disconnection at up to 1 KiB is retried.
-    int keyLength = setting.equals("max_packet_size") && oversizedIndex == 0 ? 2000 : 300;
     Mqtt5BlockingClient subscriber = subscribeClient("subscriber", "out");
     var messages = subscriber.publishes(MqttGlobalPublishFilter.ALL);
     List<List<Object>> rows =
         LongStream.range(0, 8)
-            .mapToObj(value ->
-                List.<Object>of("m".repeat(value == oversizedIndex ? keyLength : 1), value))
+            .mapToObj(
+                value -> List.<Object>of("m".repeat(value == oversizedIndex ? 300 : 1), value))
             .toList();
     Batch batch = Batch.fromRows(SinkFixture.SCHEMA, rows);
     Records records = Records.of(new Origin(7, 0, 3, 0), batch, batch.columns().getFirst());
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
 
-    openSink(version).send(new SinkConnection.Delivery(records, "json", true, outcome::complete));
+    openSinkWithProperties(
+            "'topic':'out'"
+                + (version.equals("5") ? "" : ",'version':'3.1.1','maxMessageBytes':190"))
+        .send(new SinkConnection.Delivery(records, "json", true, outcome::complete));
 
     assertThat(outcome.get()).hasSize(1);
     List<Long> values = new ArrayList<>();
@@ -722,77 +673,88 @@ class MosquittoTest {
       throws Exception {
     startBrokerWithRules(
         "topic write out/#\ntopic read out/a", "message_size_limit 5000\n" + setting);
-    SinkConnection sink = openVersion3Sink(broker.getAddress());
+    SinkConnection sink =
+        openSinkWithProperties("'topic':'out/{key}','version':'3.1.1','maxMessageBytes':5000");
     assertThat(sendNote(sink, "b", 6000)).hasSize(1);
     assertThat(sendNote(sink, "a", 1)).isEmpty();
     assertThat(sendNote(sink, "b", 4000)).isEmpty();
     assertThat(sendNote(sink, "b", 5000)).hasSize(1);
+    assertThat(directory.resolve("mosquitto.log")).content().doesNotContain(" (p5", "$penstock");
   }
 
   @Test
-  void rejectsAnOversizedFirstRecordWithoutVersion5() throws Exception {
-    startBroker("message_size_limit 200");
-    SinkConnection sink = openSinkWithoutVersion5();
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
+  void warnsOfAStoredVersion3SinkWithoutASizeLimit() throws Exception {
+    startBroker("");
+    SinkConnection sink = openSinkWithProperties("'topic':'out','version':'3.1.1'");
+
     assertThat(sendNote(sink, "a", 1)).isEmpty();
-    assertThat(sendNote(sink, "b", 250)).hasSize(1);
+    assertThat(sink.getWarning()).contains("maxMessageBytes");
   }
 
   @Test
-  void rejectsAnOversizedFirstRecordWithoutVersion5OrReadAccess() throws Exception {
-    startBrokerWithRules("topic write out/#", "message_size_limit 200");
-    assumeThat(sendNote(openSinkWithoutVersion5(), "a", 300))
-        .as("Expected failure: bugId=connectors-22")
-        .hasSize(1);
+  void reportsTheReasonCodeOfARefusedMessage() throws Exception {
+    startBrokerWithRules("topic write other", "");
+    SinkConnection sink = openSink();
+    var _ = fixture.sendRecords(sink, 1, "json", true);
+
+    await().untilAsserted(() -> assertThat(sink.getError()).contains("not authorized (0x87)"));
   }
 
-  @Test
-  void rejectsExactlyTheOversizedRecordsWithoutVersion5IfOnlyTheProbeTopicIsReadable()
+  /** The stored messages have the identifiers and bytes of the new ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversNewMessagesWithAllTheMarksOfARedeliveryIfDeclared(boolean isRemoved)
       throws Exception {
-    startBrokerWithRules(
-        "topic write out/#\ntopic read out/a\ntopic readwrite $penstock/#",
-        "message_size_limit 5000");
-    SinkConnection sink = openSinkWithoutVersion5();
-    assertThat(sendNote(sink, "a", 1)).isEmpty();
-    assertThat(sendNote(sink, "b", 4000)).isEmpty();
-    assertThat(sendNote(sink, "b", 5000)).hasSize(1);
+    startBroker("");
+    sourceProperties = ",'redelivery':'deliver'";
+    appendValues("5", 5L, 7L);
+    broker.restartProcess();
+    subscribeClient("meters", "in").disconnect();
+    publishMessages(Flowable.just(5L, 7L).map(value -> createMessage(value, false)));
+    openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m2");
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 2);
+    if (isRemoved) {
+      finishSource("5", storedHashes);
+    }
+    publishValues(8, 9);
+
+    BlockingQueue<Object> values = openSource("5");
+    await().until(() -> values.contains(8L));
+    assertThat(values).containsExactly(5L, 7L, 8L);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"refusal", "interruption", "limit"})
-  void rejectsAnOversizedRecordAlthoughItsProbeFails(String fault) throws Exception {
-    startBrokerWithRules("topic write out/#", "message_size_limit 200");
-    Mqtt3OnlyProxy proxy = new Mqtt3OnlyProxy(broker.getPort());
-    resources.add(proxy);
-    proxy.remainingRefusalCount.set(fault.equals("refusal") ? 2 : 0);
-    if (fault.equals("limit")) {
-      proxy.connectionPermits.acquire(Integer.MAX_VALUE - 1);
-    }
-    SinkConnection sink = openVersion3Sink(proxy.getAddress());
-    if (fault.equals("interruption")) {
-      assertThat(sendNote(sink, "a", 1)).isEmpty();
-      proxy.remainingInterruptionCount.set(10);
-    }
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
-    assertThat(sendNote(sink, "a", 100)).isEmpty();
+  @ValueSource(strings = {"5", "3.1.1"})
+  void subscribesOnlyToAnAddedFilterOfATrustedSession(String version) throws Exception {
+    startBroker("");
+    sourceProperties = ",'resubscribe':false";
+    subscribeAndCloseSource();
+    topicPattern = "in', 'added";
+
+    openSource(version);
+    broker.waitForLog("meters 0 $SYS/broker/publish/messages/dropped", 2);
+    assertThat(broker.countInLog("meters 1 added")).isOne();
+    assertThat(broker.countInLog("meters 1 in")).isOne();
   }
 
   @Test
-  void probesABrokerWithoutQos2() throws Exception {
-    startBrokerWithRules("topic write out/#", "max_qos 1\nmessage_size_limit 200");
-    SinkConnection sink = openVersion3Sink(broker.getAddress());
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
-    assertThat(sendNote(sink, "a", 100)).isEmpty();
-  }
+  void staysInVersion3AfterManyRetainedMessages() throws Exception {
+    startBroker("sys_interval 1");
+    topicPattern = "in/#', '+/alarm";
+    publishMessages(
+        Flowable.range(0, 200)
+            .map(index -> createMessage(index, true).extend().topic("in/" + index).build()));
+    openSource("3.1.1");
+    broker.waitForLog("Received PUBACK from meters (", 200);
+    await().until(() -> positions.containsKey("mqtt-drops\nmqtt://" + broker.getAddress()));
+    latestSource.close();
+    broker.waitForLog("Client meters disconnected");
+    publishValues(1000, 1001);
 
-  @Test
-  void sendsNoProbeToASubscriberBehindAMountPoint() throws Exception {
-    startBroker("mount_point site/\nmessage_size_limit 200");
-    var messages = subscribeClient("subscriber", "#").publishes(MqttGlobalPublishFilter.ALL);
-    SinkConnection sink = openVersion3Sink(broker.getAddress());
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
-    assertThat(sendNote(sink, "a", 1)).isEmpty();
-    assertThat(messages.receive().getTopic().toString()).endsWith("out/a");
+    assertThat(openSource("3.1.1").take()).isEqualTo(1000L);
+    assertThat(broker.countInLog(" as meters (p5")).isZero();
   }
 
   /** {@code rules} are the permissions of the user {@code sink}. */
@@ -802,51 +764,13 @@ class MosquittoTest {
         "user %s\nacl_file %s\n%s".formatted(System.getProperty("user.name"), file, settings));
   }
 
-  @Test
-  void keepsRejectingASizeIfTheProbeFails() throws Exception {
-    startBroker("message_size_limit 200");
-    SinkConnection sink = openVersion3Sink(broker.getAddress());
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
-    Files.writeString(
-        directory.resolve("mosquitto.conf"), "max_connections 1\n", StandardOpenOption.APPEND);
-    broker.restartProcess();
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
-  }
-
-  @Test
-  void retriesAProbeThatCannotConnectToABrokerWithVersion5() throws Exception {
-    startBroker("message_size_limit 200");
-    Mqtt3OnlyProxy proxy = new Mqtt3OnlyProxy(broker.getPort());
-    resources.add(proxy);
-    proxy.remainingRefusalCount.set(0);
-    SinkConnection sink = openVersion3Sink(proxy.getAddress());
-    assertThat(sendNote(sink, "a", 1)).isEmpty();
-    proxy.remainingRefusalCount.set(1);
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
-  }
-
-  private SinkConnection openVersion3Sink(String address) {
+  private SinkConnection openSinkWithProperties(String properties) {
     SinkConnection sink =
         fixture.openSink(
-            "{'type':'mqtt','version':'3.1.1','topic':'out/{key}','username':'sink','address':'%s'}"
-                .formatted(address));
+            "{'type':'mqtt','username':'sink','address':'%s',%s}"
+                .formatted(broker.getAddress(), properties));
     resources.add(sink::close);
     return sink;
-  }
-
-  private SinkConnection openSinkWithoutVersion5() throws Exception {
-    Mqtt3OnlyProxy proxy = new Mqtt3OnlyProxy(broker.getPort());
-    resources.add(proxy);
-    return openVersion3Sink(proxy.getAddress());
-  }
-
-  @Test
-  void rejectsAnOversizedRecordOfAReadableTopicAfterALargerUnverifiedOne() throws Exception {
-    startBrokerWithRules("topic readwrite out/#", "message_size_limit 200");
-    SinkConnection sink = openSinkWithoutVersion5();
-    assertThat(sendNote(sink, "a", 1)).isEmpty();
-    sendNote(sink, "b", 400);
-    assertThat(sendNote(sink, "a", 300)).hasSize(1);
   }
 
   private static List<RecordFailure> sendNote(SinkConnection sink, String key, int noteLength)
@@ -860,24 +784,6 @@ class MosquittoTest {
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
     sink.send(new SinkConnection.Delivery(records, "json", true, outcome::complete));
     return outcome.get();
-  }
-
-  private SinkConnection openSinkWithOneReadableTopic() throws Exception {
-    startBrokerWithRules("topic write out/#\ntopic read out/m0", "");
-    return openSinkWithoutVersion5();
-  }
-
-  @Test
-  void rejectsNothingInVersion3IfTheUserMayReadOnlyOneTopic() throws Exception {
-    SinkConnection sink = openSinkWithOneReadableTopic();
-    assertThat(fixture.sendRecords(sink, 12, "json", true).get()).isEmpty();
-  }
-
-  @Test
-  void acceptsALargeRecordOfAnUnreadableTopicWithoutVersion5() throws Exception {
-    SinkConnection sink = openSinkWithOneReadableTopic();
-    assertThat(sendNote(sink, "m0", 1)).isEmpty();
-    assumeThat(sendNote(sink, "m1", 2000)).as("Expected failure: bugId=connectors-47").isEmpty();
   }
 
   @ParameterizedTest
@@ -1004,9 +910,9 @@ class MosquittoTest {
     return SinkFixture.parseJson(
         """
         {'source': {'type': 'mqtt', 'address': '%s', 'version': '%s', 'topics': ['%s'],
-          'identity': ['value'], 'clientId': 'meters', 'username': 'meters'}}
+          'identity': ['value'], 'clientId': 'meters', 'username': 'meters'%s}}
         """
-            .formatted(broker.getAddress(), version, topicPattern));
+            .formatted(broker.getAddress(), version, topicPattern, sourceProperties));
   }
 
   private List<Problem> checkSource(String version) throws Exception {
@@ -1063,18 +969,6 @@ class MosquittoTest {
   }
 
   private SinkConnection openSink() {
-    return openSink("5");
-  }
-
-  private SinkConnection openSink(String version) {
-    SinkConnection sink =
-        fixture.openSink(
-            "{'type':'mqtt','address':'"
-                + broker.getAddress()
-                + "','topic':'out','version':'"
-                + version
-                + "'}");
-    resources.add(sink::close);
-    return sink;
+    return openSinkWithProperties("'topic':'out'");
   }
 }

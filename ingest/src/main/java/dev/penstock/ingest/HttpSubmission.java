@@ -308,7 +308,10 @@ final class HttpSubmission {
             case RECEIPTS_LOST -> new HttpFailure(409, refused.detail());
             case CONTENT_CONFLICT -> createConflict();
             case SEQUENCE_TOO_OLD ->
-                new HttpFailure(409, refused.detail() + "; use a higher Penstock-Sequence");
+                new HttpFailure(
+                    409,
+                    refused.detail()
+                        + "; use a higher Penstock-Sequence, or a new Penstock-Producer-Id if the producer has restarted");
             default -> new HttpFailure(503, refused.detail());
           };
     };

@@ -3,6 +3,7 @@ package dev.penstock.connectors.mqtt;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3ClientBuilder;
@@ -11,6 +12,7 @@ import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3SubAckException;
 import com.hivemq.client.mqtt.mqtt3.message.connect.connack.Mqtt3ConnAck;
 import com.hivemq.client.mqtt.mqtt3.message.connect.connack.Mqtt3ConnAckReturnCode;
 import com.hivemq.client.mqtt.mqtt3.message.publish.Mqtt3Publish;
+import com.hivemq.client.mqtt.mqtt3.message.subscribe.Mqtt3Subscription;
 import com.hivemq.client.mqtt.mqtt3.message.subscribe.suback.Mqtt3SubAckReturnCode;
 import io.reactivex.Flowable;
 import java.util.List;
@@ -37,14 +39,30 @@ final class Mqtt3Link extends MqttLink {
   }
 
   @Override
-  CompletableFuture<Boolean> subscribe(String filter) {
+  CompletableFuture<?> subscribe(List<String> filters, boolean needsRetained) {
     return client
         .subscribeWith()
-        .topicFilter(filter)
-        .qos(MqttQos.AT_LEAST_ONCE)
+        .addSubscriptions(
+            filters.stream()
+                .map(filter ->
+                    Mqtt3Subscription.builder()
+                        .topicFilter(filter)
+                        .qos(MqttQos.AT_LEAST_ONCE)
+                        .build()))
         .send()
-        .thenApply(
-            ack -> ack.getReturnCodes().contains(Mqtt3SubAckReturnCode.SUCCESS_MAXIMUM_QOS_1));
+        .exceptionallyCompose(failure ->
+            failure instanceof Mqtt3SubAckException refusal
+                    && refusal.getMqttMessage().getReturnCodes().size() == filters.size()
+                ? CompletableFuture.completedFuture(refusal.getMqttMessage())
+                : CompletableFuture.failedFuture(failure))
+        .thenAccept(ack -> {
+          for (int index = 0; index < filters.size(); index++) {
+            var code = ack.getReturnCodes().get(index);
+            if (code != Mqtt3SubAckReturnCode.SUCCESS_MAXIMUM_QOS_1) {
+              throw createSubscriptionFailure(filters.get(index), code.toString());
+            }
+          }
+        });
   }
 
   @Override
@@ -63,8 +81,11 @@ final class Mqtt3Link extends MqttLink {
   }
 
   @Override
-  CompletableFuture<?> unsubscribe(String filter) {
-    return client.unsubscribeWith().topicFilter(filter).send();
+  CompletableFuture<?> unsubscribe(List<String> filters) {
+    return client
+        .unsubscribeWith()
+        .addTopicFilters(filters.stream().map(MqttTopicFilter::of))
+        .send();
   }
 
   @Override

@@ -3,12 +3,12 @@ package dev.penstock.connectors.mqtt;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
-import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubRecException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5SubAckException;
 import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5Connect;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
@@ -17,6 +17,7 @@ import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
 import com.hivemq.client.mqtt.mqtt5.message.publish.puback.Mqtt5PubAckReasonCode;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
+import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5Subscription;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCode;
 import dev.penstock.connectors.session.MessageFilter;
 import io.reactivex.Flowable;
@@ -44,18 +45,13 @@ final class Mqtt5Link extends MqttLink {
           Mqtt5PubAckReasonCode.PAYLOAD_FORMAT_INVALID,
           Mqtt5PubAckReasonCode.IMPLEMENTATION_SPECIFIC_ERROR);
 
-  private final PubRelSuppressor suppressor = new PubRelSuppressor();
   private final Mqtt5AsyncClient client;
-
-  /** Set if the session may hold the retained messages of a subscription in MQTT 3.1.1. */
-  volatile boolean emptiesRetained;
 
   Mqtt5Link(MqttClientBuilder common, String username, byte[] password) {
     Mqtt5ClientBuilder builder =
         common
             .useMqttVersion5()
             .addConnectedListener(this::installRewriter)
-            .addConnectedListener(suppressor::installHandler)
             .addDisconnectedListener(event -> onDisconnected(event.getCause()));
     if (!username.isEmpty()) {
       builder = builder.simpleAuth().username(username).password(password).applySimpleAuth();
@@ -64,23 +60,35 @@ final class Mqtt5Link extends MqttLink {
   }
 
   @Override
-  CompletableFuture<Boolean> subscribe(String filter) {
-    return subscribe(filter, Mqtt5RetainHandling.DO_NOT_SEND);
-  }
-
-  @Override
-  CompletableFuture<Boolean> subscribeWithRetained(String filter) {
-    return subscribe(filter, Mqtt5RetainHandling.SEND);
-  }
-
-  private CompletableFuture<Boolean> subscribe(String filter, Mqtt5RetainHandling retainHandling) {
+  CompletableFuture<?> subscribe(List<String> filters, boolean needsRetained) {
     return client
         .subscribeWith()
-        .topicFilter(filter)
-        .qos(MqttQos.AT_LEAST_ONCE)
-        .retainHandling(retainHandling)
+        .addSubscriptions(
+            filters.stream()
+                .map(filter ->
+                    Mqtt5Subscription.builder()
+                        .topicFilter(filter)
+                        .qos(MqttQos.AT_LEAST_ONCE)
+                        .retainHandling(
+                            needsRetained
+                                ? Mqtt5RetainHandling.SEND
+                                : Mqtt5RetainHandling.DO_NOT_SEND)
+                        .build()))
         .send()
-        .thenApply(ack -> ack.getReasonCodes().contains(Mqtt5SubAckReasonCode.GRANTED_QOS_1));
+        .exceptionallyCompose(failure ->
+            failure instanceof Mqtt5SubAckException refusal
+                    && refusal.getMqttMessage().getReasonCodes().size() == filters.size()
+                ? CompletableFuture.completedFuture(refusal.getMqttMessage())
+                : CompletableFuture.failedFuture(failure))
+        .thenAccept(ack -> {
+          for (int index = 0; index < filters.size(); index++) {
+            var code = ack.getReasonCodes().get(index);
+            if (code != Mqtt5SubAckReasonCode.GRANTED_QOS_1) {
+              throw createSubscriptionFailure(
+                  filters.get(index), ReasonCodes.formatReason(code, ack.getReasonString()));
+            }
+          }
+        });
   }
 
   @Override
@@ -99,8 +107,13 @@ final class Mqtt5Link extends MqttLink {
   }
 
   @Override
-  CompletableFuture<?> unsubscribe(String filter) {
-    return client.unsubscribeWith().topicFilter(filter).send();
+  CompletableFuture<?> unsubscribe(List<String> filters) {
+    return client
+        .unsubscribeWith()
+        .addTopicFilters(filters.stream().map(MqttTopicFilter::of))
+        .send()
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(ReasonCodes.addReason(failure)));
   }
 
   /** A broker may refuse a message and accept the next, so a key has one message in flight. */
@@ -124,22 +137,6 @@ final class Mqtt5Link extends MqttLink {
         });
   }
 
-  /**
-   * Publishes the link's only message, at QoS 2 without its release if the broker allows that QoS.
-   * Completes with the broker's answer.
-   */
-  CompletableFuture<?> publishProbe(String topic, byte[] payload) {
-    MqttQos qos =
-        client
-            .getConfig()
-            .getConnectionConfig()
-            .map(config -> config.getRestrictionsForClient().getMaximumQos())
-            .filter(MqttQos.EXACTLY_ONCE::equals)
-            .orElse(MqttQos.AT_LEAST_ONCE);
-    return CompletableFuture.anyOf(
-        suppressor.acceptance, client.publishWith().topic(topic).qos(qos).payload(payload).send());
-  }
-
   @Override
   boolean isAccessDenied(@Nullable Throwable failure) {
     return failure instanceof Mqtt5ConnAckException refusal
@@ -154,11 +151,7 @@ final class Mqtt5Link extends MqttLink {
     return failure instanceof MqttEncodeException
         || isInvalidPubAckCode(failure)
         || (failure instanceof Mqtt5PubAckException refusal
-            && REJECTIONS.contains(refusal.getMqttMessage().getReasonCode()))
-        || (failure instanceof Mqtt5PubRecException qos2Refusal
-            && REJECTIONS.contains(
-                Mqtt5PubAckReasonCode.fromCode(
-                    qos2Refusal.getMqttMessage().getReasonCode().getCode())));
+            && REJECTIONS.contains(refusal.getMqttMessage().getReasonCode()));
   }
 
   @Override
@@ -169,9 +162,7 @@ final class Mqtt5Link extends MqttLink {
         .map(next ->
             new Received(
                 next.getTopic(),
-                emptiesRetained && next.isRetain()
-                    ? new byte[0]
-                    : PublishRewriter.readPayload(next.getPayload()),
+                PublishRewriter.readPayload(next.getPayload()),
                 PublishRewriter.readHeader(next.getPayload()),
                 next::acknowledge));
   }
@@ -205,12 +196,10 @@ final class Mqtt5Link extends MqttLink {
 
   /**
    * Mosquitto 2.0 answers a message above its message_size_limit with 0x95 (Packet too large). A
-   * PUBACK or PUBREC must not have that code, so the library disconnects and fails every message in
-   * flight.
+   * PUBACK must not have that code, so the library disconnects and fails every message in flight.
    */
   private static boolean isInvalidPubAckCode(@Nullable Throwable failure) {
-    return hasDecodeError(failure, "PUBACK: wrong reason code")
-        || hasDecodeError(failure, "PUBREC: wrong reason code");
+    return hasDecodeError(failure, "PUBACK: wrong reason code");
   }
 
   private static Optional<Throwable> findError(Mqtt5PublishResult result, boolean needsSubscriber) {

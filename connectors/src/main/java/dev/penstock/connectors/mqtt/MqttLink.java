@@ -4,7 +4,6 @@ import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttClientExecutorConfig;
 import com.hivemq.client.mqtt.MqttClientSslConfig;
-import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
 import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
 import dev.penstock.client.protocol.HostAddresses;
@@ -84,8 +83,8 @@ abstract class MqttLink implements Closeable {
             ? new Mqtt5Link(builder, username, password)
             : new Mqtt3Link(builder, username, password);
     var _ =
-        link.disconnection.thenAccept(cause -> {
-          if (cause instanceof ConnectionFailedException) {
+        link.disconnection.thenRun(() -> {
+          if (!link.channel.isDone()) {
             HostAddresses.reportFailure(address);
           }
         });
@@ -177,7 +176,8 @@ abstract class MqttLink implements Closeable {
   /** Throws the cause if the connection has ended. */
   final void checkConnected() throws IOException {
     if (isDisconnected()) {
-      throw new IOException("The connection to the MQTT broker ended", disconnection.join());
+      throw new IOException(
+          "The connection to the MQTT broker ended", ReasonCodes.addReason(disconnection.join()));
     }
   }
 
@@ -191,7 +191,7 @@ abstract class MqttLink implements Closeable {
 
   /** Completes when the broker has read every earlier packet of this link. */
   final CompletableFuture<?> startRoundTrip() {
-    return failOnDisconnection(unsubscribe(UNUSED_FILTER));
+    return failOnDisconnection(unsubscribe(List.of(UNUSED_FILTER)));
   }
 
   /** The library would wait forever for a broker that does not read the DISCONNECT. */
@@ -218,15 +218,20 @@ abstract class MqttLink implements Closeable {
     disconnection.complete(cause);
   }
 
-  /** Completes with whether the broker granted QoS 1. */
-  abstract CompletableFuture<Boolean> subscribe(String filter);
+  /**
+   * Sends one SUBSCRIBE, and fails unless the broker grants QoS 1 for every filter.
+   *
+   * @param needsRetained whether to request retained messages, which MQTT 3.1.1 always sends
+   */
+  abstract CompletableFuture<?> subscribe(List<String> filters, boolean needsRetained);
 
-  /** Like {@link #subscribe}, with the retained message, which MQTT 3.1.1 always sends. */
-  CompletableFuture<Boolean> subscribeWithRetained(String filter) {
-    return subscribe(filter);
+  /** Sends one UNSUBSCRIBE. */
+  abstract CompletableFuture<?> unsubscribe(List<String> filters);
+
+  static RuntimeException createSubscriptionFailure(String filter, String reason) {
+    return new IllegalStateException(
+        "The broker did not grant QoS 1 for the filter %s: %s".formatted(filter, reason));
   }
-
-  abstract CompletableFuture<?> unsubscribe(String filter);
 
   /** Subscribes at QoS 0, with the retained message. Completes with the answer, also a refusal. */
   abstract CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver);

@@ -10,7 +10,6 @@ import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,12 +19,10 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +39,6 @@ final class MqttReader implements SessionThread.Body {
   private static final int OBJECT_BYTES = 512;
 
   private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
-
-  /** A tenth of Mosquitto's default max_queued_messages. */
-  private static final int MANY_RETAINED_COUNT = 100;
 
   /** The session may have the filter. A removed one stays so, since its messages may be queued. */
   private static final long REQUESTED = 0;
@@ -83,13 +77,6 @@ final class MqttReader implements SessionThread.Body {
   /** Whether the filters were granted by the present broker. The stored ones name no address. */
   private boolean isGrantedByBroker;
 
-  private final String retainedPositionName;
-
-  /** {@link Mqtt3Link} empties each retained message. */
-  private long emptyMessageCount;
-
-  private boolean hasManyRetained;
-
   private DeferredFilters deferred = new DeferredFilters(List.of(), List.of());
 
   MqttReader(MqttSource settings, SourceConnection.Context context) {
@@ -111,6 +98,7 @@ final class MqttReader implements SessionThread.Body {
             message -> message.topic().toString(),
             Received::header,
             settings.hashSession());
+    writer.getMessageFilter().setDropsRedeliveries(settings.dropsRedeliveries());
     positionPrefix = "mqtt\n" + settings.clientId() + "\n";
     context
         .positions()
@@ -128,8 +116,6 @@ final class MqttReader implements SessionThread.Body {
     inheritancePositionName = "mqtt-inherited\n" + settings.clientId();
     hasInheritedSession = context.positions().containsKey(inheritancePositionName);
     sessionPositionName = "mqtt-granted\n" + settings.clientId();
-    retainedPositionName = "mqtt-retained\n" + settings.broker().formatUrl();
-    hasManyRetained = context.positions().containsKey(retainedPositionName);
     isGrantedByBroker =
         context.positions().getOrDefault(sessionPositionName, -1L) == settings.hashSession();
   }
@@ -139,11 +125,6 @@ final class MqttReader implements SessionThread.Body {
     writer.startConnection();
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
-    boolean isSubscribed =
-        hasManyRetained
-            && storedBrokerDropCount != DropMonitor.UNKNOWN
-            && !settings.broker().isVersion5()
-            && trySubscribeInVersion5(session);
     Inbox inbox = new Inbox();
     MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session.getPassword());
     try (link) {
@@ -154,43 +135,13 @@ final class MqttReader implements SessionThread.Body {
       while (true) {
         submitMessages(session, link, inbox);
         List<String> dueFilters = deferred.takeDueFilters();
-        if (!dueFilters.isEmpty() && !isSubscribed) {
-          waitForSubscriptions(session, link, inbox, updateSubscriptions(link, dueFilters));
+        if (!dueFilters.isEmpty()) {
+          waitForSubscriptions(session, link, inbox, link.subscribe(dueFilters, false));
         }
       }
     } finally {
       inbox.close();
     }
-  }
-
-  /**
-   * Subscribes without the retained messages, which only MQTT 5 can. Mosquitto, which its drop
-   * count identifies, shares a session between the versions.
-   */
-  private boolean trySubscribeInVersion5(Session session) throws Exception {
-    MqttSettings broker =
-        new MqttSettings(settings.broker().address(), true, settings.broker().access());
-    Inbox inbox = new Inbox();
-    Mqtt5Link link =
-        (Mqtt5Link) MqttLink.create(broker, settings.clientId(), session.getPassword());
-    link.emptiesRetained = true;
-    try (link) {
-      subscribeToTopics(session, link, inbox);
-      // Messages of QoS 0 would not be redelivered.
-      for (int count = inbox.queue.size() + inbox.previewed.size();
-          count > 0 && !(inbox.queue.isEmpty() && inbox.previewed.isEmpty());
-          count--) {
-        submitMessages(session, link, inbox);
-      }
-      link.checkConnected();
-    } catch (ExecutionException | IOException _) {
-      return false;
-    } finally {
-      inbox.close();
-      writer.startConnection();
-    }
-    var _ = session.waitFor(link.getDisconnection());
-    return true;
   }
 
   @Override
@@ -226,14 +177,17 @@ final class MqttReader implements SessionThread.Body {
       hasInheritedSession = true;
     }
     hasSubscribed = true;
-    Map<Boolean, List<String>> filtersByDeferral =
-        filters.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    filter -> link instanceof Mqtt3Link && isGranted(filter)));
-    deferred = new DeferredFilters(filtersByDeferral.getOrDefault(true, List.of()), ownPatterns);
+    // Only MQTT 5 can repeat a subscription without requesting the retained messages.
+    boolean repeatsAtOnce = settings.resubscribes() && settings.broker().isVersion5();
+    deferred =
+        new DeferredFilters(
+            settings.resubscribes() && !repeatsAtOnce
+                ? filters.stream().filter(this::isGranted).toList()
+                : List.of(),
+            ownPatterns);
     CompletableFuture<?> answers =
-        updateSubscriptions(link, filtersByDeferral.getOrDefault(false, List.of()));
+        updateSubscriptions(
+            link, filters.stream().filter(filter -> repeatsAtOnce || !isGranted(filter)).toList());
     link.resumeReading();
     waitForSubscriptions(session, link, inbox, answers);
     statesByFilter.replaceAll((filter, _) -> filters.contains(filter) ? GRANTED : REQUESTED);
@@ -256,15 +210,14 @@ final class MqttReader implements SessionThread.Body {
   private CompletableFuture<?> updateSubscriptions(MqttLink link, List<String> addedFilters) {
     List<CompletableFuture<?>> answers = new ArrayList<>();
     // The library sends only ten requests ahead of their answers, which a backlog can delay.
-    addedFilters.stream()
-        .filter(filter -> !isGranted(filter))
-        .forEach(filter -> answers.add(subscribeToFilter(link, filter)));
-    statesByFilter.keySet().stream()
-        .filter(filter -> !filters.contains(filter))
-        .forEach(filter -> answers.add(link.unsubscribe(filter)));
-    addedFilters.stream()
-        .filter(this::isGranted)
-        .forEach(filter -> answers.add(subscribeToFilter(link, filter)));
+    if (!addedFilters.isEmpty()) {
+      answers.add(link.subscribe(addedFilters, false));
+    }
+    List<String> removedFilters =
+        statesByFilter.keySet().stream().filter(filter -> !filters.contains(filter)).toList();
+    if (!removedFilters.isEmpty()) {
+      answers.add(link.unsubscribe(removedFilters));
+    }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
   }
 
@@ -272,16 +225,6 @@ final class MqttReader implements SessionThread.Body {
     return isGrantedByBroker
         && filterEpochs.isSubscribed(filter)
         && statesByFilter.getOrDefault(filter, REQUESTED) == GRANTED;
-  }
-
-  private static CompletableFuture<?> subscribeToFilter(MqttLink link, String filter) {
-    return link.subscribe(filter).thenAccept(granted -> requireQos(filter, granted));
-  }
-
-  private static void requireQos(String filter, boolean granted) {
-    if (!granted) {
-      throw new IllegalStateException("The broker did not grant QoS 1 for the filter " + filter);
-    }
   }
 
   private void commitSubscriptions(Session session) throws Exception {
@@ -311,7 +254,6 @@ final class MqttReader implements SessionThread.Body {
     Received next = takeMessage(session, link, inbox, SessionThread.POLL_MILLIS);
     while (next != null) {
       deferred.recordMessage(next);
-      emptyMessageCount += next.payload().length == 0 ? 1 : 0;
       if (isForeign(next)) {
         session.reportWarning(
             "Skipping the messages of a subscription that an earlier client left in the session; end the session, or use another clientId: topic="
@@ -325,15 +267,13 @@ final class MqttReader implements SessionThread.Body {
       next = isFull ? null : takeMessage(session, link, inbox, 0);
     }
     if (!acknowledgers.isEmpty()) {
-      boolean hasReachedLimit = !hasManyRetained && emptyMessageCount >= MANY_RETAINED_COUNT;
       writer.submitMessages(
           session,
-          hasReachedLimit ? Map.of(retainedPositionName, 1L) : Map.of(),
+          Map.of(),
           () -> {
             inbox.lag.recordAcknowledgements(acknowledgers.size());
             acknowledgeMessages(acknowledgers);
           });
-      hasManyRetained |= hasReachedLimit;
       writer.waitForCapacity(session);
     }
   }
@@ -398,9 +338,9 @@ final class MqttReader implements SessionThread.Body {
       return;
     }
     isProbeUnanswered.set(true);
-    var _ = link.subscribeWithRetained(MqttSource.PACKET_ID_PROBE_TOPIC);
+    var _ = link.subscribe(List.of(MqttSource.PACKET_ID_PROBE_TOPIC), true);
     var _ =
-        link.unsubscribe(MqttSource.PACKET_ID_PROBE_TOPIC)
+        link.unsubscribe(List.of(MqttSource.PACKET_ID_PROBE_TOPIC))
             .thenRun(() -> isProbeUnanswered.set(false));
   }
 

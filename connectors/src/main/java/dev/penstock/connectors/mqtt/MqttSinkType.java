@@ -10,6 +10,11 @@ import tools.jackson.databind.JsonNode;
 /** {@code sink: {type: mqtt, address: host:port, topic: ...}}. It loads no class of the client. */
 public final class MqttSinkType implements SinkType {
   private static final int MAX_CHUNK_ROW_COUNT = 1 << 14;
+  private static final int MAX_PACKET_BYTES = 256 << 20;
+  private static final String SIZE_PROPERTY = "maxMessageBytes";
+
+  static final String MISSING_SIZE_LIMIT =
+      "An MQTT 3.1.1 broker may acknowledge and drop a message above its size limit; set 'maxMessageBytes' to the largest payload that it accepts, or to 256MiB if it has no limit";
 
   @Override
   public String getName() {
@@ -21,6 +26,23 @@ public final class MqttSinkType implements SinkType {
     MqttSettings.read(sink);
     sink.readRequired("topic", MqttSettings::checkTopic);
     sink.readBoolean("allowNoSubscriber");
+    readMaxMessageBytes(sink);
+  }
+
+  @Override
+  public void validateEdit(PropertyReader sink) {
+    if (lacksSizeLimit(sink)) {
+      sink.addProblem(SIZE_PROPERTY, MISSING_SIZE_LIMIT);
+    }
+  }
+
+  static int readMaxMessageBytes(PropertyReader sink) {
+    return sink.readBytes(SIZE_PROPERTY, 1, MAX_PACKET_BYTES, MAX_PACKET_BYTES);
+  }
+
+  static boolean lacksSizeLimit(PropertyReader sink) {
+    return sink.readValue("version").asString("").equals("3.1.1")
+        && sink.readValue(SIZE_PROPERTY).isMissingNode();
   }
 
   @Override
@@ -33,14 +55,7 @@ public final class MqttSinkType implements SinkType {
   @Override
   public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     DropMonitor drops = new DropMonitor(DropMonitor.UNKNOWN);
-    SizeProbe probe = new SizeProbe();
-    EchoVerifier echoes = new EchoVerifier();
-    DisconnectionCounter disconnections = new DisconnectionCounter();
     return SessionSink.open(
-        nodeId,
-        sink,
-        context,
-        MAX_CHUNK_ROW_COUNT,
-        session -> MqttWriter.open(session, drops, probe, echoes, disconnections));
+        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> MqttWriter.open(session, drops));
   }
 }

@@ -23,9 +23,19 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 
-/** {@code source: {type: mqtt, address: host:port, topics: [...], identity: [...]}}. */
+/**
+ * {@code source: {type: mqtt, address: host:port, topics: [...], identity: [...]}}.
+ *
+ * @param dropsRedeliveries whether a message with all the marks of a redelivery is taken as one
+ * @param resubscribes whether a resumed session may have lost a filter
+ */
 public record MqttSource(
-    MqttSettings broker, List<String> topics, List<String> identity, String clientId)
+    MqttSettings broker,
+    List<String> topics,
+    List<String> identity,
+    String clientId,
+    boolean dropsRedeliveries,
+    boolean resubscribes)
     implements ExternalSource {
   private static final String CHECK_CLIENT_ID = "penstockcheck";
 
@@ -46,7 +56,9 @@ public record MqttSource(
         MqttSettings.read(source),
         source.readList("topics", MqttSettings::checkFilter),
         source.readList("identity", Function.identity()),
-        source.readName("clientId", "penstock." + nodeId));
+        source.readName("clientId", "penstock." + nodeId),
+        source.readChoice("redelivery", List.of("drop", "deliver"), "drop").equals("drop"),
+        source.readValue("resubscribe").isMissingNode() || source.readBoolean("resubscribe"));
   }
 
   @Override
@@ -64,6 +76,29 @@ public record MqttSource(
       int index = schema.indexOf(name);
       if (index < 0 || schema.getField(index).optional()) {
         source.addProblem("identity", "'%s' is not a required field of the schema".formatted(name));
+      }
+    }
+  }
+
+  @Override
+  public void validateEdit(PropertyReader source, Schema schema, String keyField) {
+    if (identity.equals(List.of(keyField)) && source.readValue("redelivery").isMissingNode()) {
+      source.addProblem(
+          "redelivery",
+          "An identity of only the key '%s' cannot tell a redelivery from an equal new message; add a time or a counter to 'identity', or set 'redelivery' to drop (which can lose such a message) or deliver (which can repeat a reading under a new id)"
+              .formatted(keyField));
+    }
+    List<TopicPattern> patterns =
+        topics.stream().map(topic -> new TopicPattern(topic, schema)).toList();
+    for (int second = 1; second < patterns.size(); second++) {
+      for (int first = 0; first < second; first++) {
+        if (patterns.get(first).overlapsWith(patterns.get(second))) {
+          source.addProblem(
+              "topics",
+              "The filters '%s' and '%s' overlap, so a broker may send a message once for each; list 'topics' that no topic matches twice"
+                  .formatted(topics.get(first), topics.get(second)));
+          return;
+        }
       }
     }
   }
@@ -103,6 +138,7 @@ public record MqttSource(
       return;
     }
     MessageFilter filter = MessageFilter.createForRemoval(state.messageHashes(), hashSession());
+    filter.setDropsRedeliveries(dropsRedeliveries);
     List<Runnable> acknowledgers = new ArrayList<>();
     AtomicLong matchCount = new AtomicLong();
     AtomicLong newCount = new AtomicLong();

@@ -6,9 +6,11 @@ import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 
 /**
@@ -18,38 +20,24 @@ import java.util.concurrent.ExecutionException;
 final class MqttWriter implements SessionSink.Writer {
   private static final String KEY_PLACEHOLDER = "{key}";
   private static final int MAX_TOPIC_LENGTH = 65_535 / 3;
+  private static final Duration WARNING_DURATION = Duration.ofHours(1);
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   private final Session session;
   private final MqttLink link;
-  private final SizeProbe probe;
-  private final EchoVerifier echoes;
-  private final DisconnectionCounter disconnections;
+  private final int maxMessageBytes;
   private final String topic;
   private final boolean needsSubscriber;
 
-  private MqttWriter(
-      Session session,
-      MqttLink link,
-      SizeProbe probe,
-      EchoVerifier echoes,
-      DisconnectionCounter disconnections) {
-    this.probe = probe;
-    this.echoes = echoes;
-    this.disconnections = disconnections;
+  private MqttWriter(Session session, MqttLink link) {
     this.session = session;
     this.link = link;
+    maxMessageBytes = MqttSinkType.readMaxMessageBytes(session.getProperties());
     topic = session.getProperties().readValue("topic").asString();
     needsSubscriber = !session.getProperties().readBoolean("allowNoSubscriber");
   }
 
-  static SessionSink.Writer open(
-      Session session,
-      DropMonitor drops,
-      SizeProbe probe,
-      EchoVerifier echoes,
-      DisconnectionCounter disconnections)
-      throws Exception {
+  static SessionSink.Writer open(Session session, DropMonitor drops) throws Exception {
     MqttLink link =
         MqttLink.create(
             MqttSettings.read(session.getProperties()),
@@ -62,9 +50,10 @@ final class MqttWriter implements SessionSink.Writer {
       throw e;
     }
     drops.watchLink(link, session);
-    probe.startConnection();
-    echoes.startConnection();
-    return new MqttWriter(session, link, probe, echoes, disconnections);
+    if (MqttSinkType.lacksSizeLimit(session.getProperties())) {
+      session.reportWarning(MqttSinkType.MISSING_SIZE_LIMIT, WARNING_DURATION);
+    }
+    return new MqttWriter(session, link);
   }
 
   @Override
@@ -80,51 +69,38 @@ final class MqttWriter implements SessionSink.Writer {
         throw new SessionSink.RejectedException(
             chunk, new IllegalArgumentException("Invalid topic length=" + length));
       }
-    }
-    try {
-      if (link instanceof Mqtt3Link) {
-        publishWithSizeCheck(chunk, messages);
-        disconnections.recordAcknowledgement(messages);
-      } else {
-        session.waitFor(link.publishMessages(messages, needsSubscriber));
-      }
-    } catch (ExecutionException e) {
-      if (e.getCause() != null && link.isRejection(e.getCause())) {
-        throw new SessionSink.RejectedException(chunk, e.getCause());
-      }
-      if (link instanceof Mqtt3Link
-          && link.isDisconnected()
-          && messages.size() == 1
-          && !echoes.isSubscribing()
-          && disconnections.recordDisconnection(messages.getFirst())) {
+      if (message.payload().length > maxMessageBytes) {
         throw new SessionSink.RejectedException(
             chunk,
             new IOException(
-                "The broker disconnects at this message; check its size limit: sizeBytes="
-                    + messages.getFirst().payload().length));
+                "A message is too large: sizeBytes=%d, maxMessageBytes=%d"
+                    .formatted(message.payload().length, maxMessageBytes)));
       }
-      throw new IOException("Cannot publish " + chunk.describeRecords(), e.getCause());
+    }
+    try {
+      session.waitFor(link.publishMessages(messages, needsSubscriber));
+    } catch (ExecutionException e) {
+      Throwable cause = ReasonCodes.addReason(Objects.requireNonNullElse(e.getCause(), e));
+      if (link.isRejection(e.getCause())) {
+        throw new SessionSink.RejectedException(chunk, cause);
+      }
+      // A 3.1.1 broker answers a packet above its limit, or a forbidden one, by disconnecting.
+      String advice =
+          link instanceof Mqtt3Link && link.isDisconnected()
+              ? " of up to sizeBytes=%d; if this repeats, check maxMessageBytes and the user's permissions"
+                  .formatted(
+                      messages.stream()
+                          .mapToInt(message -> message.payload().length)
+                          .max()
+                          .orElse(0))
+              : "";
+      throw new IOException("Cannot publish " + chunk.describeRecords() + advice, cause);
     }
   }
 
   @Override
   public void close() {
     link.close();
-  }
-
-  /** In MQTT 3.1.1, a broker may acknowledge and drop a message above its size limit. */
-  private void publishWithSizeCheck(Chunk chunk, List<MqttLink.Outgoing> messages)
-      throws Exception {
-    int sizeBytes = messages.stream().mapToInt(message -> message.payload().length).max().orElse(0);
-    switch (probe.checkSize(session, link, sizeBytes)) {
-      case ACCEPTED -> session.waitFor(link.publishMessages(messages, false));
-      case TOO_LARGE ->
-          throw new SessionSink.RejectedException(
-              chunk,
-              new IOException("A message exceeds the broker's size limit: sizeBytes=" + sizeBytes));
-      case PACKET_TOO_LARGE, FAILED, UNKNOWN ->
-          echoes.publishMessages(session, link, chunk, messages);
-    }
   }
 
   private MqttLink.Outgoing createMessage(Records records, int row, byte[] payload) {

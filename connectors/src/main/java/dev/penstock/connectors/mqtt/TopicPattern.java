@@ -61,6 +61,33 @@ final class TopicPattern {
     return firstIndex == 0 && filterLevels.getFirst().startsWith("$");
   }
 
+  /** Returns whether a topic can match both this pattern and {@code other}. */
+  boolean overlapsWith(TopicPattern other) {
+    List<String> first = getMatchedLevels();
+    List<String> second = other.getMatchedLevels();
+    // A leading wildcard matches no topic that starts with $.
+    if (first.getFirst().startsWith("$") != second.getFirst().startsWith("$")) {
+      return false;
+    }
+    for (int i = 0; i < Math.max(first.size(), second.size()); i++) {
+      String left = i < first.size() ? first.get(i) : null;
+      String right = i < second.size() ? second.get(i) : null;
+      if ("#".equals(left) || "#".equals(right)) {
+        return true;
+      }
+      if (left == null
+          || right == null
+          || !(left.equals(right) || left.equals("+") || right.equals("+"))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<String> getMatchedLevels() {
+    return filterLevels.subList(firstIndex, filterLevels.size());
+  }
+
   boolean hasFields() {
     return !levelIndexesByField.isEmpty();
   }
@@ -74,7 +101,7 @@ final class TopicPattern {
   /** Returns the fields' values in {@code topic}, or null if it does not match. */
   @Nullable Map<String, String> matchTopic(String topic) {
     String[] levels = topic.split("/", -1);
-    List<String> expected = filterLevels.subList(firstIndex, filterLevels.size());
+    List<String> expected = getMatchedLevels();
     boolean isOpenEnded = expected.getLast().equals("#");
     int fixedCount = expected.size() - (isOpenEnded ? 1 : 0);
     if (levels.length < fixedCount || (levels.length > fixedCount && !isOpenEnded)) {

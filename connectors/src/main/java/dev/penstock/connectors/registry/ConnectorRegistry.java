@@ -16,6 +16,7 @@ import dev.penstock.connectors.postgres.PostgresSinkType;
 import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.MessageDecoders;
+import dev.penstock.connectors.session.RepetitionFilter;
 import dev.penstock.connectors.session.SessionSource;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
@@ -115,14 +116,30 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   @Override
+  public List<Problem> validateEdit(JsonNode definition, Schema schema) {
+    List<Problem> problems = new ArrayList<>();
+    PropertyReader properties = new PropertyReader(definition, "", problems);
+    if (definition.has("sink")) {
+      getSinkType(definition.path("sink")).validateEdit(properties.readObject("sink"));
+    } else if (definition.has("source")) {
+      readSource("", definition.path("source"))
+          .validateEdit(
+              properties.readObject("source"), schema, definition.path("key").asString(""));
+    }
+    return problems;
+  }
+
+  @Override
   public BiFunction<String, byte[], Batch> createMessageDecoder(JsonNode ingestor, Schema schema) {
     JsonNode source = ingestor.path("source");
     MessageDecoders decoders =
         new MessageDecoders(
             PropertyReader.of(source), ingestor.path("format").asString("json"), schema);
     ExternalSource parsed = readSource("", source);
+    RepetitionFilter repetitions = new RepetitionFilter(schema, parsed.identity(), decoders);
     return (location, payload) ->
-        decoders.decodeMessage(payload, parsed.findLocationFields(location, schema));
+        repetitions.selectNewRows(
+            decoders.decodeMessage(payload, parsed.findLocationFields(location, schema)));
   }
 
   @Override

@@ -19,6 +19,18 @@ public interface ExternalSource {
   /** Adds the problems that depend on the ingestor's {@code schema} to {@code source}. */
   default void validateSchema(PropertyReader source, Schema schema) {}
 
+  /**
+   * Adds the problems that refuse an edit of the ingestor, although a stored one runs with them.
+   */
+  default void validateEdit(PropertyReader source, Schema schema, String keyField) {}
+
+  /**
+   * Returns the fields that identify a reading, or none if no reading is dropped as a repetition.
+   */
+  default List<String> identity() {
+    return List.of();
+  }
+
   /** Returns the field values that a message has because it came from {@code location}. */
   default Map<String, String> findLocationFields(String location, Schema schema) {
     return Map.of();

@@ -3,9 +3,7 @@ package dev.penstock.connectors.session;
 import dev.penstock.connectors.session.PacketIdTable.Submitted;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,11 +41,7 @@ public final class MessageFilter {
   private final SessionHashes session;
   private final List<UUID> pending = new ArrayList<>();
 
-  /** The whole hash of each pending message; empty unless {@link #storesWholeHashes}. */
-  private final Map<UUID, UUID> pendingWholeHashes = new HashMap<>();
-
-  private final boolean storesWholeHashes;
-
+  private boolean dropsRedeliveries = true;
   private long nextSequence;
 
   /** The sequence up to which the latest {@link #REUSE_MARKER} applies. */
@@ -76,11 +70,6 @@ public final class MessageFilter {
 
   /** {@code sessionId} is a hash of the broker's address and the client id. */
   public MessageFilter(long[] hashes, long sessionId) {
-    this(hashes, sessionId, false);
-  }
-
-  MessageFilter(long[] hashes, long sessionId, boolean storesWholeHashes) {
-    this.storesWholeHashes = storesWholeHashes;
     session = new SessionHashes(sessionId);
     session
         .selectHashes(WholeHashFormat.decodeHashes(hashes))
@@ -114,6 +103,11 @@ public final class MessageFilter {
     return isAppended;
   }
 
+  /** If not set, every message is new. Hashes are still stored, for a later definition. */
+  public void setDropsRedeliveries(boolean dropsRedeliveries) {
+    this.dropsRedeliveries = dropsRedeliveries;
+  }
+
   void startConnection() {
     firstNewSequence = -1;
     previewSequence = -1;
@@ -127,7 +121,7 @@ public final class MessageFilter {
    * added.
    */
   public void previewMessage(String location, byte[] payload, PacketHeader header) {
-    if (isPreviewFinished || header.packetId() == 0 || payload.length == 0) {
+    if (!dropsRedeliveries || isPreviewFinished || header.packetId() == 0 || payload.length == 0) {
       return;
     }
     UUID hash = hasher.hashMessage(location, payload);
@@ -196,44 +190,20 @@ public final class MessageFilter {
     }
     endRedeliveries();
     checkPacketId(header.packetId());
-    pending.add(createPendingHash(hash, header));
+    pending.add(setPacketId(hash, header.packetId()));
     return true;
-  }
-
-  /**
-   * Marks a pending message as a dead letter, and returns its hash. Release 0.2.0 decodes its
-   * redelivery again.
-   */
-  UUID markUndecodable(String location, byte[] payload, PacketHeader header) {
-    UUID hash = hasher.hashMessage(location, payload);
-    int index = pending.lastIndexOf(setPacketId(hash, header.packetId()));
-    if (index >= 0) {
-      pending.set(index, createPendingHash(invertHash(hash), header));
-    }
-    return hash;
-  }
-
-  private UUID createPendingHash(UUID wholeHash, PacketHeader header) {
-    UUID hash = setPacketId(wholeHash, header.packetId());
-    if (storesWholeHashes) {
-      pendingWholeHashes.put(hash, wholeHash);
-    }
-    return hash;
   }
 
   long[] copyPendingHashes() {
     return pending.isEmpty()
         ? new long[0]
-        : Stream.concat(
-                session.findDueMarker(),
-                WholeHashFormat.encodeHashes(pending, pendingWholeHashes).stream())
+        : Stream.concat(session.findDueMarker(), pending.stream())
             .flatMapToLong(MessageFilter::splitHash)
             .toArray();
   }
 
   void discardPendingHashes() {
     pending.clear();
-    pendingWholeHashes.clear();
     isReusePending = false;
     previousPacketId = retainedPacketId;
   }
@@ -311,7 +281,7 @@ public final class MessageFilter {
   }
 
   private boolean isSubmitted(UUID hash, PacketHeader header) {
-    if (isReusePending || nextSequence < reuseEndSequence) {
+    if (!dropsRedeliveries || isReusePending || nextSequence < reuseEndSequence) {
       return false;
     }
     Submitted latest = findLatest(hash, header);
@@ -339,6 +309,7 @@ public final class MessageFilter {
         (hash.getLeastSignificantBits() & ~PACKET_ID_MASK) | packetId);
   }
 
+  /** Releases before 0.4.0 stored this for a message that became a dead letter. */
   private static UUID invertHash(UUID hash) {
     return new UUID(~hash.getMostSignificantBits(), ~hash.getLeastSignificantBits());
   }

@@ -14,7 +14,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -67,9 +66,6 @@ public final class SourceWriter<M> {
   private final Semaphore window = new Semaphore(SourceConnection.MAX_PENDING_SUBMISSION_COUNT);
   private final List<Batch> batches = new ArrayList<>();
   private final List<SourceConnection.Undecodable> undecodables = new ArrayList<>();
-
-  /** The hash of the last message if it was undecodable. */
-  private @Nullable UUID precedingLetterHash;
 
   private final List<Run<M>> runs = new ArrayList<>();
   private final OutputBuffer joinedPayloads = new OutputBuffer();
@@ -127,14 +123,12 @@ public final class SourceWriter<M> {
         identityFields.isEmpty()
             ? null
             : new IdentityHasher(context.schema(), identityFields, decoders.findAmbiguousZone());
-    recentMessages =
-        new MessageFilter(context.messageHashes(), sessionId, context.isFirstFeatureLevel());
+    recentMessages = new MessageFilter(context.messageHashes(), sessionId);
   }
 
   /** Discards the messages of the previous connection, and expects them to be redelivered. */
   public void startConnection() {
     discardMessages();
-    precedingLetterHash = null;
     recentMessages.startConnection();
   }
 
@@ -371,17 +365,12 @@ public final class SourceWriter<M> {
     }
     for (Run<M> run : runs) {
       try {
-        addBatch(run.batch.join());
+        batches.add(run.batch.join());
       } catch (CompletionException _) {
         run.messages.forEach(message -> decodeMessage(message, Map.of(), false));
       }
     }
     runs.clear();
-  }
-
-  private void addBatch(Batch batch) {
-    batches.add(batch);
-    precedingLetterHash = null;
   }
 
   private void decodeDeferredMessage() {
@@ -406,18 +395,10 @@ public final class SourceWriter<M> {
         deferred = new Deferred<>(message, fieldValues);
         return;
       }
-      addBatch(batch);
+      batches.add(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {
       String location = locationGetter.apply(message);
-      if (hasher != null) {
-        UUID hash = recentMessages.markUndecodable(location, payload, headerGetter.apply(message));
-        // The identity is unknown, so any message in between may have given it other values.
-        if (hash.equals(precedingLetterHash) && decoders.findAmbiguousZone() == null) {
-          return;
-        }
-        precedingLetterHash = messageBytes == payload.length ? hash : null;
-      }
       byte[] kept = Arrays.copyOf(payload, Math.min(payload.length, MAX_MESSAGE_BYTES));
       ObjectNode data =
           JsonMapper.shared()

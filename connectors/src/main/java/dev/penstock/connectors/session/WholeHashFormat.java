@@ -2,40 +2,16 @@ package dev.penstock.connectors.session;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 
 /**
- * How message hashes are stored at feature level 1. Release 0.2.0 matches only whole hashes, so a
- * marker after each run of consecutive packet identifiers holds the run's length and its last
- * identifier.
+ * Reads stored message hashes. At feature level 1, release 0.3.0 stored whole hashes, and a marker
+ * after each run of consecutive packet identifiers holds the run's length and its last identifier.
  */
 final class WholeHashFormat {
   private static final long RUN_MARKER = 6;
 
   private WholeHashFormat() {}
-
-  /**
-   * {@code wholeHashes} maps each element of {@code hashes} that is no marker to its whole hash.
-   */
-  static List<UUID> encodeHashes(List<UUID> hashes, Map<UUID, UUID> wholeHashes) {
-    List<UUID> encoded = new ArrayList<>();
-    long runLength = 0;
-    for (int i = 0; i < hashes.size(); i++) {
-      UUID hash = hashes.get(i);
-      encoded.add(wholeHashes.getOrDefault(hash, hash));
-      if (wholeHashes.containsKey(hash)) {
-        runLength++;
-        int packetId = MessageFilter.getPacketId(hash);
-        if (i + 1 == hashes.size()
-            || MessageFilter.getPacketId(hashes.get(i + 1)) != packetId + 1) {
-          encoded.add(new UUID(RUN_MARKER, (runLength << Integer.SIZE) | packetId));
-          runLength = 0;
-        }
-      }
-    }
-    return encoded;
-  }
 
   /**
    * Returns the stored hashes, those of runs with their packet identifiers. A run's start may be

@@ -41,4 +41,22 @@ class TopicPatternTest {
   void findsAnInvalidPlaceholder(String text, String expected) {
     assertThat(new TopicPattern(text, SCHEMA).findInvalidPlaceholder()).isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a/#, a, true",
+    "a/+, +/b, true",
+    "a/+, a, false",
+    "a/+, a/b/c, false",
+    "a/b, a/c, false",
+    "'#', $SYS/a, false",
+    "$SYS/#, $SYS/a, true",
+    "$share/group/a/+, a/b, true",
+    "a/, a/+, true"
+  })
+  void findsOverlappingFilters(String first, String second, boolean expected) {
+    TopicPattern left = new TopicPattern(first, Schema.of());
+    TopicPattern right = new TopicPattern(second, Schema.of());
+    assertThat(left.overlapsWith(right)).isEqualTo(right.overlapsWith(left)).isEqualTo(expected);
+  }
 }

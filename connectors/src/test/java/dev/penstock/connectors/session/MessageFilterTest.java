@@ -9,37 +9,30 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass
-@ValueSource(booleans = {false, true})
 class MessageFilterTest {
   private static final byte[] PAYLOAD = {1};
 
   private long sessionId;
   private boolean hasDistinctPayloads;
   private long[] storedHashes = {};
-  private final boolean storesWholeHashes;
-  private MessageFilter filter;
+  private MessageFilter filter = new MessageFilter(storedHashes, sessionId);
 
-  MessageFilterTest(boolean storesWholeHashes) {
-    this.storesWholeHashes = storesWholeHashes;
-    filter = new MessageFilter(storedHashes, sessionId, storesWholeHashes);
-  }
-
+  /**
+   * A run of whole hashes with the packet ids 7 and 8, of which the second is inverted as a dead
+   * letter's.
+   */
   @Test
-  void storesTheHashThatThePreviousReleaseMatchesOnlyAtItsFeatureLevel() {
-    countNewMessages(1, 1000, false);
+  void matchesTheStoredHashesOfThePreviousRelease() {
     UUID hash = new IdentityHasher(Schema.of(), List.of(), null).hashMessage("topic", PAYLOAD);
-    List<Long> stored = LongStream.of(filter.copyPendingHashes()).boxed().toList();
-    assertThat(
-            stored.containsAll(
-                List.of(hash.getMostSignificantBits(), hash.getLeastSignificantBits())))
-        .isEqualTo(storesWholeHashes);
-    assertThat(stored).hasSizeLessThan(2 * 1010);
+    long high = hash.getMostSignificantBits();
+    long low = hash.getLeastSignificantBits();
+    storedHashes = new long[] {high, low, ~high, ~low, 6, (2L << Integer.SIZE) | 8};
+    restartFilter();
+    assertThat(countNewMessages(7, 9, true)).isOne();
   }
 
   @Test
@@ -150,9 +143,8 @@ class MessageFilterTest {
   }
 
   @Test
-  void dropsManyRedeliveriesAfterThatOfADeadLetter() {
+  void dropsManyRedeliveriesThatSpanTwoConnections() {
     countNewMessages(1, 40_000, false);
-    filter.markUndecodable("topic", PAYLOAD, new PacketHeader(1, false, 0));
     restartFilter();
     assertThat(countNewMessages(1, 1, true)).isZero();
     restartFilter();
@@ -203,6 +195,6 @@ class MessageFilterTest {
     storedHashes =
         LongStream.concat(LongStream.of(storedHashes), LongStream.of(filter.copyPendingHashes()))
             .toArray();
-    filter = new MessageFilter(storedHashes, sessionId, storesWholeHashes);
+    filter = new MessageFilter(storedHashes, sessionId);
   }
 }

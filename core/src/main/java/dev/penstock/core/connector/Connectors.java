@@ -18,6 +18,14 @@ public interface Connectors {
   List<Problem> validateSource(JsonNode ingestor, Schema schema);
 
   /**
+   * Checks what a valid {@code source} or {@code sink} must declare if a change edits its node. A
+   * stored or restored definition runs without it.
+   */
+  default List<Problem> validateEdit(JsonNode definition, Schema schema) {
+    return List.of();
+  }
+
+  /**
    * Returns the text that identifies where an emitter's {@code sink} delivers. The sink's other
    * properties (credentials, timeouts, buffer sizes) apply without a gate.
    */
@@ -104,7 +112,8 @@ public interface Connectors {
 
   /**
    * Returns a function that decodes a message's location and payload as the ingestor's source
-   * would. It is not thread-safe, and throws {@code FormatException}.
+   * would, without the readings that {@code identity} shows to repeat those of earlier calls. It is
+   * not thread-safe, and throws {@code FormatException}.
    */
   default BiFunction<String, byte[], Batch> createMessageDecoder(JsonNode ingestor, Schema schema) {
     throw new UnsupportedOperationException("No source types");

@@ -62,7 +62,6 @@ public interface SourceConnection {
    * @param positions the positions of every submission that has been appended, by any primary
    * @param messageHashes the latest message hashes of those submissions, oldest first
    * @param output takes submissions on any thread, and appends them in that order, without gaps
-   * @param isFirstFeatureLevel whether a server of release 0.2.0 may take over the source
    */
   record Context(
       String nodeId,
@@ -72,29 +71,7 @@ public interface SourceConnection {
       int partitionCount,
       Map<String, Long> positions,
       long[] messageHashes,
-      Consumer<Submission> output,
-      boolean isFirstFeatureLevel) {
-    public Context(
-        String nodeId,
-        JsonNode ingestor,
-        Schema schema,
-        String keyField,
-        int partitionCount,
-        Map<String, Long> positions,
-        long[] messageHashes,
-        Consumer<Submission> output) {
-      this(
-          nodeId,
-          ingestor,
-          schema,
-          keyField,
-          partitionCount,
-          positions,
-          messageHashes,
-          output,
-          false);
-    }
-  }
+      Consumer<Submission> output) {}
 
   /**
    * Records, dead letters and positions that take effect atomically.

@@ -49,7 +49,6 @@ public final class Partition {
   private final PartitionWriter entries;
   private final ProducerExpiry expiry;
   private final ReceiptClock receiptClock;
-  private final SequenceRestarts restarts;
 
   /** Requests that wait for the next barrier. The entry points bound their bytes. */
   private final List<Queued> heldRequests = new ArrayList<>();
@@ -74,7 +73,6 @@ public final class Partition {
     failures = new FailureOutbox(links, log, () -> {});
     outbox = new ShareOutbox(loop, writer, links, exchange, id -> getExpiry().renewWindow(id));
     receiptClock = new ReceiptClock(links, state.getProducers());
-    restarts = new SequenceRestarts(loop, state.getProducers());
     expiry = new ProducerExpiry(writer, links, receiptClock, exchange, outbox, this::getSettings);
     outbox.addDeliveryListener(this::reportIfDrained);
     receipts = new PartitionReceipts(receiptClock, log, budget);
@@ -384,9 +382,6 @@ public final class Partition {
           .accept(new AppendResult.Refused(Reason.BACKPRESSURE, memoryLimit, lastSequence));
     } else if (isRejection(request)) {
       respondAfterCommit(request, queued.callback(), receipts.appendRejection(request, schema));
-    } else if (restarts.needsRetry(request)) {
-      String detail = "The sequence restarts in a new ingestor; send the request again after 1 s";
-      queued.callback().accept(new AppendResult.Refused(Reason.BACKPRESSURE, detail, lastSequence));
     } else if (hasCurrentSchema) {
       entries.enqueue(queued);
     } else {

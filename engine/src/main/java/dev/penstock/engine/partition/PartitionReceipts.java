@@ -63,8 +63,13 @@ final class PartitionReceipts {
     if (result != null) {
       return result;
     }
-    String subject = "Sequence " + request.sequence() + " of producer " + producerId;
-    return producers.listReceipts(producerId).stream()
+    return createSequenceConflict(producerId, request, lastSequence);
+  }
+
+  private AppendResult createSequenceConflict(
+      String windowId, AppendRequest request, long lastSequence) {
+    String subject = "Sequence " + request.sequence() + " of producer " + request.producerId();
+    return producers.listReceipts(windowId).stream()
             .anyMatch(receipt -> receipt.sequence() == request.sequence())
         ? new AppendResult.Refused(
             Reason.CONTENT_CONFLICT, subject + " was used for other content", lastSequence)
@@ -75,17 +80,21 @@ final class PartitionReceipts {
   }
 
   /**
-   * Returns the outcome of a request that was rejected, or that a deleted ingestor of this name
-   * accepted; null for any other.
+   * Returns the outcome of a request that was rejected, or whose sequence the producer has reached
+   * at a deleted ingestor of this name; null for any other.
    */
   @Nullable AppendResult findFinalResult(AppendRequest request) {
     if (request.isDecided() || !producers.hasPrefixedWindows()) {
       return null;
     }
-    AppendResult inherited =
-        findAccepted(ProducerTable.INHERITED_PREFIX + request.producerId(), request);
-    if (inherited != null) {
-      return inherited;
+    String inheritedId = ProducerTable.INHERITED_PREFIX + request.producerId();
+    long inheritedSequence =
+        producers.listReceipts(inheritedId).stream().mapToLong(Receipt::sequence).max().orElse(-1);
+    if (request.sequence() <= inheritedSequence) {
+      AppendResult inherited = findAccepted(inheritedId, request);
+      return inherited == null
+          ? createSequenceConflict(inheritedId, request, inheritedSequence)
+          : inherited;
     }
     List<Receipt> rejections =
         producers.listReceipts(Partitions.REJECTION_PREFIX + request.producerId());

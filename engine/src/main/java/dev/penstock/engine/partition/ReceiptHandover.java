@@ -435,7 +435,10 @@ final class ReceiptHandover {
         hasSameLayout ? null : ids.encodeSuccessors());
   }
 
-  /** A producer's sequence continues in an unforced replacement, and may restart otherwise. */
+  /**
+   * Except in an unforced replacement, a producer may already have a window here, so the inherited
+   * one is kept apart.
+   */
   private static void appendWindows(
       Partition partition, ReceiptMessage.Page page, boolean continuesSequences) {
     LogWriter writer = partition.getLog().getWriter();

@@ -24,7 +24,6 @@ public final class LocalSources {
   private final EventLoop loop;
   private final LocalPartitions partitions;
   private final Connectors connectors;
-  private final IntSupplier featureLevel;
   private final Network.Endpoint<SourceMessage> endpoint;
   private final SourceHandover handover;
   private final Map<Long, String> primaries = new TreeMap<>();
@@ -40,7 +39,6 @@ public final class LocalSources {
       Connectors connectors,
       Consumer<Report> reports,
       IntSupplier featureLevel) {
-    this.featureLevel = featureLevel;
     this.loop = loop;
     this.partitions = partitions;
     this.connectors = connectors;
@@ -108,7 +106,7 @@ public final class LocalSources {
         && !handover.isFinisher(log.getLogId())) {
       return false;
     }
-    SourceRunner runner = new SourceRunner(loop, partition, connectors, handover, featureLevel);
+    SourceRunner runner = new SourceRunner(loop, partition, connectors, handover);
     runners.put(log.getLogId(), runner);
     partition.setBarrierListener(runner::advance);
     runner.advance();

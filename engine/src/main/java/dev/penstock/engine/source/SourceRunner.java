@@ -13,7 +13,6 @@ import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.partition.ShareOutbox;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayDeque;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -49,7 +47,6 @@ final class SourceRunner {
   private final ServingLog log;
   private final LogWriter writer;
   private final Connectors connectors;
-  private final IntSupplier featureLevel;
   private final ShareOutbox outbox;
   private final SourceHandover handover;
   private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
@@ -68,12 +65,7 @@ final class SourceRunner {
   private long duplicateCount;
 
   SourceRunner(
-      EventLoop loop,
-      Partition partition,
-      Connectors connectors,
-      SourceHandover handover,
-      IntSupplier featureLevel) {
-    this.featureLevel = featureLevel;
+      EventLoop loop, Partition partition, Connectors connectors, SourceHandover handover) {
     this.loop = loop;
     this.partition = partition;
     this.connectors = connectors;
@@ -187,8 +179,7 @@ final class SourceRunner {
                     waiting.add(submission);
                     advance();
                   }
-                }),
-            featureLevel.getAsInt() < Release.SECOND_FEATURE_LEVEL));
+                })));
   }
 
   private void closeConnection() {

@@ -4,7 +4,6 @@ import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.runtime.system.LoopbackPorts;
-import dev.penstock.testing.KnownBugs;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,10 +45,7 @@ class HeldBackSourceTest {
               .toArray(String[]::new);
       cluster.applyChange(Map.of("p.in", createIngestor(broker, topics)));
 
-      waitUntil(() -> assertThat(broker.readLog()).contains("added1/#", "added10/#"));
-      Thread.sleep(1000);
-      String log = broker.readLog();
-      KnownBugs.expectFailure("connectors-112", () -> assertThat(log).contains("added11/#"));
+      waitUntil(() -> assertThat(broker.readLog()).contains(topics));
     }
   }
 
@@ -66,6 +62,15 @@ class HeldBackSourceTest {
         Map.of("number", "int", "note", "string"),
         "source",
         Map.of(
-            "type", "mqtt", "address", address, "topics", topics, "identity", List.of("number")));
+            "type",
+            "mqtt",
+            "address",
+            address,
+            "topics",
+            topics,
+            "identity",
+            List.of("number"),
+            "redelivery",
+            "drop"));
   }
 }

@@ -50,6 +50,7 @@ final class MqttPipeline extends ConnectorPipeline {
   @Override
   Map<String, Object> createSink(int destination) {
     Map<String, Object> sink = createProperties();
+    sink.put("maxMessageBytes", "256MiB");
     sink.put("topic", name + "/out/" + destination + "/{key}");
     return sink;
   }

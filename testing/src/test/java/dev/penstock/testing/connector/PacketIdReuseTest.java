@@ -12,8 +12,9 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.testing.KnownBugs;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,12 +31,13 @@ class PacketIdReuseTest {
   /** The second connection gets two new messages with the ids and bytes of the first two. */
   @Test
   void deliversAnEqualMessageAtTheFirstReuseOfItsPacketId() throws Exception {
-    SourceWriter<PacketHeader> writer = createWriter(new long[0], _ -> {}, false);
+    SourceWriter<PacketHeader> writer = createWriter(new long[0], _ -> {});
+    writer.getMessageFilter().setDropsRedeliveries(false);
     for (boolean isDuplicate : List.of(false, true)) {
       submitMessages(
           writer, new PacketHeader(1, isDuplicate, 0), new PacketHeader(2, isDuplicate, 0));
     }
-    KnownBugs.expectFailure("connectors-3", () -> assertThat(writer.getRedeliveryCount()).isZero());
+    assertThat(writer.getRedeliveryCount()).isZero();
   }
 
   /** Message 3 equals message 1, and was in flight to the server of 0.2.0. */
@@ -52,21 +54,23 @@ class PacketIdReuseTest {
 
   /** Stores message 1 as 0.2.0 does, and then receives {@code packetId} with the DUP flag. */
   private static long countRedeliveriesAfterHandOver(int packetId) throws Exception {
-    CompletableFuture<SourceConnection.Submission> first = new CompletableFuture<>();
-    submitMessages(createWriter(new long[0], first::complete, true), new PacketHeader(1, false, 0));
-    long[] hashWithoutMarkers = Arrays.copyOfRange(first.get().messageHashes(), 2, 4);
-    SourceWriter<PacketHeader> writer = createWriter(hashWithoutMarkers, _ -> {}, true);
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    digest.update(ByteBuffer.allocate(Long.BYTES).putLong(~"topic".length()).array());
+    digest.update("topic".getBytes(StandardCharsets.UTF_8));
+    ByteBuffer hash = ByteBuffer.wrap(digest.digest(createPayload(new PacketHeader(1, false, 0))));
+    SourceWriter<PacketHeader> writer =
+        createWriter(new long[] {hash.getLong(), hash.getLong()}, _ -> {});
     submitMessages(writer, new PacketHeader(packetId, true, 0));
     return writer.getRedeliveryCount();
   }
 
   /** The payloads alternate between two states. */
   private static SourceWriter<PacketHeader> createWriter(
-      long[] hashes, Consumer<SourceConnection.Submission> output, boolean isFirstFeatureLevel) {
+      long[] hashes, Consumer<SourceConnection.Submission> output) {
     Schema schema = Schema.of(new Field("state", FieldType.INT, false));
     return new SourceWriter<>(
         new SourceConnection.Context(
-            "p.in", SETTINGS, schema, "state", 1, Map.of(), hashes, output, isFirstFeatureLevel),
+            "p.in", SETTINGS, schema, "state", 1, Map.of(), hashes, output),
         List.of("state"),
         PacketIdReuseTest::createPayload,
         _ -> "topic",

@@ -1,6 +1,5 @@
 package dev.penstock.testing.connector;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,23 +49,14 @@ class UndecodableReplayTest {
 
       cluster.applyChange(Map.of("p.in", createIngestor(broker, true)));
       assertThat(cluster.replayDeadLetters("p.in").toString()).contains(ids.get(1), "value 'x'");
-
-      Runnable assertion =
-          () ->
-              assertThat(sink.getRecords("p"))
-                  .extracting(record ->
-                      "%s %s %d"
-                          .formatted(
-                              record.path("_id").asString(),
-                              record.path("meter").asString(),
-                              record.path("number").asLong()))
-                  .containsOnly(
-                      ids.get(0) + " m1 1", ids.get(2) + "/m0 m1 2", ids.get(2) + "/m1 m1 3");
-      if (repeatsMessage) {
-        expectFailure("connectors-120", assertion);
-      } else {
-        assertion.run();
-      }
+      assertThat(sink.getRecords("p"))
+          .extracting(record ->
+              "%s %s %d"
+                  .formatted(
+                      record.path("_id").asString(),
+                      record.path("meter").asString(),
+                      record.path("number").asLong()))
+          .containsOnly(ids.get(0) + " m1 1", ids.get(2) + "/m0 m1 2", ids.get(2) + "/m1 m1 3");
     }
   }
 

@@ -12,7 +12,6 @@ import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,51 +75,17 @@ final class DeletedIngestorTest {
   }
 
   @Test
-  void acceptsASequenceBelowTheInheritedReceiptsOnlyIfItsSourceRepeatsIt() {
+  void refusesEveryAttemptOfASequenceBelowTheInheritedReceipts() {
     restoreIngestorAfterRequests();
 
-    // Attempts that a paused server releases, and its own retries of them.
-    for (long sequence : new long[] {2, 2, 3}) {
-      assertThat(sendRequest(sequence)).isInstanceOf(AppendResult.Refused.class);
-      cluster.simulation.runFor(Duration.ofMillis(250));
+    for (long sequence : new long[] {2, 2, 0, 0, 1}) {
+      assertThat(sendRequest(sequence))
+          .isInstanceOfSatisfying(
+              AppendResult.Refused.class,
+              refused -> assertThat(refused.reason()).isEqualTo(Reason.SEQUENCE_TOO_OLD));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
     }
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-
-    assertThat(sendRequest(1))
-        .isInstanceOfSatisfying(
-            AppendResult.Refused.class,
-            refused -> assertThat(refused.reason()).isEqualTo(Reason.BACKPRESSURE));
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(sendRequest(1)).isInstanceOf(AppendResult.Accepted.class);
-    assertThat(sendRequest(2)).isInstanceOf(AppendResult.Accepted.class);
-  }
-
-  @Test
-  void refusesADelayedRequestAfterItsProducerHasRestarted() {
-    restoreIngestorAfterRequests();
-    sendRequest(0);
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(sendRequest(0)).isInstanceOf(AppendResult.Accepted.class);
-
-    assertThat(sendRequest(2)).isInstanceOf(AppendResult.Refused.class);
-    assertThat(sendRequest(1)).isInstanceOf(AppendResult.Accepted.class);
-    // The source itself skips numbers.
-    sendRequest(4);
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(sendRequest(4)).isInstanceOf(AppendResult.Accepted.class);
-    assertThat(sendRequest(7)).isInstanceOf(AppendResult.Accepted.class);
-  }
-
-  @Test
-  void refusesTwoDelayedAttemptsThatAreASecondApart() {
-    restoreIngestorAfterRequests();
-    sendRequest(2);
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-
-    AppendResult delayed = sendRequest(2);
-
-    KnownBugs.expectFailure(
-        "history-18", () -> assertThat(delayed).isInstanceOf(AppendResult.Refused.class));
+    assertThat(sendRequest(41)).isInstanceOf(AppendResult.Accepted.class);
   }
 
   @Test
