@@ -203,12 +203,8 @@ final class ClusterRun {
 
   private List<Inspector.LogUsage> getLogUsages() {
     return cluster.dataServers.stream()
-        .flatMap(server -> getStatus(server).logs().stream())
+        .flatMap(server -> cluster.getStatus(server).logs().stream())
         .toList();
-  }
-
-  private Inspector.ServerStatus getStatus(String server) {
-    return cluster.await(member -> member.inspector().getStatus(server, null));
   }
 
   private void readDeadLetters() {
@@ -254,10 +250,7 @@ final class ClusterRun {
         .forEach(change -> lines.add(change.revision() + " " + change.state()));
     lines.addAll(cluster.await(member -> member.control().listNodes()));
     getLogUsages().stream().filter(usage -> usage.backlogBytes() > 0).forEach(lines::add);
-    cluster.dataServers.stream()
-        .flatMap(server -> getStatus(server).tasks().stream())
-        .filter(task -> task.error() != null)
-        .forEach(task -> lines.add("nodeId=" + task.nodeId() + ", error=" + task.error()));
+    lines.addAll(cluster.listTaskErrors());
     return lines.stream().map(String::valueOf).collect(Collectors.joining("\n"));
   }
 }

@@ -20,6 +20,9 @@ final class FaultSchedule {
   private static final int ITEMS_PER_CHANGE_FAULT = 25;
   private static final int MAX_CHANGE_FAULT_DELAY_NANOS = 4_000_000;
 
+  /** False if a check needs the order of ingest times on different servers. */
+  boolean stepsClocks = true;
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -163,11 +166,7 @@ final class FaultSchedule {
               "reset " + name + " and " + other,
               () -> simulation.getTopology().resetSession(name, other),
               () -> {});
-      case 8 ->
-          inject(
-              "step clock " + name,
-              () -> server.stepClock(Duration.ofMinutes(random.nextInt(-60, 60))),
-              () -> {});
+      case 8 -> stepClock(server);
       case 9 ->
           inject(
               "slow disk " + name,
@@ -205,6 +204,15 @@ final class FaultSchedule {
               "fill disk " + name,
               () -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes()),
               () -> server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2));
+    }
+  }
+
+  private void stepClock(SimulatedServer server) {
+    if (stepsClocks) {
+      inject(
+          "step clock " + server.getName(),
+          () -> server.stepClock(Duration.ofMinutes(random.nextInt(-60, 60))),
+          () -> {});
     }
   }
 

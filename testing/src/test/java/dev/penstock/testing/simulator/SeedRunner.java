@@ -22,7 +22,7 @@ final class SeedRunner {
 
   /**
    * Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. {@code
-   * -Dsimulation.sharedKeys=true} selects {@link SharedKeyRun}.
+   * -Dsimulation.run} selects {@code cluster} (the default), {@code sharedKeys} or {@code streams}.
    */
   static void main(String[] arguments) throws InterruptedException {
     long seedCount = Long.parseLong(arguments[1]);
@@ -31,13 +31,21 @@ final class SeedRunner {
             ? Integer.parseInt(arguments[2])
             : Runtime.getRuntime().availableProcessors();
     LongFunction<ClusterRun.Summary> run =
-        Boolean.getBoolean("simulation.sharedKeys") ? SharedKeyRun::runSeed : ClusterRun::runSeed;
+        switch (System.getProperty("simulation.run", "cluster")) {
+          case "cluster" -> ClusterRun::runSeed;
+          case "sharedKeys" -> SharedKeyRun::runSeed;
+          case "streams" -> StreamRun::runSeed;
+          case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);
+        };
     Result result = runSeeds(run, Long.parseLong(arguments[0]), seedCount, threadCount);
     System.out.println(
         "cpuSeconds="
             + ProcessHandle.current().info().totalCpuDuration().orElseThrow().toSeconds());
-    if (seedCount == 1) {
-      result.failures.values().forEach(failure -> failure.printStackTrace(System.out));
+    if (seedCount == 1 || Boolean.getBoolean("simulation.printFailures")) {
+      result.failures.forEach((seed, failure) -> {
+        System.out.println("Description of seed=" + seed);
+        failure.printStackTrace(System.out);
+      });
     }
     System.exit(result.failures.isEmpty() ? 0 : 1);
   }

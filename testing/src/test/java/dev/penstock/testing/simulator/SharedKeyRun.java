@@ -179,9 +179,7 @@ final class SharedKeyRun {
     AppendRequest request =
         new AppendRequest(partitionId, "source", sequence, -1, 0, Batch.fromRows(SCHEMA, rows));
     long sendNanos = simulation.getNowNanos();
-    sendUntilAccepted(
-        request,
-        new ArrayList<>(),
+    cluster.appendUntilAccepted(request,
         receipt -> {
           for (int row = 0; row < rows.size(); row++) {
             checker.addInput(
@@ -196,26 +194,6 @@ final class SharedKeyRun {
           }
           sendNextBatch(sequence + 1);
         });
-  }
-
-  private void sendUntilAccepted(
-      AppendRequest request,
-      List<AppendResult.Accepted> receipts,
-      Consumer<AppendResult.Accepted> onAccepted) {
-    if (!receipts.isEmpty()) {
-      onAccepted.accept(receipts.getFirst());
-      return;
-    }
-    Consumer<AppendResult> onResult =
-        result -> {
-          if (result instanceof AppendResult.Accepted receipt) {
-            receipts.add(receipt);
-          }
-        };
-    for (String server : cluster.dataServers) {
-      cluster.runOn(server, member -> member.dataPlane().getPartitions().append(request, onResult));
-    }
-    scheduleWithin(150, () -> sendUntilAccepted(request, receipts, onAccepted));
   }
 
   /** Prefers low indexes, so that the partitions of a paused input have uneven backlogs. */
@@ -320,23 +298,10 @@ final class SharedKeyRun {
   }
 
   private void submitChange(List<Operation> operations, Runnable onActive) {
-    submitUntilActive(
+    long submitNanos = simulation.getNowNanos();
+    cluster.submitUntilActive(
         new ChangeRequest(logAction(operations), "operator", "", null, null, false, operations),
-        simulation.getNowNanos(),
-        onActive);
-  }
-
-  private void submitUntilActive(ChangeRequest request, long submitNanos, Runnable onActive) {
-    cluster.call(
-        member -> member.control().submitChange(request),
         view -> {
-          if (view.refusal() != null) {
-            throw new AssertionError("P7: a valid change was refused: " + view.refusal());
-          }
-          if (view.state() != ChangeView.State.ACTIVE && view.state() != ChangeView.State.RETIRED) {
-            submitUntilActive(request, submitNanos, onActive);
-            return;
-          }
           checker.changesByRevision.put(
               view.revision(),
               new SharedKeyChecker.Change(

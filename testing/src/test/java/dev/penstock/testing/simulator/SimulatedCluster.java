@@ -1,5 +1,9 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
@@ -150,6 +154,61 @@ final class SimulatedCluster {
     call(request, results::add);
     simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(60));
     return results.getFirst();
+  }
+
+  /** Repeats a change, which must not be refused, until it is active. */
+  void submitUntilActive(ChangeRequest request, Consumer<ChangeView> onActive) {
+    call(
+        member -> member.control().submitChange(request),
+        view -> {
+          if (view.refusal() != null) {
+            throw new AssertionError("P7: a valid change was refused: " + view.refusal());
+          }
+          if (view.state() == ChangeView.State.ACTIVE || view.state() == ChangeView.State.RETIRED) {
+            onActive.accept(view);
+          } else {
+            submitUntilActive(request, onActive);
+          }
+        });
+  }
+
+  /** Repeats {@code request} on all data servers until one has accepted it. */
+  void appendUntilAccepted(AppendRequest request, Consumer<AppendResult.Accepted> onAccepted) {
+    attemptAppend(request, new ArrayList<>(), onAccepted);
+  }
+
+  private void attemptAppend(
+      AppendRequest request,
+      List<AppendResult.Accepted> receipts,
+      Consumer<AppendResult.Accepted> onAccepted) {
+    if (!receipts.isEmpty()) {
+      onAccepted.accept(receipts.getFirst());
+      return;
+    }
+    Consumer<AppendResult> onResult =
+        result -> {
+          if (result instanceof AppendResult.Accepted receipt) {
+            receipts.add(receipt);
+          }
+        };
+    for (String server : dataServers) {
+      runOn(server, member -> member.dataPlane().getPartitions().append(request, onResult));
+    }
+    simulation.schedule(
+        Duration.ofMillis(simulation.getRandom().nextInt(1, 150)),
+        () -> attemptAppend(request, receipts, onAccepted));
+  }
+
+  Inspector.ServerStatus getStatus(String server) {
+    return await(member -> member.inspector().getStatus(server, null));
+  }
+
+  List<String> listTaskErrors() {
+    return dataServers.stream()
+        .flatMap(server -> getStatus(server).tasks().stream())
+        .filter(task -> task.error() != null)
+        .map(task -> "nodeId=" + task.nodeId() + ", error=" + task.error())
+        .toList();
   }
 
   List<RecordFailure> readDeadLetters(String nodeId) {

@@ -1,0 +1,65 @@
+package dev.penstock.testing.simulator;
+
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * An optional part of a {@link StreamRun}. Each seed enables a random subset, and {@code
+ * -Dsimulation.features=A,B} fixes it.
+ */
+enum StreamFeature {
+  /** The whole fault model, and stalled sinks. */
+  FAULTS(60),
+  WINDOWS(70),
+  SORTS(60),
+  /** Junctions count the records of each key. */
+  COUNTERS(50),
+  /** A key's event times are permuted within the lateness. */
+  DISORDER(50),
+  /** Each key arrives through all ingestors. Clocks do not step, so every record is punctual. */
+  SHARED_KEYS(25),
+  /** Filters and routes divide the records of one key. */
+  RECORD_SELECTION(30),
+  /** Filters and routes select among the outputs of windows. */
+  WINDOW_SELECTION(30),
+  /** Changes have {@code keepWindows}. */
+  KEPT_WINDOWS(20),
+  /** Edits of a junction add and remove a field. */
+  SCHEMA_EDITS(30),
+  /** Keys become idle during the load. */
+  SHORT_IDLE_TIMEOUT(15),
+  /** Operators pause and resume emitters and junctions. */
+  PAUSES(30),
+  /** Junctions and relays have a small {@code maxBacklog}. */
+  SMALL_BACKLOGS(20);
+
+  private final int percentage;
+
+  StreamFeature(int percentage) {
+    this.percentage = percentage;
+  }
+
+  static Set<StreamFeature> pickFeatures(RandomGenerator random) {
+    Set<StreamFeature> features = EnumSet.allOf(StreamFeature.class);
+    features.removeIf(feature -> random.nextInt(100) >= feature.percentage);
+    String names = System.getProperty("simulation.features");
+    if (names != null) {
+      features.clear();
+      Arrays.stream(names.split(",")).map(StreamFeature::valueOf).forEach(features::add);
+    }
+    if (!features.contains(SORTS)) {
+      features.add(WINDOWS);
+    }
+    if (features.contains(SORTS) && features.contains(DISORDER)) {
+      // A sort fails the predecessors of a record that it has released because the key was idle.
+      features.remove(SHORT_IDLE_TIMEOUT);
+    }
+    if (features.contains(KEPT_WINDOWS)) {
+      // keepWindows is refused if the required fields of a window's input change.
+      features.remove(SCHEMA_EDITS);
+    }
+    return features;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.penstock.testing.simulator;
+
+import dev.penstock.testing.simulator.StreamGraph.RecordClass;
+import dev.penstock.testing.simulator.StreamHistory.Reading;
+import dev.penstock.testing.simulator.StreamHistory.Row;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Checks the order in which one destination receives the rows of one meter. */
+final class StreamOrderChecker {
+  private final StreamHistory history;
+  private final StreamRules rules;
+  private final Map<String, String> violations;
+
+  /** A row, and the ranges of its readings. */
+  private record Span(Row row, long minSeconds, long maxSeconds, int minSendIndex, int maxSendIndex) {
+    static Span of(Row row) {
+      var sendIndexes = row.readings().stream().mapToInt(Reading::sendIndex).summaryStatistics();
+      return new Span(
+          row,
+          row.readings().getFirst().seconds(),
+          row.readings().getLast().seconds(),
+          sendIndexes.getMin(),
+          sendIndexes.getMax());
+    }
+  }
+
+  StreamOrderChecker(StreamHistory history, StreamRules rules, Map<String, String> violations) {
+    this.history = history;
+    this.rules = rules;
+    this.violations = violations;
+  }
+
+  void checkRows(String destination, List<Row> rows) {
+    List<Span> spans = rows.stream().filter(row -> !row.isLate()).map(Span::of).toList();
+    for (int index = 0; index < spans.size(); index++) {
+      Span span = spans.get(index);
+      for (Span overtaker : spans.subList(0, index)) {
+        boolean isOlder = span.maxSeconds < overtaker.minSeconds;
+        boolean isSentEarlier = span.maxSendIndex < overtaker.minSendIndex;
+        if ((isOlder || isSentEarlier)
+            && mustPrecede(destination, span.row, overtaker.row, isOlder, isSentEarlier)) {
+          violations.computeIfAbsent(
+              isSentEarlier ? "P8: a row is overtaken" : "P8: sorted records are out of order",
+              _ -> "%s reached %s after %s".formatted(span.row, destination, overtaker.row));
+        }
+      }
+    }
+  }
+
+  private boolean mustPrecede(
+      String destination, Row first, Row second, boolean isOlder, boolean isSentEarlier) {
+    List<Reading> readings =
+        Stream.concat(first.readings().stream(), second.readings().stream()).toList();
+    if (first.windowIndex() != 0 && first.windowIndex() == second.windowIndex()) {
+      if (first.output().revision() == second.output().revision()
+          && !history.features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)) {
+        return isOlder;
+      }
+    }
+    if (first.windowIndex() != 0 || second.windowIndex() != 0) {
+      long minRevision = readings.stream().mapToLong(Reading::revision).min().orElseThrow();
+      long maxRevision = Math.max(first.output().revision(), second.output().revision());
+      return isOlder
+          && isSentEarlier
+          && history.keepingRevisions.stream()
+              .noneMatch(revision -> revision > minRevision && revision <= maxRevision)
+          && hasOneOrderedPath(destination, readings, maxRevision);
+    }
+    List<String> firstSorts = findHolders(readings.getFirst(), destination);
+    List<String> secondSorts = findHolders(readings.getLast(), destination);
+    if (isOlder
+        && !firstSorts.isEmpty()
+        && firstSorts.equals(secondSorts)
+        && !mayBeDrained(firstSorts.getLast(), readings.getFirst(), readings.getLast())) {
+      return true;
+    }
+    return isSentEarlier
+        && (isOlder || Collections.disjoint(firstSorts, secondSorts))
+        && hasOneOrderedPath(destination, readings, 0);
+  }
+
+  private List<String> findHolders(Reading reading, String destination) {
+    return history
+        .getGraph(reading.revision())
+        .getHolderPaths(reading.recordClass())
+        .getOrDefault(destination, List.of(List.of()))
+        .getFirst();
+  }
+
+  /**
+   * Returns whether {@code readings} have one ingestor, and none of their revisions, or those until
+   * {@code lastRevision}, divides their meter between paths through and around a holding step.
+   */
+  private boolean hasOneOrderedPath(String destination, List<Reading> readings, long lastRevision) {
+    List<Integer> ingestorIndexes =
+        readings.stream().map(reading -> reading.recordClass().ingestorIndex()).distinct().toList();
+    List<RecordClass> classes =
+        StreamGraph.listClasses(ingestorIndexes, readings.getFirst().recordClass().meter());
+    var revisions = readings.stream().mapToLong(Reading::revision).summaryStatistics();
+    return ingestorIndexes.size() == 1
+        && LongStream.rangeClosed(revisions.getMin(), Math.max(revisions.getMax(), lastRevision))
+            .noneMatch(revision -> history.getGraph(revision).hasMixedPaths(classes, destination));
+  }
+
+  /** Returns whether a drain can have released {@code newer}, or made it late, before {@code older}. */
+  private boolean mayBeDrained(String sortName, Reading older, Reading newer) {
+    int sortIndex = Integer.parseInt(sortName.substring("sort".length()));
+    long minRevision =
+        history.getReadings(newer.recordClass().meter()).tailMap(newer.seconds()).values().stream()
+            .limit(StreamNode.LATENESS_SECONDS)
+            .mapToLong(Reading::revision)
+            .min()
+            .orElseThrow();
+    // The revision of a record says nothing about the changes of other ingestors.
+    return LongStream.rangeClosed(minRevision + 1, history.getLastRevision())
+        .filter(revision ->
+            revision <= older.revision()
+                || history.getGraph(revision).listIngestorIndexes().size() > 1)
+        .filter(revision ->
+            revision <= older.revision()
+                || !rules.editsFlow(revision, older.recordClass().ingestorIndex(), sortIndex))
+        .anyMatch(revision -> rules.mayDrain(revision, sortIndex));
+  }
+}

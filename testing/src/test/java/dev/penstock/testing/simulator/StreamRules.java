@@ -1,0 +1,115 @@
+package dev.penstock.testing.simulator;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The documented rules for what a change does to held records, computed without the planner. */
+final class StreamRules {
+  private final StreamHistory history;
+  private final Map<List<Number>, Boolean> requiredSplits = new HashMap<>();
+  private final Map<List<Number>, Boolean> editedIngestors = new HashMap<>();
+
+  StreamRules(StreamHistory history) {
+    this.history = history;
+  }
+
+  /** Returns whether the change of {@code revision} edits an ingestor's flow through a node. */
+  boolean editsFlow(long revision, int ingestorIndex, int nodeIndex) {
+    return !history
+        .getGraph(revision - 1)
+        .describeFlow(ingestorIndex, nodeIndex)
+        .equals(history.getGraph(revision).describeFlow(ingestorIndex, nodeIndex));
+  }
+
+  /** Returns whether the change of {@code revision} edits any flow of an ingestor. */
+  boolean editsIngestor(long revision, int ingestorIndex) {
+    return editedIngestors.computeIfAbsent(
+        List.of(revision, ingestorIndex), _ -> editsDownstream(revision, ingestorIndex, ingestorIndex));
+  }
+
+  /** Returns whether a change edits a flow of an ingestor behind {@code nodeIndex}. */
+  boolean editsDownstream(long revision, int ingestorIndex, int nodeIndex) {
+    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
+        .flatMap(graph -> graph.findDownstream(nodeIndex).stream())
+        .anyMatch(node -> editsFlow(revision, ingestorIndex, node.index()));
+  }
+
+  /** Returns whether no window may hold an ingestor's records from both sides of a change. */
+  boolean mustSplit(long revision, int ingestorIndex, int windowIndex) {
+    return requiredSplits.computeIfAbsent(
+        List.of(revision, ingestorIndex, windowIndex),
+        _ -> {
+          StreamGraph before = history.getGraph(revision - 1);
+          if (editsHolder(revision, windowIndex)) {
+            return true;
+          }
+          if (history.keepingRevisions.contains(revision)) {
+            return false;
+          }
+          return editsFlow(revision, ingestorIndex, windowIndex)
+              || (before.isUpstream(ingestorIndex, before.nodes.get(windowIndex))
+                  && changesDestinations(
+                      revision, windowIndex, before.findDestinations(ingestorIndex)));
+        });
+  }
+
+  /** Returns whether a change has any reason to split the windows of a junction. */
+  boolean maySplit(long revision, int windowIndex) {
+    Set<String> formerDestinations =
+        history.graphs.subList(0, (int) revision).stream()
+            .flatMap(graph -> graph.nodes.values().stream())
+            .flatMap(node -> node.listDestinations().stream())
+            .collect(Collectors.toSet());
+    return isInScope(revision, windowIndex)
+        || changesDestinations(revision, windowIndex, formerDestinations);
+  }
+
+  /** Returns whether a change edits a sort step, or has a stateful step behind it in scope. */
+  boolean mayDrain(long revision, int sortIndex) {
+    return editsHolder(revision, sortIndex)
+        || Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
+            .flatMap(graph ->
+                graph
+                    .findNodes(node ->
+                        node.index() == sortIndex
+                            ? node.logic().hasCounter()
+                            : node.isStateful() && graph.isUpstream(sortIndex, node))
+                    .stream())
+            .anyMatch(node ->
+                node.hasWindow()
+                    ? maySplit(revision, node.index())
+                    : isInScope(revision, node.index()));
+  }
+
+  /** The consumers of a split window are in scope too. */
+  private boolean isInScope(long revision, int nodeIndex) {
+    StreamGraph graph = history.getGraph(revision);
+    StreamNode node = graph.nodes.get(nodeIndex);
+    return node == null
+        || graph.listIngestorIndexes().stream()
+            .anyMatch(ingestorIndex -> editsFlow(revision, ingestorIndex, nodeIndex))
+        || graph.findNodes(StreamNode::hasWindow).stream()
+            .anyMatch(window ->
+                graph.isUpstream(window.index(), node) && maySplit(revision, window.index()));
+  }
+
+  private boolean editsHolder(long revision, int nodeIndex) {
+    StreamNode before = history.getGraph(revision - 1).nodes.get(nodeIndex);
+    StreamNode after = history.getGraph(revision).nodes.get(nodeIndex);
+    return before == null || after == null || before.logic().holder() != after.logic().holder();
+  }
+
+  /** Returns whether a destination leaves a window, or one of {@code formerDestinations} joins. */
+  private boolean changesDestinations(
+      long revision, int windowIndex, Set<String> formerDestinations) {
+    Set<String> before = history.getGraph(revision - 1).findDestinations(windowIndex);
+    Set<String> after = history.getGraph(revision).findDestinations(windowIndex);
+    return !after.containsAll(before)
+        || after.stream()
+            .anyMatch(name -> !before.contains(name) && formerDestinations.contains(name));
+  }
+}

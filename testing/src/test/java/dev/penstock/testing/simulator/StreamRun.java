@@ -1,0 +1,193 @@
+package dev.penstock.testing.simulator;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * One seed of a sequence of changes around sorts, windows and state, under load and faults. Every
+ * reading is punctual, and is recognizable in each output that contains it.
+ */
+final class StreamRun {
+  private static final int LOAD_MILLIS = 10_000;
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final Set<StreamFeature> features;
+  private final SimulatedCluster cluster;
+  private final FaultSchedule faults;
+  private final StreamEditGenerator generator;
+  private final StreamCluster clients;
+  private final long[] sentCountsByMeter = new long[StreamGraph.METER_COUNT];
+  private final int disorderMask;
+  private final int maxSendGapMillis;
+  private int runningClientCount;
+  private boolean isStopped;
+
+  private StreamRun(long seed) {
+    simulation = new Simulation(seed);
+    random = simulation.getRandom();
+    features = StreamFeature.pickFeatures(random);
+    cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
+    faults = new FaultSchedule(cluster);
+    faults.stepsClocks = !features.contains(StreamFeature.SHARED_KEYS);
+    generator = new StreamEditGenerator(random, cluster.dataServers, features);
+    clients = new StreamCluster(cluster, features, generator.createGraph());
+    disorderMask =
+        features.contains(StreamFeature.DISORDER) ? random.nextInt(1, StreamNode.LATENESS_SECONDS) : 0;
+    maxSendGapMillis = random.nextBoolean() ? 10 : 400;
+  }
+
+  /** Runs a seed, and throws an error that describes the run on any violation. */
+  static ClusterRun.Summary runSeed(long seed) {
+    StreamRun run = new StreamRun(seed);
+    try {
+      return run.runPhases();
+    } catch (RuntimeException | AssertionError e) {
+      if (Boolean.getBoolean("simulation.printOutputs")) {
+        run.clients.history.readings.forEach(System.out::println);
+        run.cluster.history.outputs.forEach(System.out::println);
+      }
+      throw new AssertionError(
+          "%s\nfeatures=%s\nfaults=%s\n%s"
+              .formatted(
+                  e instanceof AssertionError ? e.getMessage() : e,
+                  run.features,
+                  run.faults.getLog(),
+                  String.join("\n", run.clients.actionLog)),
+          e);
+    }
+  }
+
+  private ClusterRun.Summary runPhases() {
+    int ingestorCount = getGraph().listIngestorIndexes().size();
+    runningClientCount = ingestorCount + 1;
+    IntStream.range(0, ingestorCount).forEach(index -> scheduleRequest(index, ingestorCount));
+    int changeCount = 1 << random.nextInt(5);
+    scheduleChanges(changeCount, LOAD_MILLIS / changeCount);
+    if (features.contains(StreamFeature.PAUSES)) {
+      runningClientCount++;
+      schedulePause();
+    }
+    if (features.contains(StreamFeature.FAULTS)) {
+      runningClientCount++;
+      scheduleStall();
+      faults.start();
+    }
+    simulation.runFor(Duration.ofMillis(LOAD_MILLIS));
+    isStopped = true;
+    faults.heal();
+    simulation.runUntil(() -> runningClientCount == 0, StreamCluster.CONVERGENCE_TIMEOUT);
+    clients.releaseAndCheck();
+    return new ClusterRun.Summary(
+        simulation.getTraceHash(),
+        clients.history.readings.size(),
+        cluster.history.outputs.size(),
+        (int) clients.history.getLastRevision(),
+        faults.getLog().size());
+  }
+
+  /** A source has the meters that are congruent to its index, and one request in flight. */
+  private void scheduleRequest(int sourceIndex, int sourceCount) {
+    scheduleClient(
+        maxSendGapMillis,
+        () -> {
+          int ingestorIndex =
+              features.contains(StreamFeature.SHARED_KEYS) ? random.nextInt(sourceCount) : sourceIndex;
+          List<StreamCluster.Sample> samples = new ArrayList<>();
+          for (int count = random.nextInt(1, random.nextInt(10) == 0 ? 40 : 8); count > 0; count--) {
+            int meter =
+                sourceIndex + sourceCount * random.nextInt(StreamGraph.METER_COUNT / sourceCount);
+            if (samples.isEmpty()
+                || clients.getPartitionId(ingestorIndex, meter)
+                    == clients.getPartitionId(ingestorIndex, samples.getFirst().meter())) {
+              // The offset makes the permuted blocks span the boundaries of windows.
+              long seconds =
+                  (sentCountsByMeter[meter]++ ^ disorderMask) + StreamNode.LATENESS_SECONDS / 2;
+              samples.add(new StreamCluster.Sample(meter, seconds));
+            }
+          }
+          clients.sendSamples(
+              "source" + sourceIndex,
+              ingestorIndex,
+              samples,
+              () -> scheduleRequest(sourceIndex, sourceCount));
+        });
+  }
+
+  private void scheduleChanges(int changeCount, int maxGapMillis) {
+    if (changeCount == 0) {
+      runningClientCount--;
+      return;
+    }
+    List<StreamGraph> graphs = clients.history.graphs;
+    scheduleClient(
+        graphs.size() > 2 && random.nextInt(4) == 0 ? 20 : maxGapMillis,
+        () ->
+            clients.submitGraph(
+                generator.editGraph(graphs.subList(1, graphs.size())),
+                features.contains(StreamFeature.KEPT_WINDOWS) && random.nextBoolean(),
+                () -> scheduleChanges(changeCount - 1, maxGapMillis)));
+  }
+
+  private void schedulePause() {
+    scheduleClient(
+        3000,
+        () -> {
+          String nodeId = NodeSpec.getNodeId(pickNode().index());
+          setPaused(
+              nodeId,
+              true,
+              () -> scheduleWithin(3000, () -> setPaused(nodeId, false, this::schedulePause)));
+        });
+  }
+
+  private void setPaused(String nodeId, boolean isPaused, Runnable onDone) {
+    AdminCommand command = new AdminCommand.PauseEmitter(nodeId, isPaused);
+    SimulatedRepairs.runCommand(cluster, clients.logAction(command), command, _ -> onDone.run());
+  }
+
+  private void scheduleStall() {
+    scheduleClient(
+        1500,
+        () -> {
+          StreamNode node = pickNode();
+          if (node.isEmitter()) {
+            cluster.stalledDestinations.add(node.parameter());
+            scheduleWithin(3000, () -> cluster.stalledDestinations.remove(node.parameter()));
+          }
+          scheduleStall();
+        });
+  }
+
+  private StreamGraph getGraph() {
+    return clients.history.graphs.getLast();
+  }
+
+  private StreamNode pickNode() {
+    List<StreamNode> nodes = List.copyOf(getGraph().nodes.values());
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  /** Schedules the next action of a client, which ends instead if the load has stopped. */
+  private void scheduleClient(int maxDelayMillis, Runnable action) {
+    scheduleWithin(
+        maxDelayMillis,
+        () -> {
+          if (isStopped) {
+            runningClientCount--;
+          } else {
+            action.run();
+          }
+        });
+  }
+
+  private void scheduleWithin(int maxDelayMillis, Runnable action) {
+    simulation.schedule(Duration.ofMillis(random.nextInt(1, maxDelayMillis)), action);
+  }
+}

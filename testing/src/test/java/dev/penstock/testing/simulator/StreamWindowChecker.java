@@ -1,0 +1,85 @@
+package dev.penstock.testing.simulator;
+
+import dev.penstock.testing.simulator.StreamHistory.Reading;
+import dev.penstock.testing.simulator.StreamHistory.Row;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** Checks that windows are split only for a reason, and that {@code partial: false} is true. */
+final class StreamWindowChecker {
+  private final StreamHistory history;
+  private final StreamRules rules;
+  private final Map<String, String> violations;
+
+  StreamWindowChecker(StreamHistory history, StreamRules rules, Map<String, String> violations) {
+    this.history = history;
+    this.rules = rules;
+    this.violations = violations;
+  }
+
+  /** Checks the rows of one meter at one destination. */
+  void checkRows(List<Row> rows) {
+    Map<Reading, Row> rowsByReading = new HashMap<>();
+    rows.forEach(row -> row.readings().forEach(reading -> rowsByReading.put(reading, row)));
+    for (Row row : rows) {
+      StreamNode window = history.getGraph(row.output().revision()).nodes.get(row.windowIndex());
+      if (window == null || !window.hasWindow()) {
+        continue;
+      }
+      if (!row.isLate()) {
+        checkWindow(row, window, rowsByReading);
+      } else if (!mayBeLate(row, window)) {
+        violations.putIfAbsent("P5: a punctual record is late", row.toString());
+      }
+    }
+  }
+
+  private void checkWindow(Row row, StreamNode window, Map<Reading, Row> rowsByReading) {
+    long revision = row.output().revision();
+    Collection<Reading> interval =
+        history.getInterval(
+            row.getMeter(), row.readings().getFirst().seconds(), window.logic().holder().seconds);
+    if (!interval.containsAll(row.readings())) {
+      violations.putIfAbsent("P5: a window mixes intervals", row.toString());
+    }
+    for (Reading reading : interval) {
+      if (row.readings().contains(reading)) {
+        continue;
+      }
+      Row other = rowsByReading.get(reading);
+      if (row.output().fields().get("isPartial").equals(false)
+          && history
+              .getGraph(revision)
+              .getHolderPaths(reading.recordClass())
+              .containsKey(window.getHolderName())
+          // A kept window lacks the readings that the earlier logic has dropped.
+          && (other != null
+              || history.keepingRevisions.stream()
+                  .noneMatch(kept -> kept > reading.revision() && kept <= revision))
+          && !((other == null || other.isLate()) && mayBeLate(row, window))) {
+        violations.putIfAbsent("P5: a window with partial=false lacks a reading", row + " lacks " + reading);
+      }
+      if (other != null
+          && !other.isLate()
+          && other.windowIndex() == row.windowIndex()
+          && other.output().revision() >= revision
+          && !history.features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)
+          && LongStream.rangeClosed(revision + 1, other.output().revision())
+              .noneMatch(next -> rules.maySplit(next, row.windowIndex()))) {
+        violations.putIfAbsent("P10: a window is split without a reason", row + " and " + other);
+      }
+    }
+  }
+
+  /** A record can be late if others of its meter reach a window through other holding steps. */
+  private boolean mayBeLate(Row row, StreamNode window) {
+    return history.graphs.stream()
+        .anyMatch(graph ->
+            graph.hasMixedPaths(
+                StreamGraph.listClasses(graph.listIngestorIndexes(), row.getMeter()),
+                window.getHolderName()));
+  }
+}
