@@ -2,7 +2,6 @@ package dev.penstock.testing.simulator;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
-import dev.penstock.control.api.ChangeView;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -11,7 +10,6 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions.AppendRequest;
-import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
@@ -179,7 +177,8 @@ final class SharedKeyRun {
     AppendRequest request =
         new AppendRequest(partitionId, "source", sequence, -1, 0, Batch.fromRows(SCHEMA, rows));
     long sendNanos = simulation.getNowNanos();
-    cluster.appendUntilAccepted(request,
+    cluster.appendUntilAccepted(
+        request,
         receipt -> {
           for (int row = 0; row < rows.size(); row++) {
             checker.addInput(

@@ -1,10 +1,8 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
-import dev.penstock.engine.api.Partitions.AppendRequest;
-import dev.penstock.engine.api.Partitions.AppendResult;
-import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.protocol.AgentMessage;
@@ -15,6 +13,8 @@ import dev.penstock.engine.InspectorClient;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Planner;
 import dev.penstock.log.LogConfig;
 import dev.penstock.log.ReplicaManager;

@@ -89,7 +89,8 @@ final class StreamChecker {
     Reading reading = row.readings().getFirst();
     if (!RunChecker.removeSuffix(row.output().id()).equals(reading.id())
         || row.output().revision() != reading.revision()) {
-      violations.computeIfAbsent("P4: id or revision is not the receipt's", _ -> reading + " in " + row);
+      violations.computeIfAbsent(
+          "P4: id or revision is not the receipt's", _ -> reading + " in " + row);
     }
     if (history.features.contains(StreamFeature.SCHEMA_EDITS)) {
       Map<String, Object> expected = new HashMap<>();
@@ -98,7 +99,9 @@ final class StreamChecker {
           .results()
           .forEach(tag -> expected.put("f" + tag.group(), reading.seconds()));
       Map<String, Object> actual = new HashMap<>(row.output().fields());
-      actual.entrySet().removeIf(field -> !field.getKey().startsWith("f") || field.getValue() == null);
+      actual
+          .entrySet()
+          .removeIf(field -> !field.getKey().startsWith("f") || field.getValue() == null);
       if (!expected.equals(actual)) {
         violations.computeIfAbsent("P5: fields of another revision", _ -> actual + " in " + row);
       }
@@ -176,25 +179,31 @@ final class StreamChecker {
     return history.getGraph(reading.revision()).getHolderPaths(reading.recordClass()).keySet();
   }
 
-  /** A kept window goes to the destinations of its emission, which {@link StreamEvaluator} checks. */
+  /**
+   * A kept window goes to the destinations of its emission, which {@link StreamEvaluator} checks.
+   */
   private boolean mayBeKept(Reading reading) {
     return history.keepingRevisions.stream().anyMatch(revision -> revision > reading.revision())
         && listDestinations(reading).stream().anyMatch(name -> name.startsWith("window"));
   }
 
-  /** A window passes the filters and routes of its emission, which {@link StreamEvaluator} checks. */
+  /**
+   * A window passes the filters and routes of its emission, which {@link StreamEvaluator} checks.
+   */
   private boolean mayBeDeselected(Reading reading, String destination) {
     return history.features.contains(StreamFeature.WINDOW_SELECTION)
         && history.graphs.stream()
             .skip(reading.revision())
-            .anyMatch(graph -> !graph.getHolderPaths(reading.recordClass()).containsKey(destination));
+            .anyMatch(
+                graph -> !graph.getHolderPaths(reading.recordClass()).containsKey(destination));
   }
 
   private void checkRevisions() {
     Map<Reading, List<Row>> rowsByReading = new HashMap<>();
     for (Row row : rows) {
       row.readings()
-          .forEach(reading -> rowsByReading.computeIfAbsent(reading, _ -> new ArrayList<>()).add(row));
+          .forEach(
+              reading -> rowsByReading.computeIfAbsent(reading, _ -> new ArrayList<>()).add(row));
     }
     StreamEvaluator evaluator = new StreamEvaluator(history, rules);
     for (Reading reading : history.readings) {
@@ -204,7 +213,8 @@ final class StreamChecker {
         return;
       }
       if (LongStream.rangeClosed(reading.revision() + 1, reading.minRevision())
-          .anyMatch(revision -> rules.editsIngestor(revision, reading.recordClass().ingestorIndex()))) {
+          .anyMatch(
+              revision -> rules.editsIngestor(revision, reading.recordClass().ingestorIndex()))) {
         violations.putIfAbsent("P2: a reading lacks an active change", reading.toString());
       }
     }

@@ -45,8 +45,8 @@ final class StreamCluster {
           new Field("path", FieldType.STRING, false),
           new Field("isPartial", FieldType.BOOL, false));
 
-  /** Each holding step on a path can need a heartbeat interval of 1 min to find its keys idle. */
-  private static final Duration RELEASE_TIMEOUT = Duration.ofMinutes(5);
+  /** The longest time without an output. Idle keys are found at heartbeats, 1 min apart. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(130);
 
   final StreamHistory history;
 
@@ -86,7 +86,8 @@ final class StreamCluster {
         operations.add(
             node == null
                 ? Operation.delete(NodeSpec.getNodeId(index))
-                : Operation.put(NodeSpec.getNodeId(index), node.toDefinitionJson(history.features))));
+                : Operation.put(
+                    NodeSpec.getNodeId(index), node.toDefinitionJson(history.features))));
     if (keepsWindows) {
       operations.add(new Operation.KeepWindows());
       history.keepingRevisions.add(revision);
@@ -110,7 +111,8 @@ final class StreamCluster {
 
   long getPartitionId(int ingestorIndex, int meter) {
     NodePlacement ingestor = ingestors.get(ingestorIndex);
-    Batch keys = Batch.fromRows(Schema.of(SCHEMA.getField(0)), List.of(List.<Object>of("k" + meter)));
+    Batch keys =
+        Batch.fromRows(Schema.of(SCHEMA.getField(0)), List.of(List.<Object>of("k" + meter)));
     return ingestor.nodeKey()
         + Keys.selectPartition(keys.columns().getFirst(), 0, ingestor.instances().size());
   }
@@ -158,22 +160,24 @@ final class StreamCluster {
    * final change could hide a withheld record by releasing it.
    */
   void releaseAndCheck() {
-    long deadlineNanos = simulation.getNowNanos() + RELEASE_TIMEOUT.toNanos();
+    List<RunHistory.Output> outputs = cluster.history.outputs;
+    Map<String, String> violations = new HashMap<>();
+    int checkedCount = -1;
+    long deadlineNanos = 0;
     simulation.runFor(Duration.ofSeconds(2));
-    Map<String, String> violations;
-    Duration interval = Duration.ofSeconds(1);
     do {
-      simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(30)));
-      interval = interval.plusSeconds(2);
-      simulation.runFor(interval);
-      violations = StreamChecker.findViolations(history, cluster.history.outputs);
-      for (ChangeView change :
-          cluster.await(member -> member.control().getHistory(Long.MAX_VALUE, 1000))) {
-        if (change.state() != ChangeView.State.RETIRED) {
-          violations.put("A change does not retire", "revision=" + change.revision());
-        }
+      simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(25)));
+      simulation.runFor(Duration.ofSeconds(5));
+      if (outputs.size() > checkedCount) {
+        checkedCount = outputs.size();
+        deadlineNanos = simulation.getNowNanos() + RELEASE_TIMEOUT.toNanos();
+        violations = StreamChecker.findViolations(history, outputs);
       }
-    } while (!violations.isEmpty() && simulation.getNowNanos() < deadlineNanos);
+    } while ((!violations.isEmpty() || !listUnretiredRevisions().isEmpty())
+        && simulation.getNowNanos() < deadlineNanos);
+    for (long revision : listUnretiredRevisions()) {
+      violations.put("A change does not retire", "revision=" + revision);
+    }
     for (String nodeId : listJunctionIds()) {
       for (RecordFailure letter : cluster.readDeadLetters(nodeId)) {
         violations.putIfAbsent("P1: a punctual record is a dead letter", nodeId + " has " + letter);
@@ -186,6 +190,13 @@ final class StreamCluster {
               .map(String::valueOf)
               .collect(Collectors.joining("\n")));
     }
+  }
+
+  private List<Long> listUnretiredRevisions() {
+    return cluster.await(member -> member.control().getHistory(Long.MAX_VALUE, 1000)).stream()
+        .filter(change -> change.state() != ChangeView.State.RETIRED)
+        .map(ChangeView::revision)
+        .toList();
   }
 
   private List<String> listJunctionIds() {

@@ -118,7 +118,8 @@ final class StreamEditGenerator {
               logic ->
                   features.contains(StreamFeature.COUNTERS) && random.nextBoolean()
                       ? logic.withCounter(!logic.hasCounter())
-                      : logic.withHolder(logic.holder() == Holder.NONE ? pickHolder() : Holder.NONE));
+                      : logic.withHolder(
+                          logic.holder() == Holder.NONE ? pickHolder() : Holder.NONE));
       case 4 ->
           editLogic(
               StreamNode::isJunction,

@@ -92,8 +92,8 @@ final class StreamGraph {
   /** Returns whether {@code classes} reach {@code destination} through different holding steps. */
   boolean hasMixedPaths(List<RecordClass> classes, String destination) {
     return classes.stream()
-            .flatMap(records ->
-                getHolderPaths(records).getOrDefault(destination, List.of()).stream())
+            .flatMap(
+                records -> getHolderPaths(records).getOrDefault(destination, List.of()).stream())
             .distinct()
             .count()
         > 1;

@@ -16,7 +16,8 @@ final class StreamOrderChecker {
   private final Map<String, String> violations;
 
   /** A row, and the ranges of its readings. */
-  private record Span(Row row, long minSeconds, long maxSeconds, int minSendIndex, int maxSendIndex) {
+  private record Span(
+      Row row, long minSeconds, long maxSeconds, int minSendIndex, int maxSendIndex) {
     static Span of(Row row) {
       var sendIndexes = row.readings().stream().mapToInt(Reading::sendIndex).summaryStatistics();
       return new Span(
@@ -106,7 +107,9 @@ final class StreamOrderChecker {
             .noneMatch(revision -> history.getGraph(revision).hasMixedPaths(classes, destination));
   }
 
-  /** Returns whether a drain can have released {@code newer}, or made it late, before {@code older}. */
+  /**
+   * Returns whether a drain can have released {@code newer}, or made it late, before {@code older}.
+   */
   private boolean mayBeDrained(String sortName, Reading older, Reading newer) {
     int sortIndex = Integer.parseInt(sortName.substring("sort".length()));
     long minRevision =

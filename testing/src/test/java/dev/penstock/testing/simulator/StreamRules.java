@@ -4,14 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The documented rules for what a change does to held records, computed without the planner. */
 final class StreamRules {
   private final StreamHistory history;
-  private final Map<List<Number>, Boolean> requiredSplits = new HashMap<>();
-  private final Map<List<Number>, Boolean> editedIngestors = new HashMap<>();
+  private final Map<List<Object>, Boolean> answersByQuery = new HashMap<>();
 
   StreamRules(StreamHistory history) {
     this.history = history;
@@ -19,30 +19,29 @@ final class StreamRules {
 
   /** Returns whether the change of {@code revision} edits an ingestor's flow through a node. */
   boolean editsFlow(long revision, int ingestorIndex, int nodeIndex) {
-    return !history
-        .getGraph(revision - 1)
-        .describeFlow(ingestorIndex, nodeIndex)
-        .equals(history.getGraph(revision).describeFlow(ingestorIndex, nodeIndex));
+    return memoizeAnswer(
+        List.of("editsFlow", revision, ingestorIndex, nodeIndex),
+        () ->
+            !history
+                .getGraph(revision - 1)
+                .describeFlow(ingestorIndex, nodeIndex)
+                .equals(history.getGraph(revision).describeFlow(ingestorIndex, nodeIndex)));
   }
 
   /** Returns whether the change of {@code revision} edits any flow of an ingestor. */
   boolean editsIngestor(long revision, int ingestorIndex) {
-    return editedIngestors.computeIfAbsent(
-        List.of(revision, ingestorIndex), _ -> editsDownstream(revision, ingestorIndex, ingestorIndex));
-  }
-
-  /** Returns whether a change edits a flow of an ingestor behind {@code nodeIndex}. */
-  boolean editsDownstream(long revision, int ingestorIndex, int nodeIndex) {
-    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
-        .flatMap(graph -> graph.findDownstream(nodeIndex).stream())
-        .anyMatch(node -> editsFlow(revision, ingestorIndex, node.index()));
+    return memoizeAnswer(
+        List.of("editsIngestor", revision, ingestorIndex),
+        () ->
+            history.getGraph(revision).findEdits(history.getGraph(revision - 1)).keySet().stream()
+                .anyMatch(nodeIndex -> editsFlow(revision, ingestorIndex, nodeIndex)));
   }
 
   /** Returns whether no window may hold an ingestor's records from both sides of a change. */
   boolean mustSplit(long revision, int ingestorIndex, int windowIndex) {
-    return requiredSplits.computeIfAbsent(
-        List.of(revision, ingestorIndex, windowIndex),
-        _ -> {
+    return memoizeAnswer(
+        List.of("mustSplit", revision, ingestorIndex, windowIndex),
+        () -> {
           StreamGraph before = history.getGraph(revision - 1);
           if (editsHolder(revision, windowIndex)) {
             return true;
@@ -70,6 +69,11 @@ final class StreamRules {
 
   /** Returns whether a change edits a sort step, or has a stateful step behind it in scope. */
   boolean mayDrain(long revision, int sortIndex) {
+    return memoizeAnswer(
+        List.of("mayDrain", revision, sortIndex), () -> hasDrainReason(revision, sortIndex));
+  }
+
+  private boolean hasDrainReason(long revision, int sortIndex) {
     return editsHolder(revision, sortIndex)
         || Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
             .flatMap(graph ->
@@ -111,5 +115,15 @@ final class StreamRules {
     return !after.containsAll(before)
         || after.stream()
             .anyMatch(name -> !before.contains(name) && formerDestinations.contains(name));
+  }
+
+  private boolean memoizeAnswer(List<Object> query, BooleanSupplier computation) {
+    // A computation can add other answers, which computeIfAbsent forbids.
+    Boolean answer = answersByQuery.get(query);
+    if (answer == null) {
+      answer = computation.getAsBoolean();
+      answersByQuery.put(query, answer);
+    }
+    return answer;
   }
 }

@@ -39,7 +39,9 @@ final class StreamRun {
     generator = new StreamEditGenerator(random, cluster.dataServers, features);
     clients = new StreamCluster(cluster, features, generator.createGraph());
     disorderMask =
-        features.contains(StreamFeature.DISORDER) ? random.nextInt(1, StreamNode.LATENESS_SECONDS) : 0;
+        features.contains(StreamFeature.DISORDER)
+            ? random.nextInt(1, StreamNode.LATENESS_SECONDS)
+            : 0;
     maxSendGapMillis = random.nextBoolean() ? 10 : 400;
   }
 
@@ -98,9 +100,13 @@ final class StreamRun {
         maxSendGapMillis,
         () -> {
           int ingestorIndex =
-              features.contains(StreamFeature.SHARED_KEYS) ? random.nextInt(sourceCount) : sourceIndex;
+              features.contains(StreamFeature.SHARED_KEYS)
+                  ? random.nextInt(sourceCount)
+                  : sourceIndex;
           List<StreamCluster.Sample> samples = new ArrayList<>();
-          for (int count = random.nextInt(1, random.nextInt(10) == 0 ? 40 : 8); count > 0; count--) {
+          for (int count = random.nextInt(1, random.nextInt(10) == 0 ? 40 : 8);
+              count > 0;
+              count--) {
             int meter =
                 sourceIndex + sourceCount * random.nextInt(StreamGraph.METER_COUNT / sourceCount);
             if (samples.isEmpty()

@@ -60,7 +60,8 @@ final class StreamWindowChecker {
               || history.keepingRevisions.stream()
                   .noneMatch(kept -> kept > reading.revision() && kept <= revision))
           && !((other == null || other.isLate()) && mayBeLate(row, window))) {
-        violations.putIfAbsent("P5: a window with partial=false lacks a reading", row + " lacks " + reading);
+        violations.putIfAbsent(
+            "P5: a window with partial=false lacks a reading", row + " lacks " + reading);
       }
       if (other != null
           && !other.isLate()
