@@ -17,12 +17,15 @@ import zipfile
 from collections import defaultdict
 from pathlib import Path
 
+import held_scenario
+
 # The archive records addresses. On this host they cannot name the servers of other tests.
 HOST = "127.0.0.2"
 KEYS = ["a", "b", "c", "d"]
 READING_COUNT = 10
 BULK_REQUEST_COUNT = 32
 SNAPSHOT_INTERVAL = 4096
+DELIVERY_SECONDS = 45
 EMITTER_INPUTS = ["in", "totals", "windows", "buffer", "bulk"]
 # The maximum duration, so the stored state expires ten years after it is written.
 MAX_DURATION = "3650d"
@@ -80,7 +83,7 @@ class Cluster:
     def wait_until_drained(self, names):
         deadline = time.monotonic() + 60
         for name in names:
-            while (node := self.call_api("/v1/nodes/stored." + name))["backlogRecords"] or not node["backlogComplete"]:
+            while (node := self.call_api("/v1/nodes/" + name))["backlogRecords"] or not node["backlogComplete"]:
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"The backlog of node={name} remains")
                 time.sleep(0.1)
@@ -152,28 +155,49 @@ def fill_cluster(cluster):
     expected["changes"].append(cluster.apply_change("move-totals", {"totals-out": moved["totals-out"]}))
     cluster.run_command("backlog", "redirect", "stored.totals-out")
     # Otherwise the test would compute the keyed state instead of reading it.
-    cluster.wait_until_drained(["totals", "windows", "checked", "buffer"])
+    cluster.wait_until_drained("stored." + name for name in ["totals", "windows", "checked", "buffer"])
+    held_scenario.fill_cluster(cluster)
     expected["deadLetters"] = cluster.call_api("/v1/dead-letters?node=stored.checked")["records"]
     expected["graph"] = cluster.call_api("/v1/graph")
     return expected
 
 
 def collect_backlogs(cluster):
-    """Returns the rows that each emitter delivers, without their padding."""
+    """Returns the rows that each emitter delivers."""
     sink = http.server.ThreadingHTTPServer(("127.0.0.1", 0), SinkHandler)
     threading.Thread(target=sink.serve_forever, daemon=True).start()
     cluster.apply_change("redirect", build_emitters(f"http://127.0.0.1:{sink.server_port}"))
     for name in EMITTER_INPUTS:
         cluster.run_command("backlog", "redirect", f"stored.{name}-out")
         cluster.run_command("resume", f"stored.{name}-out")
-    cluster.wait_until_drained(name + "-out" for name in EMITTER_INPUTS)
-    return {
+    cluster.wait_until_drained(f"stored.{name}-out" for name in EMITTER_INPUTS)
+    return take_rows()
+
+
+def take_rows():
+    """Returns and forgets the rows that each path has received, without their padding."""
+    rows_by_path = {
         name: [
             {field: value for field, value in json.loads(line).items() if field != "padding"}
             for line in b"".join(bodies).splitlines()
         ]
         for name, bodies in bodies_by_path.items()
     }
+    bodies_by_path.clear()
+    return rows_by_path
+
+
+def collect_held_rows(cluster):
+    """Returns the rows that the stored logs hold, and those that follow from further requests."""
+    sink = http.server.ThreadingHTTPServer(held_scenario.SINK_ADDRESS, SinkHandler)
+    threading.Thread(target=sink.serve_forever, daemon=True).start()
+    # The emitters behind a paused junction keep a backlog, so no count says when the others have finished.
+    time.sleep(DELIVERY_SECONDS)
+    stored_rows = take_rows()
+    requests = held_scenario.list_continuation_requests()
+    held_scenario.send_requests(cluster, requests)
+    time.sleep(DELIVERY_SECONDS)
+    return {"storedRows": stored_rows, "requests": requests, "laterRows": take_rows()}
 
 
 def main():
@@ -189,6 +213,7 @@ def main():
                     archive.write(file, file.relative_to(Path(directory, "data")))
             cluster.run_local("start")
             expected["backlogs"] = collect_backlogs(cluster)
+            expected["held"] = collect_held_rows(cluster)
             archive.writestr("expected.json", json.dumps(expected, indent=1))
         finally:
             cluster.run_local("stop")

@@ -124,10 +124,6 @@ final class ChangeCoordinator {
     return Hashes.computeSha256(version1Bytes == null ? codec.encode(content) : version1Bytes);
   }
 
-  List<PlannedEdit> listProposedEdits() {
-    return pipeline.listEdits();
-  }
-
   void handlePrepared(Report.Prepared report) {
     for (ChangeAttempt attempt : attempts.values()) {
       if (attempt.preparation.completeRequest(report.preparationId())) {
@@ -330,10 +326,11 @@ final class ChangeCoordinator {
             true,
             true,
             true);
-    context.propose(
+    context.proposer.proposeCommand(
         plan.sourceEdits().isEmpty()
             ? commit
             : new Command.CommitSourceChange(commit, plan.sourceEdits()),
+        List.of(new PlannedEdit(plan.baseGraph(), plan.delta(), plan.graph(), plan.edit())),
         () -> {
           ChangeRecord change = state.getHistory().find(view.id());
           pipeline.removeProposal(

@@ -1,7 +1,6 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.state.ControlState;
-import dev.penstock.control.state.PlannedEdit;
 import dev.penstock.graph.GraphDelta;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -97,12 +96,6 @@ final class CommitPipeline {
   /** Adds the ids of the nodes that the proposals lock to {@code nodeIds}. */
   void collectLocks(Set<String> nodeIds) {
     proposals.forEach(plan -> nodeIds.addAll(plan.edit().lockedNodeIds()));
-  }
-
-  List<PlannedEdit> listEdits() {
-    return proposals.stream()
-        .map(plan -> new PlannedEdit(plan.baseGraph(), plan.delta(), plan.graph(), plan.edit()))
-        .toList();
   }
 
   void addProposal(ChangePlanner.Planned plan) {

@@ -6,11 +6,13 @@ import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.CommandApplier;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.Decision;
+import dev.penstock.control.state.DecisionApplier;
 import dev.penstock.control.state.FirstReleaseReplay;
 import dev.penstock.control.state.LogEntry;
-import dev.penstock.control.state.StateDelta;
 import dev.penstock.control.state.StorageFormat;
 import dev.penstock.control.state.StoredSnapshot;
+import dev.penstock.control.state.TableUpdate;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Network;
@@ -58,22 +60,25 @@ public final class Controller implements Consensus.StateMachine {
 
   @Override
   public void apply(long index, byte[] command) {
-    LogEntry entry = StorageFormat.decode(LogEntry.class, command);
-    ControlState previous = state;
-    state = replay.selectState(state, entry.command());
-    state.getAppliedEntries().addEntry(entry);
-    StateDelta delta =
-        CommandApplier.applyCommand(
-            state, entry.command(), leader == null ? List.of() : leader.listProposedEdits());
-    checkFeatureLevel();
-    if (!delta.nodeKeys().isEmpty()) {
+    if (command[0] != Decision.VERSION) {
+      LogEntry entry = StorageFormat.decode(LogEntry.class, command);
+      state = replay.selectState(state, entry.command());
+      state.getAppliedEntries().addEntry(entry.term(), entry.sequence());
+      CommandApplier.applyCommand(state, entry.command());
       holderAges.observeHolders(state);
+      return;
     }
-    if (leader != null && !state.equals(previous)) {
-      // No server has had a slice yet, since this is the first registration of the term.
-      onLeaderChanged(environment.localName(), leaderTerm);
-    } else if (leader != null) {
-      leader.handleApplied(entry, delta);
+    Decision decision = Decision.decode(command);
+    if (leader == null || !leader.applyOwnDecision(decision)) {
+      boolean hasEffect = DecisionApplier.applyDecision(state, decision, List.of());
+      if (hasEffect && leader != null) {
+        // The leader's managers have missed the change, and must read the state again.
+        onLeaderChanged(environment.localName(), leaderTerm);
+      }
+    }
+    checkFeatureLevel();
+    if (decision.updates().stream().anyMatch(TableUpdate.SetReceiptHolder.class::isInstance)) {
+      holderAges.observeHolders(state);
     }
   }
 

@@ -2,16 +2,14 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.state.Command;
+import dev.penstock.control.state.Decision;
 import dev.penstock.control.state.FlowId;
-import dev.penstock.control.state.LogEntry;
 import dev.penstock.control.state.PendingRecord;
-import dev.penstock.control.state.PlannedEdit;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.log.LogStatus;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Report;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,11 +96,16 @@ final class Leader {
     detector.handleReset(server, cause);
   }
 
-  List<PlannedEdit> listProposedEdits() {
-    return changes.listProposedEdits();
+  /** Applies {@code decision} and returns true if this leader has proposed it. */
+  boolean applyOwnDecision(Decision decision) {
+    if (!context.proposer.hasProposed(decision)) {
+      return false;
+    }
+    context.proposer.applyProposal(decision.sequence(), this::handleDelta);
+    return true;
   }
 
-  void handleApplied(LogEntry entry, StateDelta delta) {
+  private void handleDelta(StateDelta delta) {
     statuses.handleDelta(delta);
     costs.handleDelta(delta);
 
@@ -116,7 +119,6 @@ final class Leader {
     delta.assignmentIds().forEach(reconciler::checkAssignment);
     holds.handleReassignment();
     changes.scheduleAdvance(!delta.assignmentIds().isEmpty());
-    context.completeProposal(entry.term(), entry.sequence());
   }
 
   private void handleReport(Report report) {

@@ -2,26 +2,20 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
-import dev.penstock.control.state.LogEntry;
-import dev.penstock.control.state.StorageFormat;
 import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Worker;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One term's access to time, consensus and workers. No callback runs after the term has ended. */
 final class LeaderContext {
-  private static final long UNKNOWN_OUTCOME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   final Environment environment;
   final ControlState state;
   final long term;
+  final DecisionProposer proposer;
 
-  private final Map<Long, Runnable> proposals = new HashMap<>();
-  private long nextSequence;
   private boolean closed;
 
   LeaderContext(Environment environment, ControlState state, long term) {
@@ -29,7 +23,7 @@ final class LeaderContext {
     this.state = state;
     this.term = term;
 
-    this.nextSequence = generateId();
+    proposer = new DecisionProposer(this);
   }
 
   long getNowNanos() {
@@ -78,20 +72,7 @@ final class LeaderContext {
    * and reads the state to find out whether it had an effect.
    */
   void propose(Command command, Runnable onDone) {
-    long sequence = nextSequence++;
-    proposals.put(sequence, onDone);
-    environment
-        .consensus()
-        .propose(
-            StorageFormat.encode(LogEntry.class, new LogEntry(term, sequence, command)),
-            () -> schedule(UNKNOWN_OUTCOME_DELAY_NANOS, () -> completeProposal(term, sequence)));
-  }
-
-  void completeProposal(long entryTerm, long sequence) {
-    Runnable onDone = entryTerm == term ? proposals.remove(sequence) : null;
-    if (onDone != null) {
-      onDone.run();
-    }
+    proposer.proposeCommand(command, List.of(), onDone);
   }
 
   void confirmLeadership(Consumer<Boolean> callback) {

@@ -7,15 +7,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens and the audit records. */
 public final class AccessTable {
   private static final int MAX_AUDIT_RECORD_COUNT = 100_000;
 
+  private final UpdateRecorder recorder;
   private final LinkedHashMap<Long, AuditRecord> auditRecordsByCommandId = new LinkedHashMap<>();
   private Map<String, Token> tokensByHash = Map.of();
+
+  AccessTable(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
 
   /** Returns an immutable map. */
   public Map<String, Token> getTokensByHash() {
@@ -49,15 +53,30 @@ public final class AccessTable {
   }
 
   void addAuditRecord(long commandId, AuditRecord record) {
+    recorder.recordUpdate(() -> new TableUpdate.AddAuditRecord(commandId, record));
     auditRecordsByCommandId.put(commandId, record);
     if (auditRecordsByCommandId.size() > MAX_AUDIT_RECORD_COUNT) {
       auditRecordsByCommandId.pollFirstEntry();
     }
   }
 
-  void editTokens(Consumer<Map<String, Token>> edit) {
+  void revokeToken(String name) {
+    tokensByHash.forEach((secretHash, token) -> {
+      if (token.name().equals(name)) {
+        setToken(secretHash, null);
+      }
+    });
+  }
+
+  /** Stores {@code token}, or removes {@code secretHash} for null. */
+  void setToken(String secretHash, @Nullable Token token) {
+    recorder.recordUpdate(() -> new TableUpdate.SetToken(secretHash, token));
     Map<String, Token> tokens = new TreeMap<>(tokensByHash);
-    edit.accept(tokens);
+    tokens.compute(secretHash, (_, _) -> token);
+    restoreTokens(tokens);
+  }
+
+  void restoreTokens(Map<String, Token> tokens) {
     tokensByHash = Collections.unmodifiableMap(tokens);
   }
 }

@@ -13,10 +13,10 @@ public final class AppliedEntries {
 
   final TreeMap<Long, SequenceRange> rangesByTerm = new TreeMap<>();
 
-  public void addEntry(LogEntry entry) {
+  public void addEntry(long term, long sequence) {
     rangesByTerm.merge(
-        entry.term(),
-        new SequenceRange(entry.sequence(), entry.sequence()),
+        term,
+        new SequenceRange(sequence, sequence),
         (known, added) ->
             new SequenceRange(
                 Math.min(known.first, added.first), Math.max(known.last, added.last)));

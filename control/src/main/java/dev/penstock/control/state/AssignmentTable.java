@@ -12,11 +12,16 @@ import org.jspecify.annotations.Nullable;
  * The assignments, with the indexes that keep placement and failover proportional to their work.
  */
 public final class AssignmentTable {
+  private final UpdateRecorder recorder;
   private final Map<Long, Assignment> byId = new LinkedHashMap<>();
   private final SetIndex<String, Long> idsByPrimary = new SetIndex<>();
   private final SetIndex<String, Long> idsByMember = new SetIndex<>();
   private final SetIndex<String, Long> idsByLearner = new SetIndex<>();
   private final SetIndex<Long, Long> idsByAnchor = new SetIndex<>();
+
+  AssignmentTable(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
 
   public @Nullable Assignment find(long id) {
     return byId.get(id);
@@ -49,6 +54,7 @@ public final class AssignmentTable {
 
   /** Stores {@code assignment} under {@code id}, or removes that id for null. */
   void put(long id, @Nullable Assignment assignment) {
+    recorder.recordUpdate(() -> new TableUpdate.SetAssignment(id, assignment));
     Assignment previous = assignment == null ? byId.remove(id) : byId.put(id, assignment);
     if (previous != null) {
       updateIndexes(previous, false);

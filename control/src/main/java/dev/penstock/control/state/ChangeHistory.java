@@ -39,12 +39,17 @@ public final class ChangeHistory {
   private static final int MAX_GATE_COUNT = 1024;
 
   final ExpiredChangeIds expiredIds = new ExpiredChangeIds();
+  private final UpdateRecorder recorder;
   private final NavigableMap<Long, ChangeRecord> committed = new TreeMap<>();
   private final Map<String, Long> revisionsById = new HashMap<>();
   private final LinkedHashMap<String, ChangeRecord> refusedById = new LinkedHashMap<>();
   private final NavigableMap<Long, List<Report.GatePassed>> gateTimes = new TreeMap<>();
   private long committedSize;
   private long refusedSize;
+
+  ChangeHistory(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
 
   /** Returns the current revision, which is 0 before the first change. */
   public long getRevision() {
@@ -233,6 +238,7 @@ public final class ChangeHistory {
   }
 
   void add(ChangeRecord change) {
+    recorder.recordUpdate(() -> new TableUpdate.AddChange(change));
     if (change.view().state() == ChangeView.State.REFUSED) {
       addRefused(change);
     } else {
@@ -241,6 +247,7 @@ public final class ChangeHistory {
   }
 
   void markActive(long revision, long epochNanos) {
+    recorder.recordUpdate(() -> new TableUpdate.MarkActive(revision, epochNanos));
     committed.computeIfPresent(
         revision,
         (_, change) ->
@@ -249,6 +256,7 @@ public final class ChangeHistory {
   }
 
   void addGateTime(Report.GatePassed gate) {
+    recorder.recordUpdate(() -> new TableUpdate.AddGateTime(gate));
     ChangeRecord change = committed.get(gate.revision());
     if (change == null) {
       return;

@@ -8,7 +8,7 @@ import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.List;
 import java.util.Map;
 
-/** An entry of the consensus log. Applying one never fails: a stale part has no effect. */
+/** What the leader turns into a {@link Decision}. That never fails: a stale part has no effect. */
 public sealed interface Command {
   /**
    * Admits an incarnation, or marks the registered one as up again.

@@ -8,15 +8,16 @@ import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Objects;
 
-/** Applies one committed command to the state. Deterministic. */
+/** Decides the effect of one command, and writes it to the leader's {@link SpeculativeState}. */
 public final class CommandApplier {
   private final ControlState state;
-  private final StateDelta delta = new StateDelta();
+  private final StateDelta delta;
   private final AssignmentEditor assignments;
   private final RevisionEditor revisions;
 
-  private CommandApplier(ControlState state, Command command) {
+  private CommandApplier(ControlState state, StateDelta delta, Command command) {
     this.state = state;
+    this.delta = delta;
     this.assignments = new AssignmentEditor(state, delta);
     boolean ordersAliases =
         switch (command) {
@@ -30,13 +31,15 @@ public final class CommandApplier {
 
   /** Applies {@code command} and returns what it has changed. */
   public static StateDelta applyCommand(ControlState state, Command command) {
-    return applyCommand(state, command, List.of());
+    StateDelta delta = new StateDelta();
+    applyCommand(state, delta, command, List.of());
+    return delta;
   }
 
   /** Has the same result with any {@code plannedEdits}, which only save time. */
-  public static StateDelta applyCommand(
-      ControlState state, Command command, List<PlannedEdit> plannedEdits) {
-    CommandApplier applier = new CommandApplier(state, command);
+  public static void applyCommand(
+      ControlState state, StateDelta delta, Command command, List<PlannedEdit> plannedEdits) {
+    CommandApplier applier = new CommandApplier(state, delta, command);
     switch (command) {
       case Command.RegisterServer registration -> applier.registerServer(registration);
       case Command.Reassign reassignment -> applier.applyReassignment(reassignment);
@@ -52,7 +55,6 @@ public final class CommandApplier {
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);
     }
-    return applier.delta;
   }
 
   private void registerServer(Command.RegisterServer registration) {
@@ -61,11 +63,11 @@ public final class CommandApplier {
       return;
     }
     if (state.getServers().isEmpty()) {
-      state.featureLevel = Math.max(state.featureLevel, release.maxFeatureLevel());
-      // A control server of the first level would drop the id from its snapshots.
-      if (state.historyId == 0 && state.featureLevel > Release.FIRST_FEATURE_LEVEL) {
-        state.historyId = registration.historyId();
-      }
+      state.setIdentity(
+          Math.max(state.featureLevel, release.maxFeatureLevel()),
+          state.historyId == 0 && release.maxFeatureLevel() > 1
+              ? registration.historyId()
+              : state.historyId);
     }
     String name = registration.info().name();
     ServerRecord previous = state.findServer(name);
@@ -169,7 +171,7 @@ public final class CommandApplier {
         if (marksSegments && state.featureLevel == Release.FIRST_FEATURE_LEVEL) {
           UnreadNodes.markAllSegments(state);
         }
-        state.featureLevel = FeatureLevels.findNewestLevel(state);
+        state.setIdentity(FeatureLevels.findNewestLevel(state), state.historyId);
         state.getServers().forEach(server -> delta.servers().add(server.getName()));
         yield "finalize the upgrade at feature level " + state.featureLevel;
       }
@@ -186,12 +188,12 @@ public final class CommandApplier {
         yield "abandon the removed source of " + nodeId;
       }
       case AdminCommand.CreateToken(Token token, String secretHash) -> {
-        state.access.editTokens(tokens -> tokens.put(secretHash, token));
+        state.access.setToken(secretHash, token);
         delta.tokenNames().add(token.name());
         yield "create token " + token.name() + " as " + token.role() + " for " + token.scopes();
       }
       case AdminCommand.RevokeToken(String name) -> {
-        state.access.editTokens(tokens -> tokens.values().removeIf(t -> t.name().equals(name)));
+        state.access.revokeToken(name);
         delta.tokenNames().add(name);
         yield "revoke token " + name;
       }

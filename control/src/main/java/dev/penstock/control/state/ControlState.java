@@ -6,6 +6,7 @@ import dev.penstock.graph.Graph;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,23 +27,28 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state. Only {@link CommandApplier} and {@link Snapshot} change it, on the event
- * loop. Its records are immutable, so other threads may hold them.
+ * The replicated state. Only {@link DecisionApplier} and {@link Snapshot} change it, on the event
+ * loop. Commands edit a {@link SpeculativeState}, so each write must record a {@link TableUpdate}.
+ * Its records are immutable, so other threads may hold them.
  */
 public final class ControlState {
 
-  final AssignmentTable assignments = new AssignmentTable();
-  final FlowTable flows = new FlowTable();
-  final RemovedSourceTable removedSources = new RemovedSourceTable();
+  final UpdateRecorder recorder = new UpdateRecorder();
+  final AssignmentTable assignments = new AssignmentTable(recorder);
+  final FlowTable flows = new FlowTable(recorder);
+  final RemovedSourceTable removedSources = new RemovedSourceTable(recorder);
   final PlainIdTable plainIds = new PlainIdTable(flows);
-  final SinkUseTable sinkUses = new SinkUseTable(flows);
-  final ReceiptHolders receiptHolders = new ReceiptHolders();
-  final ChangeHistory history = new ChangeHistory();
-  final AccessTable access = new AccessTable();
+  final SinkUseTable sinkUses = new SinkUseTable(recorder, flows);
+  final ReceiptHolders receiptHolders = new ReceiptHolders(recorder);
+  final ChangeHistory history = new ChangeHistory(recorder);
+  final AccessTable access = new AccessTable(recorder);
   final AppliedEntries appliedEntries = new AppliedEntries();
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
   long historyId;
+
+  /** The sequence of the last {@link Decision} that had an effect, or 0. */
+  long decisionSequence;
 
   /** False only in a {@link FirstReleaseReplay}. */
   boolean restartsOnResume = true;
@@ -200,8 +206,54 @@ public final class ControlState {
     return pendingRevisionsByIngestor.getOrDefault(ingestorKey, 0L);
   }
 
+  void setIdentity(int newFeatureLevel, long newHistoryId) {
+    recorder.recordUpdate(() -> new TableUpdate.SetIdentity(newFeatureLevel, newHistoryId));
+    featureLevel = newFeatureLevel;
+    historyId = newHistoryId;
+  }
+
+  void editGraph(PlannedEdit planned) {
+    recorder.recordUpdate(() -> new TableUpdate.EditGraph(planned.delta()));
+    graph = planned.after();
+  }
+
+  /**
+   * Closes and opens the segments of {@code edit}, which belongs to the last {@link #editGraph}.
+   */
+  void cutFlows(GraphEdit edit, long revision) {
+    recorder.recordUpdate(() -> new TableUpdate.CutFlows(revision));
+    recorder.collectUpdates(() -> {
+      flows.addPrograms(edit.programs().values());
+      edit.flows().forEach(flow -> cutFlow(flow, revision));
+    });
+  }
+
+  void cutFlow(GraphEdit.FlowEdit edit, long revision) {
+    FlowRecord flow = flows.find(edit.id());
+    if (flow == null) {
+      NodeRecord ingestor = getNode(edit.id().ingestorKey());
+      flow =
+          new FlowRecord(
+              edit.id(), ingestor.definition().nodeId(), ingestor.instanceCount(), List.of());
+    }
+    List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
+    if (!segments.isEmpty() && !segments.getLast().isClosed()) {
+      segments.add(segments.removeLast().withClose(revision));
+    }
+    if (edit.version() != null) {
+      segments.add(new FlowRecord.Segment(revision, 0, edit.version(), List.of(), List.of()));
+    }
+    flows.put(flow.withSegments(segments));
+  }
+
+  void putRecovery(long nodeKey, LogRecovery recovery) {
+    recorder.recordUpdate(() -> new TableUpdate.SetRecovery(nodeKey, recovery));
+    recoveries.put(nodeKey, recovery);
+  }
+
   void putServer(ServerRecord server) {
-    removeServer(server.getName());
+    recorder.recordUpdate(() -> new TableUpdate.SetServer(server.getName(), server));
+    ring.remove(server.getName());
     servers.put(server.getName(), server);
     if (server.info().data()) {
       ring.add(server.getName());
@@ -209,11 +261,13 @@ public final class ControlState {
   }
 
   void removeServer(String name) {
+    recorder.recordUpdate(() -> new TableUpdate.SetServer(name, null));
     servers.remove(name);
     ring.remove(name);
   }
 
   void putNode(NodeRecord node) {
+    recorder.recordUpdate(() -> new TableUpdate.SetNode(node.getKey(), node));
     NodeRecord previous = nodes.put(node.getKey(), node);
     if (previous != null && !previous.definition().nodeId().equals(node.definition().nodeId())) {
       nodeKeysById.update(previous.definition().nodeId(), node.getKey(), false);
@@ -229,6 +283,7 @@ public final class ControlState {
   }
 
   void removeNode(NodeRecord node) {
+    recorder.recordUpdate(() -> new TableUpdate.SetNode(node.getKey(), null));
     nodes.remove(node.getKey());
     sharedSinks.setDestinations(node.getKey(), Set.of());
     recoveries.remove(node.getKey());
@@ -236,6 +291,7 @@ public final class ControlState {
   }
 
   void addPendingChange(PendingRecord change) {
+    recorder.recordUpdate(() -> new TableUpdate.SetPendingChange(change.revision(), change));
     pendingChanges.put(change.revision(), change);
     for (Barrier barrier : change.barriers()) {
       pendingRevisionsByIngestor.put(barrier.ingestorKey(), change.revision());
@@ -243,6 +299,7 @@ public final class ControlState {
   }
 
   void removePendingChange(PendingRecord change) {
+    recorder.recordUpdate(() -> new TableUpdate.SetPendingChange(change.revision(), null));
     pendingChanges.remove(change.revision());
     change.barriers().forEach(barrier -> pendingRevisionsByIngestor.remove(barrier.ingestorKey()));
   }

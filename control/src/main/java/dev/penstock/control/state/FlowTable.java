@@ -46,6 +46,7 @@ public final class FlowTable {
   /** A wide change gives each of its flows two segments, and an index takes about 1 KiB. */
   private static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
 
+  private final UpdateRecorder recorder;
   private final Map<FlowId, FlowRecord> byId = new LinkedHashMap<>();
   private final Map<String, FlowNode> programs = new Object2ObjectHashMap<>(16, 0.6f, false);
   private final SetIndex<Long, FlowId> idsByNode = new SetIndex<>();
@@ -68,6 +69,10 @@ public final class FlowTable {
   private final Object2IntCounterMap<String> programUseCounts = new Object2IntCounterMap<>(0);
   private final Map<Long, Integer> inputLogUseCounts = new HashMap<>();
   private final NavigableMap<Long, Integer> segmentCountsByCloseRevision = new TreeMap<>();
+
+  FlowTable(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
 
   public @Nullable FlowRecord find(FlowId id) {
     return byId.get(id);
@@ -320,7 +325,21 @@ public final class FlowTable {
 
   /** Adds node versions, each of which a segment is about to use. */
   void addPrograms(Collection<FlowNode> nodes) {
-    nodes.forEach(node -> programs.putIfAbsent(node.signature(), node));
+    for (FlowNode node : nodes) {
+      if (!programs.containsKey(node.signature())) {
+        setProgram(node.signature(), node);
+      }
+    }
+  }
+
+  /** Stores {@code node}, or removes {@code signature} for null. */
+  void setProgram(String signature, @Nullable FlowNode node) {
+    recorder.recordUpdate(() -> new TableUpdate.SetProgram(signature, node));
+    if (node == null) {
+      programs.remove(signature);
+    } else {
+      programs.put(signature, node);
+    }
   }
 
   /** Returns an emitter's {@code version} with other id suffixes or another destination. */
@@ -335,7 +354,7 @@ public final class FlowTable {
 
   FlowRecord.Version addDerivedVersion(FlowRecord.Version version, FlowNode derived) {
     String signature = derived.signature();
-    programs.putIfAbsent(signature, derived);
+    addPrograms(List.of(derived));
     List<String> signatures = new ArrayList<>(version.programSignatures());
     Collections.replaceAll(signatures, version.signature(), signature);
     return new FlowRecord.Version(
@@ -358,6 +377,7 @@ public final class FlowTable {
     }
     List<FlowRecord.Segment> oldSegments = previous == null ? List.of() : previous.segments();
     List<FlowRecord.Segment> newSegments = flow.segments();
+    recorder.recordUpdate(() -> TableUpdate.SpliceFlow.compute(oldSegments, flow));
     int start = 0;
     int oldEnd = oldSegments.size();
     int newEnd = newSegments.size();
@@ -390,8 +410,8 @@ public final class FlowTable {
   /** Drops those of {@code signatures} that no segment uses. */
   void removeUnusedPrograms(List<String> signatures) {
     for (String signature : signatures) {
-      if (!programUseCounts.containsKey(signature)) {
-        programs.remove(signature);
+      if (!programUseCounts.containsKey(signature) && programs.containsKey(signature)) {
+        setProgram(signature, null);
       }
     }
   }

@@ -59,7 +59,7 @@ final class LossEditor {
               key, state.getInstances(key).stream().map(Assignment::generation).toList()));
     }
     LogRecovery previous = state.findRecovery(nodeKey);
-    state.recoveries.put(
+    state.putRecovery(
         nodeKey,
         new LogRecovery(
             previous == null ? 1 : previous.lossCount() + 1,

@@ -26,11 +26,16 @@ public final class ReceiptHolders {
    */
   public record ReceiptHolder(String nodeId, long ingestorKey, long deletedNanos, boolean forced) {}
 
+  private final UpdateRecorder recorder;
   private final Map<Long, ReceiptHolder> holdersByKey = new LinkedHashMap<>();
   private final SetIndex<String, Long> forcedKeysById = new SetIndex<>();
 
   /** The holders that are not forced. */
   private final Map<String, ReceiptHolder> holdersById = new LinkedHashMap<>();
+
+  ReceiptHolders(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
 
   /** Returns the holders, oldest first. */
   public Collection<ReceiptHolder> getAll() {
@@ -89,7 +94,7 @@ public final class ReceiptHolders {
     List<ReceiptHolder> renamed = new ArrayList<>();
     formerIdsById.forEach((nodeId, formerId) -> {
       for (long key : List.copyOf(forcedKeysById.get(formerId))) {
-        forcedKeysById.update(formerId, key, false);
+
         long deletedNanos = Objects.requireNonNull(holdersByKey.get(key)).deletedNanos();
         renamed.add(new ReceiptHolder(nodeId, key, deletedNanos, true));
       }
@@ -98,6 +103,11 @@ public final class ReceiptHolders {
   }
 
   void add(ReceiptHolder holder) {
+    recorder.recordUpdate(() -> new TableUpdate.SetReceiptHolder(holder.ingestorKey(), holder));
+    ReceiptHolder replaced = holdersByKey.get(holder.ingestorKey());
+    if (replaced != null) {
+      forcedKeysById.update(replaced.nodeId(), replaced.ingestorKey(), false);
+    }
     if (holder.forced()) {
       forcedKeysById.update(holder.nodeId(), holder.ingestorKey(), true);
     } else {
@@ -112,6 +122,7 @@ public final class ReceiptHolders {
   void remove(NodeRecord node) {
     ReceiptHolder holder = holdersByKey.remove(node.getKey());
     if (holder != null) {
+      recorder.recordUpdate(() -> new TableUpdate.SetReceiptHolder(node.getKey(), null));
       holdersById.remove(holder.nodeId(), holder);
       forcedKeysById.update(holder.nodeId(), holder.ingestorKey(), false);
     }

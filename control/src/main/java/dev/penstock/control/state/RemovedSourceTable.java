@@ -7,8 +7,13 @@ import java.util.TreeSet;
 
 /** The removed sources that have not finished. Each keeps its ingestor's logs in existence. */
 public final class RemovedSourceTable {
+  private final UpdateRecorder recorder;
   private final Set<RemovedSource> sources = new TreeSet<>();
   private final SetIndex<Long, RemovedSource> byIngestor = new SetIndex<>();
+
+  RemovedSourceTable(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
 
   public boolean contains(RemovedSource source) {
     return sources.contains(source);
@@ -29,6 +34,7 @@ public final class RemovedSourceTable {
 
   /** Adds {@code source} if {@code present}, and otherwise removes it. */
   void update(RemovedSource source, boolean present) {
+    recorder.recordUpdate(() -> new TableUpdate.SetRemovedSource(source, present));
     if (present) {
       sources.add(source);
     } else {

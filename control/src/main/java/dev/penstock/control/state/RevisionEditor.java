@@ -59,7 +59,7 @@ final class RevisionEditor {
         ingestorKeys.stream().filter(key -> state.findNode(key) != null).toList();
     List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
     state.history.add(commit.change());
-    state.graph = planned.after();
+    state.editGraph(planned);
     commit.assignments().forEach(assignments::addAssignment);
     edit.nodes().forEach(node -> editNode(node, commit.sharesSettings()));
     edit.nodes().forEach(this::updateAnchors);
@@ -68,8 +68,8 @@ final class RevisionEditor {
       SharedSettings.findEditedNodes(state, edit, Objects.requireNonNull(view.plan()).renames())
           .forEach(this::putNode);
     }
-    state.flows.addPrograms(edit.programs().values());
-    editFlows(edit.flows(), revision);
+    state.cutFlows(edit, revision);
+    edit.flows().forEach(flow -> delta.flowIds().add(flow.id()));
     BacklogEditor backlogs = new BacklogEditor(state, delta, assignments, this, revision);
     movedEmitters.forEach(node -> backlogs.recordOvertakes(node.nodeId()));
     commit.delta().removedNodeIds().forEach(backlogs::recordOvertakes);
@@ -304,26 +304,6 @@ final class RevisionEditor {
       if (assignment.anchorId() != anchorId) {
         assignments.updateAssignment(assignment.withAnchorId(anchorId));
       }
-    }
-  }
-
-  private void editFlows(List<GraphEdit.FlowEdit> edits, long revision) {
-    for (GraphEdit.FlowEdit edit : edits) {
-      FlowRecord flow = state.flows.find(edit.id());
-      if (flow == null) {
-        NodeRecord ingestor = state.getNode(edit.id().ingestorKey());
-        flow =
-            new FlowRecord(
-                edit.id(), ingestor.definition().nodeId(), ingestor.instanceCount(), List.of());
-      }
-      List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
-      if (!segments.isEmpty() && !segments.getLast().isClosed()) {
-        segments.add(segments.removeLast().withClose(revision));
-      }
-      if (edit.version() != null) {
-        segments.add(new FlowRecord.Segment(revision, 0, edit.version(), List.of(), List.of()));
-      }
-      putFlow(flow.withSegments(segments));
     }
   }
 

@@ -15,6 +15,7 @@ final class SinkUseTable {
   /** An ended use still matters to a segment that was open at the time, however long ago. */
   private static final int RETAINED_ENDED_USE_COUNT = 10_000;
 
+  private final UpdateRecorder recorder;
   private final FlowTable flows;
   private final Map<String, Map<FlowId, SinkUse>> usesByDestination = new TreeMap<>();
   private final NavigableSet<SinkUse> endedUses =
@@ -23,7 +24,8 @@ final class SinkUseTable {
               .thenComparing(SinkUse::flowId)
               .thenComparing(SinkUse::destination));
 
-  SinkUseTable(FlowTable flows) {
+  SinkUseTable(UpdateRecorder recorder, FlowTable flows) {
+    this.recorder = recorder;
     this.flows = flows;
   }
 
@@ -40,6 +42,7 @@ final class SinkUseTable {
   }
 
   void putUse(SinkUse use) {
+    recorder.recordUpdate(() -> new TableUpdate.PutSinkUse(use));
     SinkUse previous =
         usesByDestination
             .computeIfAbsent(use.destination(), _ -> new TreeMap<>())
@@ -74,12 +77,17 @@ final class SinkUseTable {
   void pruneUses() {
     while (endedUses.size() > RETAINED_ENDED_USE_COUNT
         && endedUses.first().closeRevision() < flows.getFirstCloseRevision()) {
-      SinkUse use = endedUses.removeFirst();
-      Map<FlowId, SinkUse> uses = Objects.requireNonNull(usesByDestination.get(use.destination()));
-      uses.remove(use.flowId());
-      if (uses.isEmpty()) {
-        usesByDestination.remove(use.destination());
-      }
+      removeUse(endedUses.first());
+    }
+  }
+
+  void removeUse(SinkUse use) {
+    recorder.recordUpdate(() -> new TableUpdate.RemoveSinkUse(use));
+    endedUses.remove(use);
+    Map<FlowId, SinkUse> uses = Objects.requireNonNull(usesByDestination.get(use.destination()));
+    uses.remove(use.flowId());
+    if (uses.isEmpty()) {
+      usesByDestination.remove(use.destination());
     }
   }
 }

@@ -5,7 +5,6 @@ import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.Report;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable copy of the replicated state.
  *
- * @param storedFlows replaces {@code flows} and {@code programs} from feature level 2
+ * @param flows empty, except from releases before 0.3.0
+ * @param programs likewise
  */
 public record Snapshot(
     GraphDelta graph,
@@ -37,12 +37,20 @@ public record Snapshot(
 
   /** Copies references only; the returned supplier may run on another thread. */
   static Supplier<Snapshot> capture(ControlState state) {
-    Graph graph = state.graph;
+    return capture(
+        state, state.graph, List.copyOf(state.flows.getAll()), state.flows.copyPrograms());
+  }
+
+  /** Omits the graph and the flows, which are costly to encode. */
+  static Supplier<Snapshot> captureTables(ControlState state) {
+    return capture(state, Graph.EMPTY, List.of(), List.of());
+  }
+
+  private static Supplier<Snapshot> capture(
+      ControlState state, Graph graph, List<FlowRecord> flows, List<FlowNode> programs) {
     List<ServerRecord> servers = List.copyOf(state.getServers());
     List<Assignment> assignments = List.copyOf(state.assignments.getAll());
     List<NodeRecord> nodes = List.copyOf(state.getNodes());
-    List<FlowRecord> flows = List.copyOf(state.flows.getAll());
-    List<FlowNode> programs = state.flows.copyPrograms();
     List<PendingRecord> pendingChanges = List.copyOf(state.getPendingChanges());
     List<ChangeRecord> changes = state.history.copyAll();
     List<Report.GatePassed> gateTimes = state.history.copyGateTimes();
@@ -52,16 +60,15 @@ public record Snapshot(
     List<SinkUse> sinkUses = state.sinkUses.copyUses();
     List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
     long[] expiredChangeIdFilter = state.history.expiredIds.getFilter();
-    boolean isCompact = state.featureLevel >= Release.SECOND_FEATURE_LEVEL;
     return () ->
         new Snapshot(
             graph.toDelta(),
             servers,
             assignments,
             nodes,
-            isCompact ? List.of() : flows,
-            isCompact ? List.of() : programs,
-            isCompact ? StoredFlows.encodeFlows(flows, programs) : null,
+            List.of(),
+            List.of(),
+            StoredFlows.encodeFlows(flows, programs),
             pendingChanges,
             changes,
             gateTimes,
@@ -88,7 +95,7 @@ public record Snapshot(
     state.history.expiredIds.restoreFilter(expiredChangeIdFilter);
     changes.forEach(state.history::add);
     gateTimes.forEach(state.history::addGateTime);
-    state.access.editTokens(tokens -> tokens.putAll(tokensByHash));
+    state.access.restoreTokens(tokensByHash);
     auditRecords.forEach(state.access::addAuditRecord);
     plainIdClaims.forEach(state.plainIds::addClaim);
     sinkUses.forEach(state.sinkUses::putUse);

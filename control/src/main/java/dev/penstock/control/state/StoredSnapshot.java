@@ -15,7 +15,8 @@ public record StoredSnapshot(
     int featureLevel,
     long historyId,
     Map<Long, LogRecovery> recoveries,
-    Map<Long, AppliedEntries.SequenceRange> sequencesByTerm) {
+    Map<Long, AppliedEntries.SequenceRange> sequencesByTerm,
+    long decisionSequence) {
   private static final byte VERSION = 3;
 
   /** Version 2 of this record. */
@@ -23,7 +24,21 @@ public record StoredSnapshot(
 
   /** Captures {@code state}. The returned supplier encodes it, and may run on another thread. */
   public static Supplier<byte[]> captureState(ControlState state) {
-    Supplier<Snapshot> snapshot = Snapshot.capture(state);
+    Supplier<StoredSnapshot> stored = capture(state, Snapshot.capture(state));
+    return () -> StorageFormat.encode(StoredSnapshot.class, VERSION, stored.get());
+  }
+
+  /** Returns an equal state that shares only immutable records with {@code state}. */
+  static ControlState copyState(ControlState state) {
+    ControlState copy = buildState(capture(state, Snapshot.captureTables(state)).get());
+    copy.graph = state.graph;
+    copy.flows.addPrograms(state.flows.copyPrograms());
+    state.flows.getAll().forEach(copy.flows::put);
+    return copy;
+  }
+
+  private static Supplier<StoredSnapshot> capture(ControlState state, Supplier<Snapshot> snapshot) {
+    long decisionSequence = state.decisionSequence;
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
     List<RemovedSource> removedSources = state.removedSources.copyAll();
     int featureLevel = state.featureLevel;
@@ -32,17 +47,15 @@ public record StoredSnapshot(
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm =
         new TreeMap<>(state.appliedEntries.rangesByTerm);
     return () ->
-        StorageFormat.encode(
-            StoredSnapshot.class,
-            VERSION,
-            new StoredSnapshot(
-                snapshot.get(),
-                expiredChangeIds,
-                removedSources,
-                featureLevel,
-                historyId,
-                recoveries,
-                sequencesByTerm));
+        new StoredSnapshot(
+            snapshot.get(),
+            expiredChangeIds,
+            removedSources,
+            featureLevel,
+            historyId,
+            recoveries,
+            sequencesByTerm,
+            decisionSequence);
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -57,15 +70,21 @@ public record StoredSnapshot(
                   0,
                   0,
                   Map.of(),
-                  Map.of());
+                  Map.of(),
+                  0);
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
             yield new StoredSnapshot(
-                old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of(), Map.of());
+                old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of(), Map.of(), 0);
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
+    return buildState(stored);
+  }
+
+  private static ControlState buildState(StoredSnapshot stored) {
     ControlState state = new ControlState();
+    state.decisionSequence = stored.decisionSequence;
     state.featureLevel = Math.max(state.featureLevel, stored.featureLevel);
     state.historyId = stored.historyId;
     state.appliedEntries.rangesByTerm.putAll(stored.sequencesByTerm);

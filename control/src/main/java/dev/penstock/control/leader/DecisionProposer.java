@@ -1,0 +1,121 @@
+package dev.penstock.control.leader;
+
+import dev.penstock.control.state.Command;
+import dev.penstock.control.state.CommandApplier;
+import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.Decision;
+import dev.penstock.control.state.DecisionApplier;
+import dev.penstock.control.state.PlannedEdit;
+import dev.penstock.control.state.SpeculativeState;
+import dev.penstock.control.state.StateDelta;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one term's commands on a {@link SpeculativeState}, and proposes their effects. Each decision
+ * builds on the previous one, so proposals are pipelined. If one is lost, those that build on it
+ * have no effect, and the next one starts from the committed state again.
+ */
+final class DecisionProposer {
+  private static final long UNKNOWN_OUTCOME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Bounds the proposals with an unknown outcome that are kept in case they commit. */
+  private static final int MAX_ABANDONED_COUNT = 256;
+
+  /**
+   * A decision that is not applied yet.
+   *
+   * @param onDone null once it has run for an unknown outcome
+   */
+  private record Proposal(
+      SpeculativeState.Outcome outcome,
+      List<PlannedEdit> plannedEdits,
+      @Nullable Runnable onDone) {}
+
+  private final LeaderContext context;
+  private final NavigableMap<Long, Proposal> proposals = new TreeMap<>();
+  private long nextSequence;
+  private @Nullable SpeculativeState speculation;
+
+  /** The first decision of {@link #speculation}. */
+  private long speculationSequence;
+
+  DecisionProposer(LeaderContext context) {
+    this.context = context;
+    nextSequence = context.generateId();
+  }
+
+  void proposeCommand(Command command, List<PlannedEdit> plannedEdits, Runnable onDone) {
+    proposeEdit(
+        (state, delta) -> CommandApplier.applyCommand(state, delta, command, plannedEdits),
+        plannedEdits,
+        onDone);
+  }
+
+  void proposeEdit(
+      BiConsumer<ControlState, StateDelta> edit, List<PlannedEdit> plannedEdits, Runnable onDone) {
+    long sequence = nextSequence++;
+    if (speculation == null) {
+      speculation = new SpeculativeState(context.state);
+      speculationSequence = sequence;
+    }
+    SpeculativeState.Outcome outcome = speculation.recordEdit(context.term, sequence, edit);
+    proposals.put(sequence, new Proposal(outcome, plannedEdits, onDone));
+    context
+        .environment
+        .consensus()
+        .propose(
+            outcome.decision().encode(),
+            () -> context.schedule(UNKNOWN_OUTCOME_DELAY_NANOS, () -> abandonProposal(sequence)));
+  }
+
+  /** Returns whether {@link #applyProposal} knows what {@code decision} changes. */
+  boolean hasProposed(Decision decision) {
+    return decision.term() == context.term && proposals.containsKey(decision.sequence());
+  }
+
+  /** Applies a committed proposal, passes its changes to {@code listener}, and completes it. */
+  void applyProposal(long sequence, Consumer<StateDelta> listener) {
+    // Proposals commit in order, so the earlier ones are lost.
+    List<Proposal> finished = List.copyOf(proposals.headMap(sequence, true).values());
+    proposals.headMap(sequence, true).clear();
+    Proposal proposal = finished.getLast();
+    if (DecisionApplier.applyDecision(
+        context.state, proposal.outcome.decision(), proposal.plannedEdits)) {
+      listener.accept(proposal.outcome.delta());
+    } else {
+      discardSpeculation(sequence);
+    }
+    for (Proposal completed : finished) {
+      if (completed.onDone != null) {
+        completed.onDone.run();
+      }
+    }
+  }
+
+  private void abandonProposal(long sequence) {
+    Proposal proposal = proposals.get(sequence);
+    if (proposal == null || proposal.onDone == null) {
+      return;
+    }
+    discardSpeculation(sequence);
+    proposals.put(sequence, new Proposal(proposal.outcome, proposal.plannedEdits, null));
+    proposals
+        .headMap(sequence - MAX_ABANDONED_COUNT)
+        .values()
+        .removeIf(earlier -> earlier.onDone == null);
+    proposal.onDone.run();
+  }
+
+  /** Drops the copy if it includes the decision {@code sequence}. */
+  private void discardSpeculation(long sequence) {
+    if (sequence >= speculationSequence) {
+      speculation = null;
+    }
+  }
+}

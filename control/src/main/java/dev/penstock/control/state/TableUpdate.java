@@ -1,0 +1,89 @@
+package dev.penstock.control.state;
+
+import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.Token;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphDelta;
+import dev.penstock.slice.LogRecovery;
+import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem.RemovedSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One unconditional write to a table of {@link ControlState}. A null value removes its key. */
+public sealed interface TableUpdate {
+  record SetIdentity(int featureLevel, long historyId) implements TableUpdate {}
+
+  record SetServer(String name, @Nullable ServerRecord server) implements TableUpdate {}
+
+  record SetAssignment(long id, @Nullable Assignment assignment) implements TableUpdate {}
+
+  record SetNode(long nodeKey, @Nullable NodeRecord node) implements TableUpdate {}
+
+  record SetRecovery(long nodeKey, LogRecovery recovery) implements TableUpdate {}
+
+  record EditGraph(GraphDelta delta) implements TableUpdate {}
+
+  /**
+   * Closes and opens the segments of the flows that the preceding {@link EditGraph} has changed.
+   * They are a function of the graph, and a wide change has too many to list them.
+   */
+  record CutFlows(long revision) implements TableUpdate {}
+
+  record SetProgram(String signature, @Nullable FlowNode node) implements TableUpdate {}
+
+  /**
+   * Replaces {@code removedCount} segments from {@code startIndex} by those of {@code inserted}.
+   */
+  record SpliceFlow(int startIndex, int removedCount, FlowRecord inserted) implements TableUpdate {
+    /** Returns the shortest splice that turns {@code oldSegments} into those of {@code flow}. */
+    static SpliceFlow compute(List<FlowRecord.Segment> oldSegments, FlowRecord flow) {
+      List<FlowRecord.Segment> newSegments = flow.segments();
+      int start = 0;
+      int oldEnd = oldSegments.size();
+      int newEnd = newSegments.size();
+      while (start < Math.min(oldEnd, newEnd)
+          && Objects.equals(oldSegments.get(start), newSegments.get(start))) {
+        start++;
+      }
+      while (start < Math.min(oldEnd, newEnd)
+          && Objects.equals(oldSegments.get(oldEnd - 1), newSegments.get(newEnd - 1))) {
+        oldEnd--;
+        newEnd--;
+      }
+      return new SpliceFlow(
+          start, oldEnd - start, flow.withSegments(newSegments.subList(start, newEnd)));
+    }
+
+    FlowRecord applyTo(@Nullable FlowRecord flow) {
+      List<FlowRecord.Segment> segments =
+          new ArrayList<>(flow == null ? List.of() : flow.segments());
+      segments.subList(startIndex, startIndex + removedCount).clear();
+      segments.addAll(startIndex, inserted.segments());
+      return inserted.withSegments(segments);
+    }
+  }
+
+  record SetPendingChange(long revision, @Nullable PendingRecord change) implements TableUpdate {}
+
+  record AddChange(ChangeRecord change) implements TableUpdate {}
+
+  record MarkActive(long revision, long epochNanos) implements TableUpdate {}
+
+  record AddGateTime(Report.GatePassed gate) implements TableUpdate {}
+
+  record SetToken(String secretHash, @Nullable Token token) implements TableUpdate {}
+
+  record AddAuditRecord(long commandId, AuditRecord auditRecord) implements TableUpdate {}
+
+  record PutSinkUse(SinkUse use) implements TableUpdate {}
+
+  record RemoveSinkUse(SinkUse use) implements TableUpdate {}
+
+  record SetReceiptHolder(long ingestorKey, ReceiptHolders.@Nullable ReceiptHolder holder)
+      implements TableUpdate {}
+
+  record SetRemovedSource(RemovedSource source, boolean present) implements TableUpdate {}
+}

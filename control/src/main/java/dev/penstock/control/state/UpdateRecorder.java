@@ -1,0 +1,31 @@
+package dev.penstock.control.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the writes to the tables of one {@link ControlState}. */
+final class UpdateRecorder {
+  private @Nullable List<TableUpdate> updates;
+
+  /** Has no effect outside {@link #collectUpdates}. */
+  void recordUpdate(Supplier<TableUpdate> update) {
+    if (updates != null) {
+      updates.add(update.get());
+    }
+  }
+
+  /** Runs {@code edit} and returns its writes, which an enclosing call does not get. */
+  List<TableUpdate> collectUpdates(Runnable edit) {
+    List<TableUpdate> enclosing = updates;
+    List<TableUpdate> collected = new ArrayList<>();
+    updates = collected;
+    try {
+      edit.run();
+    } finally {
+      updates = enclosing;
+    }
+    return collected;
+  }
+}
