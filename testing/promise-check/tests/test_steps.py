@@ -47,7 +47,7 @@ class StepTest(HistoryCase):
         delivery["rows"][0]["price"] = None
         self.assert_violation("P5", "differs from the reference")
 
-    def test_detects_window_parts_that_overlap(self) -> None:
+    def test_detects_window_that_lacks_a_record(self) -> None:
         window = {"time": "t", "size": "5s", "lateness": "0s", "aggregates": {"total": {"sum": "v"}}}
         self.add_pipeline({"window": window}, t="timestamp")
         self.add_request(1, 2, 3, t=format_time(1))
@@ -56,12 +56,11 @@ class StepTest(HistoryCase):
             "t": format_time(1),
             "windowStart": format_time(0),
             "windowEnd": format_time(5),
-            "partial": True,
+            "partial": False,
         }
-        self.add_delivery("out", 1, "/change", recordCount=1, total=1, **fields)
-        delivery = self.add_delivery("out", 2, _id="r4/w0", recordCount=2, total=5, **fields)
+        delivery = self.add_delivery("out", 1, "/w~key", recordCount=3, total=6, **fields)
         self.assert_no_violation()
-        delivery["rows"][0] |= {"recordCount": 3, "total": 6}
+        delivery["rows"][0] |= {"recordCount": 2, "total": 3}
         self.assert_violation("P5", "differs from the reference")
 
     def test_detects_diamond_without_distinct_ids(self) -> None:

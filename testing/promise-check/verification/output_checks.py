@@ -6,19 +6,18 @@ from history import Json
 from verification.reference import Evaluator, Output
 from verification.report import Report
 from verification.revisions import Flow, Revisions, RevisionTimeline
-from verification.windows import SPLIT_SUFFIX, is_split_window
+from verification.windows import remove_junction_key
 
 
 def check_deliveries(outputs: list[Output], deliveries: list[Json], report: Report) -> None:
     """Also sets delivery_index and delivery_time of the outputs."""
     expected_outputs: dict[tuple[str, str], Output] = {}
     for each in outputs:
-        key = each.destination, _identify_window(each.fields) if each.id.endswith(SPLIT_SUFFIX) else each.id
-        if expected_outputs.setdefault(key, each) is not each:
+        if expected_outputs.setdefault((each.destination, each.id), each) is not each:
             report.add_violation("P4", "Two records share an id", destination=each.destination, id=each.id)
     first_copies: dict[tuple[str, str], Json] = {}
     for index, (delivery, row) in enumerate((each, row) for each in deliveries for row in each["rows"]):
-        key = delivery["destination"], _identify_window(row) if is_split_window(row) else row["_id"]
+        key = delivery["destination"], remove_junction_key(row["_id"])
         details = {"destination": delivery["destination"], "time": delivery["time"], "row": row}
         output = expected_outputs.get(key)
         if not output:
@@ -74,15 +73,12 @@ def check_order(outputs: list[Output], revisions: Revisions, evaluator: Evaluato
         for other_number, other in latest.values():
             if number >= other_number:
                 continue
-            is_ordered_across_emitters = is_first_of_record and "windowStart" not in output.fields | other.fields
-            if not is_ordered_across_emitters and other.node != output.node and are_concurrent(output, other):
+            if not is_first_of_record and other.node != output.node and are_concurrent(output, other):
                 report.add_count("outputs that followed later ones of a concurrent emitter")
                 continue
             details = {"destination": output.destination, "id": output.id, "revision": record.revision_number}
             details |= {"n": number, "earlier_delivered_n": other_number, "time": output.delivery_time}
             report.add_violation("P8", "First deliveries of a key are out of order", **details)
-        if output.id.endswith(SPLIT_SUFFIX):  # It was emitted at some point between its first record and this one.
-            number = output.fields["n"]
         if output.node not in latest or number > latest[output.node][0]:
             latest[output.node] = number, output
 
@@ -106,10 +102,6 @@ def check_atomic_activation(outputs: list[Output], revisions: Revisions, report:
         if record.revision_number < seen_number:
             details = {"id": record.id, "revision": record.revision_number, "seen_revision": seen_number}
             report.add_violation("P6", "A record lacks a change that a sink had seen before it was sent", **details)
-
-
-def _identify_window(fields: Json) -> str:
-    return f"{fields.get('n')}@{fields.get('windowStart')}"
 
 
 def _has_fields(row: Json, expected_fields: Json) -> bool:

@@ -36,7 +36,7 @@ def find_accepted_records(events: Events) -> dict[int, list[Record]]:
                 add_sighting(fields["n"], (receipt["id"], receipt["revision"]), attempt["end"])
     for delivery in events["delivery"]:
         for row in delivery["rows"]:
-            if "n" in row and "windowStart" not in row:  # A window has one record's fields and another's id.
+            if "n" in row and "windowStart" not in row:  # A window has the revision of its emission.
                 add_sighting(int(row["n"]), (row["_id"].partition("/")[0], int(row["_revision"])), delivery["time"])
     return {
         fields["n"]: [Record(request, fields, scheduled, *each, time) for each, time in sightings[fields["n"]].items()]

@@ -10,7 +10,6 @@ from verification.edges import list_edges
 from verification.records import Record
 from verification.revisions import Revision, Revisions
 from verification.steps import Junction, Row, parse_table
-from verification.windows import find_window_parts
 
 
 @dataclass(slots=True)
@@ -34,8 +33,7 @@ class Evaluator:
         self._pipeline = pipeline
         self._revisions = revisions
         tables = {event["name"]: parse_table(event["text"]) for event in events["table"]}
-        window_parts = find_window_parts(events["delivery"])
-        self._junctions: defaultdict[tuple[str, int], Junction] = defaultdict(lambda: Junction(tables, window_parts))
+        self._junctions: defaultdict[tuple[str, int], Junction] = defaultdict(lambda: Junction(tables))
 
     def evaluate_records(self, records: list[Record]) -> Iterator[Output]:
         """Evaluates each key's records in send order, and splits open windows at changes."""
@@ -52,14 +50,14 @@ class Evaluator:
                 yield from self.evaluate_record(record, revision)
 
     def evaluate_record(self, record: Record, revision: Revision) -> Iterator[Output]:
-        return self._propagate_row(record, revision, record.ingestor, Row(record.fields))
+        return self._propagate_row(record, revision, record.ingestor, Row(record.fields, record.id))
 
     def _propagate_row(self, record: Record, revision: Revision, first_node: str, first_row: Row) -> Iterator[Output]:
         rows_by_node = {first_node: [first_row]}
         for name, edges in list_edges(self._pipeline, revision, first_node).items():
             node = revision.nodes[name]
             rows = [
-                Row(row.fields, row.id_suffix + edge.id_suffix)
+                Row(row.fields, row.id + edge.id_suffix)
                 for edge in edges
                 for row in rows_by_node[edge.upstream]
                 if edge.route in ("", row.route)
@@ -80,11 +78,11 @@ def _emit_row(record: Record, revision: Revision, name: str, row: Row) -> Iterat
     node = revision.nodes[name]
     is_rejected = node.get("onReject") == "deadLetter" and row.fields["v"] % REJECTION_DIVISOR == 0
     sink = get_destination(node["sink"]), node.get("format", "json")
-    yield Output(record, revision, name, *sink, record.id + row.id_suffix, row.fields, is_required=not is_rejected)
+    yield Output(record, revision, name, *sink, row.id, row.fields, is_required=not is_rejected)
     if is_rejected:
         yield _create_dead_letter(record, revision, name, row)
 
 
 def _create_dead_letter(record: Record, revision: Revision, node: str, row: Row) -> Output:
     destination = DEAD_LETTER_PREFIX + node
-    return Output(record, revision, node, destination, "json", record.id + row.id_suffix, row.fields, is_ordered=False)
+    return Output(record, revision, node, destination, "json", row.id, row.fields, is_ordered=False)

@@ -7,12 +7,12 @@ from typing import Any, NamedTuple
 
 from history import Json
 from verification.expressions import evaluate_expression
-from verification.windows import SPLIT_SUFFIX, KeyWindows, WindowPart
+from verification.windows import KeyWindows
 
 
 class Row(NamedTuple):
     fields: Json
-    id_suffix: str = ""
+    id: str
     route: str = "default"
 
 
@@ -28,11 +28,11 @@ def parse_table(text: str) -> dict[str, Json]:
 class Junction:
     """One identity of a junction. Its definition varies from record to record."""
 
-    def __init__(self, tables: dict[str, dict[str, Json]], window_parts: set[WindowPart]) -> None:
+    def __init__(self, tables: dict[str, dict[str, Json]]) -> None:
         self._tables = tables
         # The first map holds the current record's writes, which a failure discards.
         self._state: ChainMap[tuple[Any, ...], Json] = ChainMap({}, {})
-        self._windows: defaultdict[str, KeyWindows] = defaultdict(lambda: KeyWindows(window_parts))
+        self._windows: defaultdict[str, KeyWindows] = defaultdict(KeyWindows)
 
     def process_row(self, node: Json, row: Row) -> list[Row] | None:
         """Returns the outputs, or None if the junction fails on the row."""
@@ -48,23 +48,25 @@ class Junction:
     def split_windows(self, node: Json) -> Iterator[Row]:
         """Emits all open windows. A window must be the junction's first step."""
         for windows in self._windows.values():
-            for fields in windows.split_windows(node["steps"][0]["window"], list(windows.open_windows)):
-                yield from self._run_steps(node, node["steps"][1:], Row(fields, SPLIT_SUFFIX))
+            for output_id, fields in windows.split_windows(node["steps"][0]["window"]):
+                yield from self._run_steps(node, node["steps"][1:], Row(fields, output_id))
 
     def _run_steps(self, node: Json, steps: list[Json], row: Row) -> list[Row]:
-        results = [(row.id_suffix, row.fields)]
+        results = [(row.id, row.fields)]
         for step in steps:
-            results = [
-                (prefix + suffix, output)
-                for prefix, fields in results
-                for suffix, output in self._run_step(step, fields)
-            ]
+            results = [result for row_id, fields in results for result in self._apply_step(step, row_id, fields)]
         rows = []
-        for suffix, fields in results:
+        for output_id, fields in results:
             routes = (each["name"] for each in node.get("routes", []) if evaluate_expression(each["when"], fields))
             output = {name: value for name, value in fields.items() if name != "state"}
-            rows.append(Row(output, suffix, next(routes, "default")))
+            rows.append(Row(output, output_id, next(routes, "default")))
         return rows
+
+    def _apply_step(self, step: Json, row_id: str, fields: Json) -> list[tuple[str, Json]]:
+        """Returns the id and the fields of each output."""
+        if "window" in step:
+            return self._windows[fields["k"]].add_record(step["window"], row_id, fields)
+        return [(row_id + suffix, output) for suffix, output in self._run_step(step, fields)]
 
     def _run_step(self, step: Json, fields: Json) -> list[tuple[str, Json]]:
         """Returns the id suffix and the fields of each output."""
@@ -98,6 +100,4 @@ class Junction:
                 if argument["onMissing"] == "fail":
                     raise MissingLookupRowError
                 return [("", fields)] if argument["onMissing"] == "keep" else []
-            case "window":
-                return self._windows[fields["k"]].add_record(argument, fields)
         raise NotImplementedError(f"Unsupported step: kind={kind}")

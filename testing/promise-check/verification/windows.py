@@ -8,58 +8,42 @@ from datetime import datetime
 
 from history import Json
 
-WindowPart = tuple[int, int]  # The n of its first record, and its record count.
-
-# Stands for the id of a window that a change splits, which is unspecified.
-SPLIT_SUFFIX = "/split"
 AGGREGATES: dict[str, Callable[[Iterable[int]], int]] = {"sum": sum, "min": min, "max": max}
 
 
 @dataclass
 class KeyWindows:
-    # The documents do not say after which record a change splits a window, so the reference adopts the split points
-    # that a sink has shown. The parts must still be disjoint, complete and correctly aggregated.
-    observed_parts: set[WindowPart]
     watermark: float = 0
-    open_windows: dict[int, list[Json]] = field(default_factory=dict)
+    # By start, the id of the first record and all records.
+    open_windows: dict[int, tuple[str, list[Json]]] = field(default_factory=dict)
     split_starts: set[int] = field(default_factory=set)
 
-    def add_record(self, step: Json, record: Json) -> list[tuple[str, Json]]:
-        """Returns the id suffix and the fields of each output."""
+    def add_record(self, step: Json, record_id: str, record: Json) -> list[tuple[str, Json]]:
+        """Returns the id and the fields of each output."""
         event_time = int(datetime.fromisoformat(record[step["time"]]).timestamp())
         size = _parse_seconds(step["size"])
         start = event_time - event_time % size
         if start + size <= self.watermark:
-            return [("/late", _aggregate_window(step, start, [record]) | {"partial": True})]
+            return [(f"{record_id}/late", _aggregate_window(step, start, [record]) | {"partial": True})]
         self.watermark = max(self.watermark, event_time - _parse_seconds(step["lateness"]))
-        split_starts = [
-            each
-            for each, records in self.open_windows.items()
-            if (each == start or each + size <= self.watermark)
-            and (records[0]["n"], len(records)) in self.observed_parts
-        ]
-        outputs = [(SPLIT_SUFFIX, fields) for fields in self.split_windows(step, split_starts)]
-        self.open_windows.setdefault(start, []).append(record)
-        closed_starts = sorted(each for each in self.open_windows if each + size <= self.watermark)
-        return outputs + [(f"/w{index}", self._close_window(step, each)) for index, each in enumerate(closed_starts)]
+        _, records = self.open_windows.setdefault(start, (record_id, []))
+        records.append(record)
+        return [self._close_window(step, each) for each in sorted(self.open_windows) if each + size <= self.watermark]
 
-    def split_windows(self, step: Json, starts: list[int]) -> list[Json]:
-        self.split_starts.update(starts)
-        return [self._close_window(step, start) for start in starts]
+    def split_windows(self, step: Json) -> list[tuple[str, Json]]:
+        self.split_starts.update(self.open_windows)
+        return [self._close_window(step, start) for start in sorted(self.open_windows)]
 
-    def _close_window(self, step: Json, start: int) -> Json:
+    def _close_window(self, step: Json, start: int) -> tuple[str, Json]:
+        first_id, records = self.open_windows.pop(start)
         # "partial" must be true for a part of a split window, and may be true for any other.
         partial = {"partial": True} if start in self.split_starts else {}
-        return _aggregate_window(step, start, self.open_windows.pop(start)) | partial
+        return f"{first_id}/w", _aggregate_window(step, start, records) | partial
 
 
-def is_split_window(row: Json) -> bool:
-    return "windowStart" in row and not re.search(r"/(w\d+|late)$", row["_id"])
-
-
-def find_window_parts(deliveries: list[Json]) -> set[WindowPart]:
-    rows = (row for delivery in deliveries for row in delivery["rows"] if is_split_window(row))
-    return {(int(row["n"]), int(row["recordCount"])) for row in rows}
+def remove_junction_key(output_id: str) -> str:
+    """Removes the part of a window's id that identifies its junction, which clients cannot predict."""
+    return re.sub(r"~[-\w]+", "", output_id)
 
 
 def _aggregate_window(step: Json, start: int, records: list[Json]) -> Json:

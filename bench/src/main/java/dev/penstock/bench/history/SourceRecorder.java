@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceRecorder {
   private static final long SECOND_NANOS = 1_000_000_000L;
-  private static final int MAX_CACHED_REVISIONS = 4;
+  private static final int MAX_CACHED_REVISIONS = 16;
 
   private final Readings readings;
   private final GraphHistory graphs;
@@ -77,12 +77,25 @@ public final class SourceRecorder {
             "The revision of a key decreased: site=%d, seq=%d, revision=%d, previousRevision=%d"
                 .formatted(site, sequence, revision, keyRevisions[keyIndex]));
       }
-      keyRevisions[keyIndex] = Math.toIntExact(revision);
+      logic.advanceKey(site, keyIndex, keyRevisions);
       long id = Hashes.hashPair(receipts.getPartitionId(row), receipts.getRecordNumber(row));
       logic.addReading(site, sequence, scheduledNanos[row], id);
     }
     recordIds(receipts);
     acknowledgedCount += scheduledNanos.length;
+  }
+
+  /** Records the windows that changes have split after the last reading of their key. */
+  public void recordFinalSplits() {
+    long revision = graphs.getLastRevision();
+    keyRevisionsBySite.forEach((site, keyRevisions) -> {
+      Logic logic = getLogic(readings.getIngestor(site), revision);
+      if (logic.evaluator.findSplit(0) != 0) {
+        for (int keyIndex = 0; keyIndex < keyRevisions.length; keyIndex++) {
+          logic.advanceKey(site, keyIndex, keyRevisions);
+        }
+      }
+    });
   }
 
   /** Records that a request of {@code site} was refused or its connection was lost. */
@@ -151,7 +164,7 @@ public final class SourceRecorder {
 
   private Logic getLogic(String ingestor, long revision) {
     TreeMap<Long, Logic> cache = logicByIngestor.computeIfAbsent(ingestor, _ -> new TreeMap<>());
-    if (cache.size() > MAX_CACHED_REVISIONS) {
+    if (cache.size() > MAX_CACHED_REVISIONS && !cache.containsKey(revision)) {
       cache.pollFirstEntry();
     }
     return cache.computeIfAbsent(revision, _ -> new Logic(ingestor, revision));
@@ -165,7 +178,6 @@ public final class SourceRecorder {
     final ReferenceEvaluator evaluator;
     final @Nullable DigestBuilder[] currentDigests;
     int site;
-    long id;
 
     Logic(String ingestor, long revision) {
       this.ingestor = ingestor;
@@ -182,10 +194,24 @@ public final class SourceRecorder {
           (first, second) -> first.lastSendNanos() > second.lastSendNanos() ? first : second);
     }
 
+    /**
+     * Moves a key to this revision. A split on the way emits its window under the earlier logic.
+     */
+    void advanceKey(int keySite, int keyIndex, int[] keyRevisions) {
+      for (long split =
+              keyRevisions[keyIndex] < revision ? evaluator.findSplit(keyRevisions[keyIndex]) : 0;
+          split != 0;
+          split = evaluator.findSplit(split)) {
+        Logic earlier = getLogic(ingestor, split - 1);
+        earlier.site = keySite;
+        earlier.evaluator.splitWindows(keySite, keyIndex, earlier);
+      }
+      keyRevisions[keyIndex] = Math.toIntExact(revision);
+    }
+
     void addReading(int readingSite, long sequence, long scheduledNanos, long readingId) {
       site = readingSite;
-      id = readingId;
-      evaluator.evaluateReading(site, sequence, scheduledNanos, this);
+      evaluator.evaluateReading(site, sequence, scheduledNanos, readingId, this);
     }
 
     @Override
@@ -193,11 +219,17 @@ public final class SourceRecorder {
       ReferenceEvaluator.Target target = evaluator.getTargets().get(targetIndex);
       long record = Readings.encodeRecord(site, ReferenceEvaluator.getSequence(row));
       long scheduledNanos = ReferenceEvaluator.getScheduledNanos(row);
+      long id = evaluator.getIdHash(row);
       DigestBuilder digest = currentDigests[targetIndex];
-      if (digest == null || !digest.covers(resolution, revision, scheduledNanos)) {
+      if (digest == null || !digest.covers(resolution, target.revision(), scheduledNanos)) {
         Digest.Key key =
             resolution.createKey(
-                target.destination(), target.format(), ingestor, revision, scheduledNanos, record);
+                target.destination(),
+                target.format(),
+                ingestor,
+                target.revision(),
+                scheduledNanos,
+                record);
         digest = digests.computeIfAbsent(key, _ -> new DigestBuilder(key, 0));
         currentDigests[targetIndex] = digest;
       }

@@ -70,6 +70,12 @@ final class ReceiptProcessor {
     return recorder;
   }
 
+  /** Adds the windows that no further reading ends. Every outcome must have been processed. */
+  void recordFinalSplits() {
+    recorder.recordFinalSplits();
+    publishCounts();
+  }
+
   /** Runs until the thread is interrupted. */
   void processOutcomes() throws InterruptedException {
     while (true) {
@@ -88,10 +94,14 @@ final class ReceiptProcessor {
       if (outcome.retryNanos != 0) {
         recorder.recordRetry(outcome.site, outcome.retryNanos);
       }
-      outputCount = recorder.getExpectedDeliveryCount();
-      deadLetterCount = recorder.getExpectedDeadLetterCount();
+      publishCounts();
       pendingRowCount.addAndGet(-outcome.scheduledNanos.length);
     }
+  }
+
+  private void publishCounts() {
+    outputCount = recorder.getExpectedDeliveryCount();
+    deadLetterCount = recorder.getExpectedDeadLetterCount();
   }
 
   private void waitForRevisions(Receipts receipts) throws InterruptedException {

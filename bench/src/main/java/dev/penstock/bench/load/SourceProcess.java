@@ -78,9 +78,13 @@ public final class SourceProcess {
     if (connected.isCompletedExceptionally()) {
       throw new IllegalStateException("A site cannot connect: " + connected.exceptionNow());
     }
+    boolean isFinished = schedulers.stream().allMatch(SiteScheduler::isFinished);
+    if (isFinished) {
+      processors.forEach(ReceiptProcessor::recordFinalSplits);
+    }
     return new Coordination.Progress(
         connected.isDone(),
-        schedulers.stream().allMatch(SiteScheduler::isFinished),
+        isFinished,
         processors.stream().mapToLong(ReceiptProcessor::getOutputCount).sum(),
         processors.stream().mapToLong(ReceiptProcessor::getDeadLetterCount).sum(),
         List.of());

@@ -12,8 +12,10 @@ import java.util.TreeSet;
 /**
  * The flows that one change affects, computed from the graphs before and after it.
  *
- * @param required the flows whose logic differs, which the announced scope must hold
- * @param permitted the flows that pass through an edited node or edge, which it may hold
+ * @param required the flows whose logic differs or whose windows are split, which the announced
+ *     scope must hold
+ * @param permitted the flows that pass through an edited node or edge or a split window, which it
+ *     may hold
  */
 public record AffectedFlows(Set<Flow> required, Set<Flow> permitted) {
   private static final List<String> LOGIC_PROPERTIES = List.of("kind", "schema", "steps", "routes");
@@ -41,6 +43,18 @@ public record AffectedFlows(Set<Flow> required, Set<Flow> permitted) {
           computeSignatures(graphs.listDownstream(ingestor, revision - 1), edited, reached);
       Map<String, Long> after =
           computeSignatures(graphs.listDownstream(ingestor, revision), edited, reached);
+      for (NodeVersion node : graphs.listDownstream(ingestor, revision)) {
+        if (node.hasWindow()
+            && graphs.getWindowRevisions(node).findSplit(revision - 1, revision) != 0) {
+          flows.permitted.add(new Flow(ingestor, node.id()));
+          graphs.listDownstream(node.id(), revision).stream()
+              .skip(1)
+              .forEach(consumer -> {
+                reached.add(consumer.id());
+                flows.required.add(new Flow(ingestor, consumer.id()));
+              });
+        }
+      }
       for (String node : reached) {
         flows.permitted.add(new Flow(ingestor, node));
         if (!Objects.equals(before.get(node), after.get(node))) {

@@ -21,6 +21,7 @@ public final class GraphHistory {
   /** For each node, the nodes that read it in any revision. */
   private final Map<String, Set<String>> consumers = new HashMap<>();
 
+  private final Map<String, WindowRevisions> windowRevisions = new HashMap<>();
   private long lastRevision;
 
   /** Adds a committed change. Revisions must be added in increasing order. */
@@ -100,6 +101,11 @@ public final class GraphHistory {
           .forEach(pending::add);
     }
     return ingestors;
+  }
+
+  synchronized WindowRevisions getWindowRevisions(NodeVersion junction) {
+    return windowRevisions.computeIfAbsent(
+        junction.id() + "@" + junction.createdRevision(), _ -> new WindowRevisions(this, junction));
   }
 
   private void visitConsumers(

@@ -40,6 +40,10 @@ public record NodeVersion(
     return definition.path("kind").asString("").equals(kind);
   }
 
+  boolean hasWindow() {
+    return definition.path("steps").valueStream().anyMatch(step -> step.has("window"));
+  }
+
   /** Returns the name under which an emitter's deliveries are recorded: its URL if it has one. */
   public String getDestination() {
     JsonNode sink = definition.path("sink");

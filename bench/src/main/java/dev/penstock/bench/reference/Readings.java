@@ -107,7 +107,11 @@ public final class Readings {
 
   /** Returns the index of a reading's key among the keys of all sites. */
   long getKeyNumber(int site, long sequence) {
-    return (long) site * keys.size() + getKeyIndex(site, sequence);
+    return getFirstKeyNumber(site) + getKeyIndex(site, sequence);
+  }
+
+  long getFirstKeyNumber(int site) {
+    return (long) site * keys.size();
   }
 
   /** Returns consecutive readings of one site, one for each of {@code scheduledNanos}. */

@@ -20,8 +20,8 @@ public final class ReferenceEvaluator {
   private static final int SEQUENCE_SLOT = Readings.SCHEMA.indexOf(Readings.SEQUENCE_FIELD);
   private static final int TIME_SLOT = Readings.SCHEMA.indexOf(Readings.TIME_FIELD);
 
-  /** Where an output is expected. */
-  public record Target(String destination, String format) {}
+  /** Where an output is expected, and its {@code _revision}. */
+  public record Target(String destination, String format, long revision) {}
 
   /** Receives the outputs of one reading. */
   @FunctionalInterface
@@ -38,6 +38,8 @@ public final class ReferenceEvaluator {
     final List<Edge> edges = new ArrayList<>();
     final List<Output> outputs = new ArrayList<>();
     @Nullable ReferenceJunction junction;
+    @Nullable WindowRevisions windowRevisions;
+    long outputRevision;
     int sinkIndex = -1;
     int deadLetterIndex = -1;
   }
@@ -46,6 +48,12 @@ public final class ReferenceEvaluator {
   private final List<String> slotNames;
   private final List<Stage> stages = new ArrayList<>();
   private final List<Target> targets = new ArrayList<>();
+  private final List<WindowRevisions> windows = new ArrayList<>();
+  private final long revision;
+
+  /** Holds the hash of the reading's id, so that a window has that of its first reading. */
+  private final int idSlot;
+
   private final int[] fieldSlots;
   private final long[] nameHashes;
 
@@ -54,23 +62,33 @@ public final class ReferenceEvaluator {
       Readings readings, GraphHistory graphs, String ingestor, long revision, KeyedState state) {
     this.readings = readings;
     slotNames = state.getSlotNames();
+    this.revision = revision;
+    idSlot = assignSlot(ReferenceJunction.STATE_PREFIX + "_id");
     Map<String, Stage> stagesById = new HashMap<>();
     for (NodeVersion node : graphs.listDownstream(ingestor, revision)) {
       Stage stage = new Stage();
+      stage.outputRevision = revision;
       for (NodeVersion.Input input : node.inputs()) {
         Stage source = stagesById.get(input.node());
         if (source != null) {
           stage.edges.add(new Edge(source, input.route()));
+          stage.outputRevision = source.outputRevision;
         }
       }
       if (node.hasKind("emitter")) {
-        stage.sinkIndex = addTarget(node.getDestination(), node.getFormat());
+        stage.sinkIndex = addTarget(node.getDestination(), node.getFormat(), stage);
       } else if (node.hasKind("junction")) {
         stage.junction = new ReferenceJunction(node, this::assignSlot, state);
       }
       if (stage.junction != null || node.isolatesRejected()) {
         stage.deadLetterIndex =
-            addTarget(NodeVersion.formatDeadLetterDestination(node.id()), DEAD_LETTER_FORMAT);
+            addTarget(
+                NodeVersion.formatDeadLetterDestination(node.id()), DEAD_LETTER_FORMAT, stage);
+      }
+      if (node.hasWindow()) {
+        stage.windowRevisions = graphs.getWindowRevisions(node);
+        stage.outputRevision = stage.windowRevisions.getOutputRevision(revision);
+        windows.add(stage.windowRevisions);
       }
       stagesById.put(node.id(), stage);
       stages.add(stage);
@@ -93,15 +111,41 @@ public final class ReferenceEvaluator {
 
   /** Passes every output of one reading to {@code consumer}. */
   public void evaluateReading(
-      int site, long sequence, long scheduledNanos, OutputConsumer consumer) {
+      int site, long sequence, long scheduledNanos, long idHash, OutputConsumer consumer) {
     @Nullable Object[] reading = new Object[nameHashes.length];
     readings.fillRow(site, sequence, scheduledNanos, reading);
-    long key = readings.getKeyNumber(site, sequence);
+    reading[idSlot] = idHash;
+    if (!stages.isEmpty()) {
+      stages.getFirst().outputs.add(new Output(reading, ""));
+    }
+    propagateOutputs(readings.getKeyNumber(site, sequence), consumer);
+  }
+
+  /** Returns the first revision after {@code fromRevision} that has split a window, or else 0. */
+  public long findSplit(long fromRevision) {
+    long first = 0;
+    for (WindowRevisions window : windows) {
+      long split = window.findSplit(fromRevision, first == 0 ? revision : first);
+      first = split == 0 ? first : split;
+    }
+    return first;
+  }
+
+  /** Passes the parts of one key's windows that the next revision splits to {@code consumer}. */
+  public void splitWindows(int site, int keyIndex, OutputConsumer consumer) {
+    long key = readings.getFirstKeyNumber(site) + keyIndex;
     for (Stage stage : stages) {
-      stage.outputs.clear();
-      if (stage.edges.isEmpty()) {
-        stage.outputs.add(new Output(reading, ""));
+      if (stage.junction != null
+          && stage.windowRevisions != null
+          && stage.windowRevisions.findSplit(revision, revision + 1) != 0) {
+        stage.outputs.addAll(stage.junction.splitWindow(key, nameHashes.length));
       }
+    }
+    propagateOutputs(key, consumer);
+  }
+
+  private void propagateOutputs(long key, OutputConsumer consumer) {
+    for (Stage stage : stages) {
       for (Edge edge : stage.edges) {
         for (Output input : edge.source.outputs) {
           if (edge.route != null && !edge.route.equals(input.route)) {
@@ -119,6 +163,11 @@ public final class ReferenceEvaluator {
         }
       }
     }
+    stages.forEach(stage -> stage.outputs.clear());
+  }
+
+  public long getIdHash(@Nullable Object[] row) {
+    return (Long) Objects.requireNonNull(row[idSlot]);
   }
 
   /** Returns the {@code seq} field of an output. For a window it is that of its first reading. */
@@ -167,8 +216,8 @@ public final class ReferenceEvaluator {
     }
   }
 
-  private int addTarget(String destination, String format) {
-    targets.add(new Target(destination, format));
+  private int addTarget(String destination, String format, Stage stage) {
+    targets.add(new Target(destination, format, stage.outputRevision));
     return targets.size() - 1;
   }
 

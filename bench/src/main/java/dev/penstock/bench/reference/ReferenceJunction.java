@@ -44,6 +44,9 @@ final class ReferenceJunction {
   private final List<Runnable> undoLog = new ArrayList<>();
   private final List<ReferenceEvaluator.Output> outputs = new ArrayList<>();
 
+  /** Passes the open window of a key to the later steps. It uses only the length of the row. */
+  private Step splitStep = (_, _) -> {};
+
   ReferenceJunction(NodeVersion node, ToIntFunction<String> slots, KeyedState state) {
     this.node = node;
     this.slots = slots;
@@ -73,6 +76,13 @@ final class ReferenceJunction {
       undoLog.reversed().forEach(Runnable::run);
       throw failure;
     }
+    return outputs;
+  }
+
+  /** Like {@link #processRow}, for the part of a window of {@code key} that a change splits. */
+  List<ReferenceEvaluator.Output> splitWindow(long key, int slotCount) {
+    outputs.clear();
+    splitStep.applyTo(new Object[slotCount], key);
     return outputs;
   }
 
@@ -220,6 +230,13 @@ final class ReferenceJunction {
 
   private Step compileWindow(JsonNode argument, Step next) {
     ReferenceWindow window = new ReferenceWindow(argument, slots, state.getTable(node, "window"));
+    splitStep =
+        (row, key) -> {
+          @Nullable Object[] part = window.splitWindow(key, row.length);
+          if (part != null) {
+            next.applyTo(part, key);
+          }
+        };
     return (row, key) -> {
       @Nullable Object[] closed = window.addRow(row, key);
       if (closed != null) {

@@ -13,13 +13,16 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The {@code window} step, for event times that never decrease and no lateness, so that a key has
- * one open window. It does not model windows that the idle timeout or a change splits.
+ * one open window. It does not model the idle timeout.
  */
 final class ReferenceWindow {
   private record Aggregate(int slot, String function, Expression value) {}
 
   private record OpenWindow(
-      long startNanos, @Nullable Object[] firstRow, List<List<Object>> values) {}
+      long startNanos, @Nullable Object[] firstRow, List<List<Object>> values, boolean isPartial) {}
+
+  /** What remains of an open window after a split. */
+  private record SplitWindow(long startNanos) {}
 
   private static final Map<String, BinaryOperator<Object>> REDUCERS =
       Map.of(
@@ -67,17 +70,19 @@ final class ReferenceWindow {
     }
     List<?> values = aggregates.stream().map(aggregate -> aggregate.value.evaluate(row)).toList();
     long startNanos = timeNanos - Math.floorMod(timeNanos, sizeNanos);
-    OpenWindow window = (OpenWindow) windowsByKey.get(key);
+    Object previous = windowsByKey.get(key);
+    OpenWindow window = previous instanceof OpenWindow open ? open : null;
     @Nullable Object[] closed = null;
     if (window == null || window.startNanos != startNanos) {
       if (window != null) {
-        closed = buildOutput(window, row.length);
+        closed = buildOutput(window, row.length, window.isPartial);
       }
       window =
           new OpenWindow(
               startNanos,
               row,
-              Stream.<List<Object>>generate(ArrayList::new).limit(values.size()).toList());
+              Stream.<List<Object>>generate(ArrayList::new).limit(values.size()).toList(),
+              previous instanceof SplitWindow split && split.startNanos == startNanos);
       windowsByKey.put(key, window);
     }
     for (int i = 0; i < values.size(); i++) {
@@ -89,11 +94,20 @@ final class ReferenceWindow {
     return closed;
   }
 
-  private @Nullable Object[] buildOutput(OpenWindow window, int slotCount) {
+  /** Ends the open window of {@code key}, and returns its part, if there is one. */
+  @Nullable Object @Nullable [] splitWindow(Object key, int slotCount) {
+    if (!(windowsByKey.get(key) instanceof OpenWindow window)) {
+      return null;
+    }
+    windowsByKey.put(key, new SplitWindow(window.startNanos));
+    return buildOutput(window, slotCount, true);
+  }
+
+  private @Nullable Object[] buildOutput(OpenWindow window, int slotCount, boolean isPartial) {
     @Nullable Object[] row = Arrays.copyOf(window.firstRow, slotCount);
     row[metadataSlots[0]] = window.startNanos;
     row[metadataSlots[1]] = window.startNanos + sizeNanos;
-    row[metadataSlots[2]] = false;
+    row[metadataSlots[2]] = isPartial;
     for (int i = 0; i < aggregates.size(); i++) {
       row[aggregates.get(i).slot] = reduceValues(aggregates.get(i).function, window.values.get(i));
     }

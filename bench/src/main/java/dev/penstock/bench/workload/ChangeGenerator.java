@@ -25,8 +25,8 @@ public final class ChangeGenerator {
   private static final String EXTRA_NODE = "extra";
 
   /**
-   * The reference evaluator does not model split windows, so only these changes suit a pipeline
-   * with a window.
+   * The changes for a pipeline with a window. After an edit upstream, {@code partial} depends on
+   * ingest times, which the reference evaluator does not know.
    */
   private static final Set<Workload.ChangeKind> DOWNSTREAM_KINDS =
       EnumSet.of(

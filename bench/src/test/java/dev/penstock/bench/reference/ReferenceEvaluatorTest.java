@@ -92,6 +92,33 @@ class ReferenceEvaluatorTest {
   }
 
   @Test
+  void splitsWindowForTheSinkThatLeaves() {
+    putJunction("{window: {time: time, size: 3s}}");
+    evaluateNext();
+    graphs.addRevision(2, List.of(createPut("p.other", "kind: relay, inputs: [in]")));
+    evaluateNext();
+    graphs.addRevision(
+        3, List.of(createPut("p.out", "kind: emitter, inputs: [j], sink: {url: moved}")));
+    var earlier = new ReferenceEvaluator(readings, graphs, "p.in", 2, state);
+    List<Object> part = new ArrayList<>();
+
+    earlier.splitWindows(
+        0,
+        0,
+        (target, row) -> {
+          part.add(earlier.getTargets().get(target));
+          part.add(earlier.getIdHash(row));
+          assertThat(earlier.describeRow(row))
+              .containsEntry("recordCount", 2L)
+              .containsEntry("partial", true);
+        });
+
+    assertThat(part).containsExactly(new ReferenceEvaluator.Target("out", "json", 1), 100L);
+    assertThat(evaluateNext()).isEmpty();
+    assertThat(evaluateNext("recordCount", "partial")).containsExactly("moved [1, true]");
+  }
+
+  @Test
   void mergesDiamondInInputOrder() {
     putJunction("{set: {branch: 1}}");
     graphs.addRevision(
@@ -142,6 +169,7 @@ class ReferenceEvaluatorTest {
         0,
         sequence,
         sequence * 1_000_000_000L,
+        /* idHash= */ 100 + sequence,
         (target, row) ->
             outputs.add(
                 evaluator.getTargets().get(target).destination()

@@ -328,8 +328,6 @@ final class DeliveryChecker {
     return first.repairs.stream().allMatch(Repair::keepsOrder)
         && second.repairs.stream().allMatch(Repair::keepsOrder)
         && entry.getIngestorIndex() == second.arrival.entry().getIngestorIndex()
-        && !revisions.isBehindWindow(first.arrival)
-        && !revisions.isBehindWindow(second.arrival)
         && !hasEqualCopy(first.arrival, destination);
   }
 

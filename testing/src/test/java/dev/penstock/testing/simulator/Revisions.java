@@ -5,7 +5,6 @@ import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.ExpectedResults.Entry;
 import dev.penstock.testing.simulator.RunHistory.Repair;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,7 @@ final class Revisions {
   enum WindowEffect {
     KEEP,
     SPLIT,
-    /** A change with a rename or {@code keepWindows} splits only some of a junction's windows. */
+    /** A rename splits windows only together with another edit. */
     EITHER
   }
 
@@ -42,16 +41,6 @@ final class Revisions {
                     .add(revision));
       }
     });
-  }
-
-  /** Returns whether records of the arrival's ingestor pass a window on a way to its node. */
-  boolean isBehindWindow(Arrival arrival) {
-    Map<Integer, NodeSpec> graph = getGraph(arrival.entry().revision());
-    return graph.values().stream()
-        .anyMatch(node ->
-            node.template() == NodeSpec.Template.WINDOW
-                && isUpstream(graph, arrival.entry().getIngestorIndex(), node)
-                && isUpstream(graph, node.index(), arrival.node()));
   }
 
   /** Returns the repair commands, and the redirects that changes have made. */
@@ -124,51 +113,22 @@ final class Revisions {
     if (before == null
         || after == null
         || change.resetsNode(windowIndex)
-        || change.resetsNode(ingestorIndex)
-        || !isUpstream(getGraph(revision), ingestorIndex, after)
         || !before.steps().getLast().equals(after.steps().getLast())) {
       return WindowEffect.SPLIT;
     }
     if (change.keepsWindows()) {
-      if (!hasBypass(getGraph(revision), ingestorIndex, windowIndex)) {
-        return WindowEffect.KEEP;
-      }
-      InputSelection oldSelection =
-          new InputSelection(getGraph(revision - 1), ingestorIndex, windowIndex);
-      InputSelection newSelection =
-          new InputSelection(getGraph(revision), ingestorIndex, windowIndex);
-      if (oldSelection.selectsOtherRecords(newSelection)) {
-        return WindowEffect.SPLIT;
-      }
-      // The planner compares conditions by their text, so it may split for an equivalent one.
-      return oldSelection.hasOtherConditions(newSelection) && announcesSplit(revision, windowIndex)
-          ? WindowEffect.EITHER
-          : WindowEffect.KEEP;
+      return WindowEffect.KEEP;
     }
     return change.hasRename() ? WindowEffect.EITHER : WindowEffect.SPLIT;
   }
 
-  private boolean announcesSplit(long revision, int windowIndex) {
-    return history.changes.get(revision).view().plan().windows().stream()
-        .anyMatch(windows ->
-            NodeSpec.getIndex(windows.node()) == windowIndex
-                && windows.effect() == PlanSummary.WindowEffect.SPLIT);
-  }
-
-  /** Returns whether the ingestor reaches a sink of the window also without that window. */
-  private static boolean hasBypass(
-      Map<Integer, NodeSpec> graph, int ingestorIndex, int windowIndex) {
-    Map<Integer, NodeSpec> bypasses = new HashMap<>(graph);
-    bypasses.put(windowIndex, graph.get(windowIndex).withInputs(List.of()));
-    return !Collections.disjoint(
-        listDestinations(graph, windowIndex), listDestinations(bypasses, ingestorIndex));
-  }
-
-  private static List<Integer> listDestinations(Map<Integer, NodeSpec> graph, int index) {
-    return graph.values().stream()
-        .filter(node -> node.isEmitter() && isUpstream(graph, index, node))
-        .map(NodeSpec::destination)
-        .toList();
+  /** Returns whether a change may split the windows of a junction, for any of its ingestors. */
+  boolean maySplit(long revision, int windowIndex) {
+    return Stream.of(getGraph(revision - 1), getGraph(revision))
+        .flatMap(graph -> graph.values().stream())
+        .filter(NodeSpec::isIngestor)
+        .anyMatch(ingestor ->
+            getWindowEffect(revision, ingestor.index(), windowIndex) != WindowEffect.KEEP);
   }
 
   static boolean isUpstream(Map<Integer, NodeSpec> graph, int index, NodeSpec node) {

@@ -2,7 +2,6 @@ package dev.penstock.testing.simulator;
 
 import static dev.penstock.testing.simulator.RunChecker.requireEqual;
 
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The oracle of a {@link SharedKeyRun}. A key has at most one input in each second of event time,
@@ -52,8 +49,8 @@ final class SharedKeyChecker {
   private final Map<Object, NavigableMap<Long, Input>> inputsByKey = new TreeMap<>();
   private final Map<String, Output> outputsById = new HashMap<>();
 
-  /** The output or the dead letter of each input. */
-  private final Map<Input, Object> results = new HashMap<>();
+  /** The output of each input. */
+  private final Map<Input, Output> results = new HashMap<>();
 
   static long getMask(long seconds) {
     return 1L << (4 * (seconds % WINDOW_SECONDS));
@@ -88,6 +85,10 @@ final class SharedKeyChecker {
         recordResult(input, output);
         if (input.seconds == seconds) {
           checkVersion(input, output);
+          requireEqual("P4: id of " + output, input.id, RunChecker.removeSuffix(output.id()));
+        }
+        if (!fields.containsKey("partial")) {
+          requireEqual("P5: revision of " + output, input.revision, output.revision());
         }
         if (findRepairs(input)
             .anyMatch(repair -> repair.isDiscard && repair.heldNanos < input.sendNanos)) {
@@ -99,9 +100,7 @@ final class SharedKeyChecker {
         }
       } else if (fields.get("partial") instanceof Boolean isPartial
           && !isPartial
-          && !mayBeDiscarded(input)
-          // A record that a sort has failed, as checkDeadLetter permits, reaches no later window.
-          && !(results.get(input) instanceof RecordFailure)) {
+          && !mayBeDiscarded(input)) {
         throw new AssertionError("P5: the complete window %s lacks %s".formatted(output, input));
       }
     }
@@ -111,33 +110,40 @@ final class SharedKeyChecker {
     }
   }
 
-  /** A {@code sort} may fail only a record whose successor a change has released before it came. */
-  void checkDeadLetter(RecordFailure letter) {
-    JsonNode data = JsonMapper.shared().readTree(letter.dataJson());
-    NavigableMap<Long, Input> inputs = inputsByKey.get(data.path("key").asString());
-    Input input = inputs.get(data.path("seconds").asLong());
-    recordResult(input, letter);
-    if (!letter.error().contains("the sort has already released")
-        || inputs.tailMap(input.seconds, false).values().stream()
-            .noneMatch(successor -> hasChangeBetween(successor, input))) {
-      throw new AssertionError("P1: the punctual %s has %s".formatted(input, letter));
+  /**
+   * Checks that each input has an output. A counter behind a sort follows event time, unless a
+   * change has drained the sort.
+   */
+  void checkResults() {
+    for (NavigableMap<Long, Input> inputs : inputsByKey.values()) {
+      Map<Long, Input> inputsByReleaseNumber = new TreeMap<>();
+      for (Input input : inputs.values()) {
+        Output output = results.get(input);
+        if (output == null && !mayBeDiscarded(input)) {
+          throw new AssertionError("P1: no output has " + input);
+        }
+        if (output != null
+            && output.fields().get("releaseNumber") instanceof Long releaseNumber
+            && inputsByReleaseNumber.put(releaseNumber, input) != null) {
+          throw new AssertionError("P5: a releaseNumber repeats in " + output);
+        }
+      }
+      checkReleases(inputsByReleaseNumber);
     }
   }
 
-  /** Checks that each input has a result, and that a counter behind a sort follows event time. */
-  void checkResults() {
-    for (NavigableMap<Long, Input> inputs : inputsByKey.values()) {
-      long lastReleaseNumber = 0;
-      for (Input input : inputs.values()) {
-        if (!results.containsKey(input) && !mayBeDiscarded(input)) {
-          throw new AssertionError("P1: no output has " + input);
-        }
-        if (results.get(input) instanceof Output output
-            && output.fields().get("releaseNumber") instanceof Long releaseNumber) {
-          requireEqual("P5: releaseNumber of " + output, ++lastReleaseNumber, releaseNumber);
-        }
+  private void checkReleases(Map<Long, Input> inputsByReleaseNumber) {
+    List<Input> released = new ArrayList<>();
+    inputsByReleaseNumber.forEach((releaseNumber, input) -> {
+      requireEqual("P5: releaseNumber of " + input, released.size() + 1L, releaseNumber);
+      List<Input> overtakers =
+          released.stream().filter(other -> other.seconds > input.seconds).toList();
+      if (!overtakers.isEmpty()
+          && overtakers.stream().noneMatch(other -> hasChangeBetween(other, input))) {
+        throw new AssertionError("P8: %s was released after %s".formatted(input, overtakers));
       }
-    }
+      released.add(input);
+    });
   }
 
   /** An input has the logic of its revision, or of a reprocess that may have included it. */
@@ -176,8 +182,8 @@ final class SharedKeyChecker {
                 change.activeNanos >= first.sendNanos && change.submitNanos <= second.receiptNanos);
   }
 
-  private void recordResult(Input input, Object result) {
-    Object other = results.put(input, result);
+  private void recordResult(Input input, Output result) {
+    Output other = results.put(input, result);
     if (other != null) {
       throw new AssertionError("P4: %s is in both %s and %s".formatted(input, other, result));
     }

@@ -116,8 +116,7 @@ final class SharedKeyRun {
     isStopped = true;
     simulation.runUntil(() -> runningClientCount == 0, CONVERGENCE_TIMEOUT);
 
-    List<RecordFailure> letters = awaitResults();
-    letters.forEach(checker::checkDeadLetter);
+    RunChecker.requireEqual("P1: dead letters of punctual records", List.of(), awaitResults());
     cluster.history.outputs.forEach(checker::checkOutput);
     checker.checkResults();
     return new ClusterRun.Summary(

@@ -28,6 +28,8 @@ final class WindowChecker {
   private final Map<List<Object>, NavigableMap<Long, ArrayDeque<Arrival>>> inputs =
       new LinkedHashMap<>();
 
+  private final Map<List<Object>, Output> lastOutputs = new LinkedHashMap<>();
+
   WindowChecker(Revisions revisions, ExpectedResults expected) {
     this.revisions = revisions;
     this.expected = expected;
@@ -74,24 +76,18 @@ final class WindowChecker {
       last = remaining.remove();
       require(
           getStartNanos(first) == getStartNanos(last)
-              && !hasEffect(first, last, WindowEffect.SPLIT),
+              && !hasSplit(first, first.entry().revision(), last.entry().revision()),
           "P5: a window mixes intervals or logic",
           output);
       total += last.entry().reading().value * getStep(last).getFactor();
     }
     requireEqual("P5: total of " + output, total, fields.get("total"));
-    require(
-        output.revision() >= last.entry().revision(),
-        "P5: a window has a lower revision than its input",
-        output);
-    Arrival next = remaining.peek();
-    if (next != null && !getStep(last).isSort() && getStartNanos(next) == getStartNanos(first)) {
-      require((Boolean) fields.get("partial"), "P5: a split window is not partial", output);
-      require(
-          hasEffect(last, next, WindowEffect.SPLIT, WindowEffect.EITHER)
-              || getStep(last).hasShortIdleTimeout(),
-          "P10: a window is split without a change in its scope",
-          output);
+    requireEqual(
+        "P4: id of " + output, first.entry().reading().id, RunChecker.removeSuffix(output.id()));
+    if (getStep(last).isSort()) {
+      requireEqual("P5: revision of " + output, last.entry().revision(), output.revision());
+    } else {
+      checkSplit(output, last);
     }
     expected.addWindowOutput(first, output.revision(), getAggregates(output));
   }
@@ -106,13 +102,42 @@ final class WindowChecker {
         .orElse(null);
   }
 
-  /** Returns whether a change between two inputs has one of {@code effects} on their window. */
-  private boolean hasEffect(Arrival earlier, Arrival later, WindowEffect... effects) {
-    return LongStream.rangeClosed(earlier.entry().revision() + 1, later.entry().revision())
+  /** A window has the revision of its emission, and a further part only for a reason. */
+  private void checkSplit(Output output, Arrival last) {
+    long inputRevision = last.entry().revision();
+    require(
+        !hasSplit(
+            last,
+            Math.min(inputRevision, output.revision()),
+            Math.max(inputRevision, output.revision())),
+        "P5: a split separates the revisions of a window and of its input",
+        output);
+    Output previous =
+        lastOutputs.put(List.of(output.getWindowIndex(), output.fields().get("key")), output);
+    if (previous != null
+        && previous.fields().get("windowStart").equals(output.fields().get("windowStart"))) {
+      require(
+          (Boolean) previous.fields().get("partial") && (Boolean) output.fields().get("partial"),
+          "P5: a split window is not partial",
+          output);
+      require(
+          LongStream.rangeClosed(
+                      Math.min(previous.revision(), output.revision()) + 1,
+                      Math.max(previous.revision(), output.revision()))
+                  .anyMatch(revision -> revisions.maySplit(revision, output.getWindowIndex()))
+              || getStep(last).hasShortIdleTimeout(),
+          "P10: a window is split without a change in its scope",
+          output);
+    }
+  }
+
+  /** Returns whether a change after {@code fromRevision} must split the window of {@code input}. */
+  private boolean hasSplit(Arrival input, long fromRevision, long toRevision) {
+    return LongStream.rangeClosed(fromRevision + 1, toRevision)
         .mapToObj(revision ->
             revisions.getWindowEffect(
-                revision, earlier.entry().getIngestorIndex(), earlier.node().index()))
-        .anyMatch(List.of(effects)::contains);
+                revision, input.entry().getIngestorIndex(), input.node().index()))
+        .anyMatch(WindowEffect.SPLIT::equals);
   }
 
   private NavigableMap<Long, ArrayDeque<Arrival>> getSequences(int windowIndex, Object key) {
