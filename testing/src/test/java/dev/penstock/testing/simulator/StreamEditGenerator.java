@@ -49,7 +49,7 @@ final class StreamEditGenerator {
             holderIndex, createInputs(ingestorIndexes), EMPTY_LOGIC.withHolder(pickHolder())));
     addEmitter(createInputs(holderIndex), ++sinkCount);
     for (int count = random.nextInt(8); count > 0; count--) {
-      applyValidEdit(graph, random.nextInt(3) == 0 ? this::editNode : this::addNodes);
+      applyValidEdit(graph, () -> applyAnyEdit(/* additionPercentage= */ 70));
     }
     return graph;
   }
@@ -66,11 +66,7 @@ final class StreamEditGenerator {
         graphs.getLast(),
         () -> {
           for (int i = 0; i < editCount && hasValidEdges(); i++) {
-            if (random.nextInt(4) == 0) {
-              addNodes();
-            } else {
-              editNode();
-            }
+            applyAnyEdit(/* additionPercentage= */ 25);
           }
         });
     return graph;
@@ -92,6 +88,14 @@ final class StreamEditGenerator {
         }
       }
     } while (graph.nodes.equals(base.nodes) || !isValid());
+  }
+
+  private void applyAnyEdit(int additionPercentage) {
+    if (random.nextInt(100) < additionPercentage) {
+      addNodes();
+    } else {
+      editNode();
+    }
   }
 
   private void addNodes() {
