@@ -90,6 +90,8 @@ final class StreamCluster {
                     NodeSpec.getNodeId(index), node.toDefinitionJson(history.features))));
     if (keepsWindows) {
       operations.add(new Operation.KeepWindows());
+    }
+    if (keepsWindows || history.features.contains(StreamFeature.KEEPING_STEPS)) {
       history.keepingRevisions.add(revision);
     }
     String requestId =

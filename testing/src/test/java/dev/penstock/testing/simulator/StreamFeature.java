@@ -26,6 +26,10 @@ enum StreamFeature {
   WINDOW_SELECTION(30),
   /** Changes have {@code keepWindows}. */
   KEPT_WINDOWS(20),
+  /** Every window has {@code onChange: keep}. */
+  KEEPING_STEPS(5),
+  /** Sorts reach their {@code maxHoldTime} during the load. */
+  SHORT_HOLD_TIME(15),
   /** Edits of a junction add and remove a field. */
   SCHEMA_EDITS(30),
   /** Keys become idle during the load. */
@@ -56,7 +60,7 @@ enum StreamFeature {
       // A sort fails the predecessors of a record that it has released because the key was idle.
       features.remove(SHORT_IDLE_TIMEOUT);
     }
-    if (features.contains(KEPT_WINDOWS)) {
+    if (features.contains(KEPT_WINDOWS) || features.contains(KEEPING_STEPS)) {
       // keepWindows is refused if the required fields of a window's input change.
       features.remove(SCHEMA_EDITS);
     }

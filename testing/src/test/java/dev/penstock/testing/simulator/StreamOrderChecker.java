@@ -76,6 +76,7 @@ final class StreamOrderChecker {
     if (isOlder
         && !firstSorts.isEmpty()
         && firstSorts.equals(secondSorts)
+        && !history.features.contains(StreamFeature.SHORT_HOLD_TIME)
         && !mayBeDrained(firstSorts.getLast(), readings.getFirst(), readings.getLast())) {
       return true;
     }
