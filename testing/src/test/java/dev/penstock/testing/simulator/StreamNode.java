@@ -251,7 +251,8 @@ record StreamNode(
                 features.contains(StreamFeature.SHORT_IDLE_TIMEOUT) ? "500ms" : "1d",
                 hasSort() ? logic.holder.seconds : LATENESS_SECONDS);
     if (hasSort()) {
-      String holdTime = features.contains(StreamFeature.SHORT_HOLD_TIME) ? ", `maxHoldTime`: `700ms`" : "";
+      String holdTime =
+          features.contains(StreamFeature.SHORT_HOLD_TIME) ? ", `maxHoldTime`: `700ms`" : "";
       steps.add("{`sort`: {" + times + holdTime + "}}");
     } else if (hasWindow()) {
       steps.add(
