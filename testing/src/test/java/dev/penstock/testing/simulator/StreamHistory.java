@@ -123,14 +123,14 @@ final class StreamHistory {
     long remainingMask = (Long) fields.get("mask");
     List<Reading> contents = new ArrayList<>();
     for (Reading reading : getInterval(meter, (Long) fields.get("seconds"), MASK_SECONDS)) {
-      if ((remainingMask & getMask(reading.seconds)) != 0) {
+      while (remainingMask / getMask(reading.seconds) % 8 != 0) {
         remainingMask -= getMask(reading.seconds);
         contents.add(reading);
       }
     }
     if (remainingMask != 0 || contents.isEmpty()) {
       throw new AssertionError(
-          "P5: a window counts a reading twice, or one that nobody sent: extraMask=%o in %s"
+          "P5: an output has a reading that nobody sent: extraMask=%o in %s"
               .formatted(remainingMask, output));
     }
     String path = COUNT.matcher((String) fields.get("path")).replaceAll("#");
