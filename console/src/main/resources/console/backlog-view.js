@@ -49,7 +49,7 @@ export function createBacklog(backlog, status, mayRepair) {
 
 /** Asks for confirmation, runs one of the commands of `createBacklog`, and shows its failure. @param {string} command @param {Backlog} backlog */
 export async function runBacklogCommand(command, backlog) {
-  const { path, content, createBody } = describeCommand(command, backlog);
+  const { path, content, createBody, idSuffixField } = describeCommand(command, backlog);
   const title = `${command} ${backlog.node}?`;
   /** @type {Child} */
   let failure = false;
@@ -58,7 +58,7 @@ export async function runBacklogCommand(command, backlog) {
   const getLabel = () => [command, ...Object.keys(overrides).map((name) => OVERRIDE_LABELS[name])].join(" ");
   const note = createBody && createElement("p.muted", BACKLOG_UNIT_NOTE);
   const id = createCommandId();
-  while (await requestConfirmation(title, getLabel(), failure, ...content, note)) {
+  while (await requestConfirmation(title, getLabel(), failure, ...content, idSuffixField, note)) {
     try {
       const body = JSON.stringify({ id, ...createBody?.(), ...overrides });
       await fetchJson(`/v1/nodes/${backlog.node}/${path}`, body);
@@ -67,6 +67,9 @@ export async function runBacklogCommand(command, backlog) {
       Object.keys(OVERRIDE_LABELS)
         .filter((name) => getErrorMessage(error).includes(`${name}=true`))
         .forEach((name) => (overrides[name] = true));
+      if (idSuffixField && getErrorMessage(error).includes("idSuffix")) {
+        idSuffixField.hidden = false;
+      }
       failure = createElement("p.notice.error", getErrorMessage(error));
     }
   }
@@ -85,7 +88,7 @@ function formatRecordCount(segments) {
   );
 }
 
-/** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object}} */
+/** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object, idSuffixField?: HTMLElement}} */
 function describeCommand(
   command,
   {
@@ -108,6 +111,17 @@ function describeCommand(
     revision,
     destinations: [...new Set(counted.flatMap((segment) => segment.destination ?? []))],
   });
+  const idSuffix = Object.assign(document.createElement("input"), { placeholder: "/text" });
+  const needsIdSuffix =
+    command === "Redirect" ||
+    endedSegments.some((segment) => segment.destination && segment.destination !== destination);
+  const idSuffixField = createElement(
+    "label",
+    "Id suffix for records that this emitter did not have at that sink. Leave it empty unless another emitter has delivered them there. ",
+    idSuffix,
+  );
+  idSuffixField.hidden = !needsIdSuffix;
+  const getIdSuffix = () => (idSuffixField.hidden ? undefined : idSuffix.value);
   switch (command) {
     case "Redirect": {
       const sink = /** @type {HTMLTextAreaElement} */ (createElement("textarea"));
@@ -119,9 +133,11 @@ function describeCommand(
       return {
         path: "backlog/redirect",
         content: [createElement("p", `Delivers the ${ended}, in their own format, to ${target}.`), sink],
+        idSuffixField,
         createBody: () => ({
           ...createPrecondition(endedSegments),
           beforeRevision: revision,
+          idSuffix: getIdSuffix(),
           sink: sink.value.trim() ? JSON.parse(sink.value) : undefined,
         }),
       };
@@ -134,7 +150,12 @@ function describeCommand(
           stateless &&
             " That includes its consumers' backlogs of the same revisions, where those can be reprocessed.",
         ],
-        createBody: () => ({ ...createPrecondition(endedSegments), beforeRevision: revision }),
+        idSuffixField,
+        createBody: () => ({
+          ...createPrecondition(endedSegments),
+          beforeRevision: revision,
+          idSuffix: getIdSuffix(),
+        }),
       };
     case "Discard": {
       const all = Object.assign(document.createElement("input"), { type: "checkbox" });

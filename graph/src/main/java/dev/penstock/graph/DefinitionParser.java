@@ -72,7 +72,7 @@ final class DefinitionParser {
               "key", "schema", "partitions", "maxBacklog", "producerExpiry", "source", "format");
       case RELAY -> List.of("inputs", "durability", "maxBacklog");
       case JUNCTION -> List.of("inputs", "steps", "routes", "resetState", "maxBacklog");
-      case EMITTER -> List.of("inputs", "sink", "format", "tags", "onReject");
+      case EMITTER -> List.of("inputs", "idSuffix", "sink", "format", "tags", "onReject");
     };
   }
 
@@ -112,6 +112,10 @@ final class DefinitionParser {
     if (oldId != null && !NodeIds.isValidId(oldId)) {
       addProblem(
           "renamedFrom", "Expected a string of the form [pipeline.]node, but found " + renamedFrom);
+    }
+    String idSuffix = readString("idSuffix");
+    if (idSuffix != null && !IdSuffixes.isValid(idSuffix)) {
+      addProblem("idSuffix", "Expected " + IdSuffixes.SYNTAX + ", but found '" + idSuffix + "'");
     }
     String server = readString("server");
     if (server != null && server.isBlank()) {

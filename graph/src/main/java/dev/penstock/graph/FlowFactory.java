@@ -7,7 +7,9 @@ import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the flows through one node, with their signatures and id suffixes. */
@@ -63,31 +65,37 @@ final class FlowFactory {
     if (links.isEmpty()) {
       return null;
     }
-    Flow first = links.getFirst().source();
-    boolean sharesDestination =
-        node.sink() != null && node.sink().suffixedIngestorKeys().contains(first.getIngestorKey());
-    String emitterSuffix = sharesDestination ? "/" + node.nodeId() : "";
-    List<String> suffixes = new ArrayList<>();
-    for (int i = 0; i < links.size(); i++) {
-      FlowNode source = links.get(i).source().getNode();
-      String mergeSuffix =
-          overlaps.overlapsSibling(links, i)
-              ? "/" + new GraphNode.Edge(source.nodeId(), links.get(i).route()).formatReference()
-              : "";
-      suffixes.add(mergeSuffix + emitterSuffix);
-    }
-    return createFlow(links, suffixes);
+    long ingestorKey = links.getFirst().source().getIngestorKey();
+    IdSuffixes stored = node.idSuffixes();
+    return createFlow(
+        links,
+        stored == null ? getImplicitSuffixes(ingestorKey, links) : stored.getSuffixes(ingestorKey));
   }
 
-  /**
-   * Returns the flow that arrives over {@code links}, each with its element of {@code suffixes}.
-   */
-  Flow createFlow(List<Flow.Link> links, List<String> suffixes) {
-    List<FlowNode.Input> inputs = new ArrayList<>();
+  /** Release 0.3.0 and earlier ones did not store suffixes, which always had the current names. */
+  private FlowSuffixes getImplicitSuffixes(long ingestorKey, List<Flow.Link> links) {
+    Map<String, String> suffixes = new TreeMap<>();
     for (int i = 0; i < links.size(); i++) {
-      Flow.Link link = links.get(i);
+      if (overlaps.overlapsSibling(links, i)) {
+        suffixes.put(
+            FlowSuffixes.formatInput(links.get(i)),
+            "/" + SuffixAssigner.formatReference(links.get(i)));
+      }
+    }
+    boolean isSuffixed =
+        node.sink() != null && node.sink().suffixedIngestorKeys().contains(ingestorKey);
+    return new FlowSuffixes(suffixes, isSuffixed ? "/" + node.nodeId() : "");
+  }
+
+  Flow createFlow(List<Flow.Link> links, FlowSuffixes suffixes) {
+    List<FlowNode.Input> inputs = new ArrayList<>();
+    for (Flow.Link link : links) {
       inputs.add(
-          new FlowNode.Input(link.source().getNode().signature(), link.route(), suffixes.get(i)));
+          new FlowNode.Input(
+              link.source().getNode().signature(),
+              link.route(),
+              suffixes.getInputSuffix(link).concat(suffixes.emitterSuffix()),
+              suffixes.emitterSuffix()));
     }
     Flow first = links.getFirst().source();
     return new Flow(

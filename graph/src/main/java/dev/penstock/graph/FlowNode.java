@@ -74,27 +74,6 @@ public record FlowNode(
         keyFields);
   }
 
-  /** Returns whether an emitter appends its own id to the ids of its records. */
-  public boolean hasOwnSuffix() {
-    return inputs.stream().allMatch(input -> input.idSuffix().endsWith("/" + nodeId));
-  }
-
-  /** Returns the suffix of {@code input} without the emitter's own id. */
-  public String getMergeSuffix(Input input) {
-    String suffix = input.idSuffix();
-    return hasOwnSuffix() ? suffix.substring(0, suffix.length() - nodeId.length() - 1) : suffix;
-  }
-
-  /**
-   * Returns the inputs with {@code ownSuffix}, which may be empty, in place of the emitter's own.
-   */
-  public List<Input> replaceOwnSuffix(String ownSuffix) {
-    return inputs.stream()
-        .map(
-            input -> new Input(input.signature(), input.route(), getMergeSuffix(input) + ownSuffix))
-        .toList();
-  }
-
   public NodeLogic getLogic() {
     return NodeLogic.of(logicJson);
   }
@@ -118,6 +97,30 @@ public record FlowNode(
     return Optional.ofNullable(getLogic().holdingStep()).map(NodeLogic.HoldingStep::timeField);
   }
 
+  /** Returns what an emitter appends after the suffix of each input. */
+  public String getEmitterSuffix() {
+    if (destination == null || inputs.isEmpty()) {
+      return "";
+    }
+    String suffix = inputs.getFirst().emitterSuffix();
+    if (suffix != null) {
+      return suffix;
+    }
+    return inputs.stream().allMatch(input -> input.idSuffix().endsWith("/" + nodeId))
+        ? "/" + nodeId
+        : "";
+  }
+
+  /** Returns the inputs with {@code suffix} in place of {@link #getEmitterSuffix}. */
+  public List<Input> replaceEmitterSuffix(String suffix) {
+    String oldSuffix = getEmitterSuffix();
+    return inputs.stream()
+        .map(input ->
+            new Input(
+                input.signature(), input.route(), input.removeSuffix(oldSuffix) + suffix, suffix))
+        .toList();
+  }
+
   /** Returns what this version shares with those that differ only upstream. */
   public FlowNode toTemplate() {
     return deriveVersion("", List.of(), destination);
@@ -129,6 +132,18 @@ public record FlowNode(
    * @param route the selected output of a junction, or null for all
    * @param idSuffix appended to the id of each record on this edge: empty, or starting with {@code
    *     /}
+   * @param emitterSuffix the end of {@code idSuffix} that an emitter appends on all its inputs;
+   *     null in a version that release 0.3.0 or an earlier one stored, where it can only be the
+   *     node's id
    */
-  public record Input(String signature, @Nullable String route, String idSuffix) {}
+  public record Input(
+      String signature, @Nullable String route, String idSuffix, @Nullable String emitterSuffix) {
+    public Input(String signature, @Nullable String route, String idSuffix) {
+      this(signature, route, idSuffix, "");
+    }
+
+    String removeSuffix(String ending) {
+      return idSuffix.substring(0, idSuffix.length() - ending.length());
+    }
+  }
 }

@@ -1,6 +1,5 @@
 package dev.penstock.graph;
 
-import dev.penstock.core.connector.Connectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,9 +39,6 @@ public final class Graph {
 
   /** One ingestor's records at the sinks in which they must have distinct ids. */
   record DeliveryKey(String scope, long ingestorKey) implements Comparable<DeliveryKey> {
-    static String getScope(String destination) {
-      return Connectors.removeBrokers(Connectors.getIdScope(destination));
-    }
 
     @Override
     public int compareTo(DeliveryKey other) {
@@ -77,8 +73,7 @@ public final class Graph {
   final NameIndex<String> consumers;
   final int flowCount;
 
-  /** The emitters without an id suffix of their own. */
-  final NameIndex<DeliveryKey> unsuffixedEmitters;
+  final NameIndex<DeliveryKey> emittersByDelivery;
 
   /** By node key. */
   final PSortedMap<Long, StreamFlows> streams;
@@ -87,7 +82,7 @@ public final class Graph {
       PSortedMap<String, Entry> entries,
       PSortedMap<Long, String> nodeIdsByKey,
       NameIndex<String> consumers,
-      NameIndex<DeliveryKey> unsuffixedEmitters,
+      NameIndex<DeliveryKey> emittersByDelivery,
       int flowCount,
       PSortedMap<Long, StreamFlows> streams) {
     this.streams = streams;
@@ -95,7 +90,7 @@ public final class Graph {
     this.entries = entries;
     this.nodeIdsByKey = nodeIdsByKey;
     this.consumers = consumers;
-    this.unsuffixedEmitters = unsuffixedEmitters;
+    this.emittersByDelivery = emittersByDelivery;
   }
 
   /** Applies a planned delta. It compiles nothing, and its cost follows the flows in scope. */
@@ -187,6 +182,6 @@ public final class Graph {
   }
 
   Graph withStreams(PSortedMap<Long, StreamFlows> newStreams) {
-    return new Graph(entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount, newStreams);
+    return new Graph(entries, nodeIdsByKey, consumers, emittersByDelivery, flowCount, newStreams);
   }
 }

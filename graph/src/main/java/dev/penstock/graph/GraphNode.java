@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param sink set exactly for an emitter
  * @param expressionVersion the {@code ExpressionVersion} of a junction, or of a line protocol
  *     emitter, which traces the key through expressions above 0; 0 for other nodes
+ * @param idSuffixes null if release 0.3.0 or an earlier one stored the node, until a change gives
+ *     it other suffixes than its names imply
  */
 public record GraphNode(
     String nodeId,
@@ -40,7 +42,8 @@ public record GraphNode(
     int depth,
     @Nullable State state,
     @Nullable Sink sink,
-    int expressionVersion) {
+    int expressionVersion,
+    @Nullable IdSuffixes idSuffixes) {
   /**
    * An input.
    *
@@ -97,8 +100,8 @@ public record GraphNode(
    * Where an emitter delivers.
    *
    * @param sinkJson the {@code sink} property as submitted
-   * @param suffixedIngestorKeys the ingestors, ascending, whose ids get this emitter's id as a
-   *     suffix, because another emitter delivered their records to the destination first
+   * @param suffixedIngestorKeys for a node without {@code idSuffixes}, the ingestors whose ids get
+   *     the emitter's id as a suffix
    */
   public record Sink(String sinkJson, String destination, List<Long> suffixedIngestorKeys) {}
 
@@ -118,15 +121,25 @@ public record GraphNode(
 
   /** Returns a copy of this emitter with another {@code sink}. */
   GraphNode withSink(Sink newSink) {
-    return createCopy(state, newSink);
+    return createCopy(state, newSink, idSuffixes);
   }
 
   /** Returns a copy of this junction with another {@code state}. */
   GraphNode withState(State newState) {
-    return createCopy(newState, sink);
+    return createCopy(newState, sink, idSuffixes);
   }
 
-  private GraphNode createCopy(@Nullable State newState, @Nullable Sink newSink) {
+  GraphNode withIdSuffixes(@Nullable IdSuffixes newSuffixes) {
+    return createCopy(state, sink, newSuffixes);
+  }
+
+  /** Returns an emitter's {@code idSuffix}, or null. */
+  public @Nullable String findDeclaredSuffix() {
+    return idSuffixes == null ? null : idSuffixes.declared();
+  }
+
+  private GraphNode createCopy(
+      @Nullable State newState, @Nullable Sink newSink, @Nullable IdSuffixes newSuffixes) {
     return new GraphNode(
         nodeId,
         nodeKey,
@@ -145,6 +158,7 @@ public record GraphNode(
         depth,
         newState,
         newSink,
-        expressionVersion);
+        expressionVersion,
+        newSuffixes);
   }
 }

@@ -32,7 +32,7 @@ final class GraphUpdate {
   private PSortedMap<String, Graph.Entry> entries;
   private PSortedMap<Long, String> nodeIdsByKey;
   private Graph.NameIndex<String> consumers;
-  private Graph.NameIndex<Graph.DeliveryKey> unsuffixedEmitters;
+  private Graph.NameIndex<Graph.DeliveryKey> emittersByDelivery;
 
   private int flowCount;
 
@@ -48,7 +48,7 @@ final class GraphUpdate {
     entries = oldGraph.entries;
     nodeIdsByKey = oldGraph.nodeIdsByKey;
     consumers = oldGraph.consumers;
-    unsuffixedEmitters = oldGraph.unsuffixedEmitters;
+    emittersByDelivery = oldGraph.emittersByDelivery;
   }
 
   Graph.Transition apply(GraphDelta delta) {
@@ -65,7 +65,7 @@ final class GraphUpdate {
     }
     Graph graph =
         new Graph(
-            entries, nodeIdsByKey, consumers, unsuffixedEmitters, flowCount, oldGraph.streams);
+            entries, nodeIdsByKey, consumers, emittersByDelivery, flowCount, oldGraph.streams);
     return new StreamUpdate(oldGraph, graph)
         .apply(
             delta,
@@ -194,20 +194,20 @@ final class GraphUpdate {
     Graph.DeliveryKey newKey =
         newFlow == null ? null : findDeliveryKey(getEntry(nodeId).node(), ingestorKey);
     if (oldKey != null && !oldKey.equals(newKey)) {
-      unsuffixedEmitters = unsuffixedEmitters.remove(oldKey, nodeId);
+      emittersByDelivery = emittersByDelivery.remove(oldKey, nodeId);
     }
     if (newKey != null && !newKey.equals(oldKey)) {
-      unsuffixedEmitters = unsuffixedEmitters.add(newKey, nodeId);
+      emittersByDelivery = emittersByDelivery.add(newKey, nodeId);
     }
   }
 
-  /** Returns the key of a flow in {@code unsuffixedEmitters}, or null if it is not listed there. */
+  /** Returns the key of a flow in {@code emittersByDelivery}, or null unless it is an emitter's. */
   private Graph.@Nullable DeliveryKey findDeliveryKey(@Nullable GraphNode node, long ingestorKey) {
     GraphNode.Sink sink = node == null ? null : node.sink();
-    return sink == null || sink.suffixedIngestorKeys().contains(ingestorKey)
+    return sink == null
         ? null
         : new Graph.DeliveryKey(
-            scopesByDestination.computeIfAbsent(sink.destination(), Graph.DeliveryKey::getScope),
+            scopesByDestination.computeIfAbsent(sink.destination(), IdSuffixes::getScope),
             ingestorKey);
   }
 

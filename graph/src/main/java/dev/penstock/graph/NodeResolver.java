@@ -130,7 +130,19 @@ final class NodeResolver {
                 keyFields,
                 kept),
         definition.kind() == NodeKind.EMITTER ? resolveSink(definition, inputSchema, kept) : null,
-        resolveExpressionVersion(definition, inputSchema, old));
+        resolveExpressionVersion(definition, inputSchema, old),
+        retainSuffixes(definition, kept));
+  }
+
+  /** {@link SuffixAssigner} updates the result once the node's flows are known. */
+  private static @Nullable IdSuffixes retainSuffixes(
+      NodeDefinition definition, @Nullable GraphNode old) {
+    String declared = definition.json().path("idSuffix").stringValue(null);
+    IdSuffixes stored = old == null ? null : old.idSuffixes();
+    if (stored != null) {
+      return new IdSuffixes(declared, stored.byIngestor());
+    }
+    return old != null && declared == null ? null : new IdSuffixes(declared, Map.of());
   }
 
   int getFeatureLevel() {

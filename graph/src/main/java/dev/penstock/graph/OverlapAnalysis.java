@@ -29,7 +29,7 @@ final class OverlapAnalysis {
     return overlaps(new Flow.Link(first, null), new Flow.Link(second, null));
   }
 
-  private boolean overlaps(Flow.Link first, Flow.Link second) {
+  boolean overlaps(Flow.Link first, Flow.Link second) {
     if (first.source().getNode().nodeKey() == second.source().getNode().nodeKey()) {
       return first.route() == null
           || second.route() == null

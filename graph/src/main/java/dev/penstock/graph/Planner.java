@@ -198,10 +198,13 @@ public final class Planner {
         }
       }
       CopyCounts.checkCopies(graph, transition, problems);
+      List<GraphNode> suffixedNodes =
+          new SuffixAssigner(graph, transition.graph(), renames, problems)
+              .assignSuffixes(transition.flowChanges());
       if (!problems.isEmpty()) {
         return new PlanResult.Invalid(List.copyOf(problems));
       }
-      GraphDelta delta = SharedDestinations.assignSuffixes(graph, resolved, transition);
+      GraphDelta delta = resolved.withUpserts(suffixedNodes);
       if (!delta.equals(resolved)) {
         transition = graph.apply(delta);
       }

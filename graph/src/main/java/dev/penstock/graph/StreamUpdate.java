@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,11 +85,9 @@ final class StreamUpdate {
 
   private StreamFlows createFlows(GraphNode node) {
     Map<Long, List<Flow.Link>> links = new TreeMap<>();
-    Map<Long, List<String>> suffixes = new TreeMap<>();
-    Map<String, Map<Long, String>> suffixesByEdge = collectSuffixes(node);
+
     for (GraphNode.Edge edge : node.inputs()) {
-      Map<Long, String> edgeSuffixes =
-          suffixesByEdge.getOrDefault(edge.formatReference(), Map.of());
+
       graph
           .getExecutedFlows(graph.getNode(edge.nodeId()).nodeKey())
           .getOutputs()
@@ -96,52 +95,36 @@ final class StreamUpdate {
             links
                 .computeIfAbsent(key, _ -> new ArrayList<>())
                 .add(new Flow.Link(source, edge.route()));
-            suffixes
-                .computeIfAbsent(key, _ -> new ArrayList<>())
-                .add(joinSuffixes(edgeSuffixes, source.getIngestorId()));
           });
     }
     FlowFactory factory = new FlowFactory(node, new OverlapAnalysis());
     Map<Long, Flow> inputs = new TreeMap<>();
     links.forEach((key, streamLinks) ->
         inputs.put(
-            key, factory.createFlow(streamLinks, Objects.requireNonNull(suffixes.get(key)))));
+            key,
+            factory.createFlow(
+                streamLinks, joinSuffixes(node, streamLinks.getFirst().source().getIngestorId()))));
     return new StreamFlows(
         Collections.unmodifiableMap(inputs),
         node.holdsRows() ? factory.createRoot(inputs.values()) : null);
   }
 
-  /** Returns the id suffixes that are not empty, by input and then by ingestor key. */
-  private Map<String, Map<Long, String>> collectSuffixes(GraphNode node) {
-    Map<String, Map<Long, String>> suffixes = new TreeMap<>();
-    graph
-        .getFlows(node.nodeId())
-        .forEach((ingestorKey, flow) -> {
-          for (int index = 0; index < flow.getLinks().size(); index++) {
-            Flow.Link link = flow.getLinks().get(index);
-            String suffix = flow.getNode().inputs().get(index).idSuffix();
-            if (!suffix.isEmpty()) {
-              GraphNode.Edge edge =
-                  new GraphNode.Edge(link.source().getNode().nodeId(), link.route());
-              suffixes
-                  .computeIfAbsent(edge.formatReference(), _ -> new TreeMap<>())
-                  .put(ingestorKey, suffix);
-            }
-          }
-        });
-    return suffixes;
-  }
-
-  /** A stream mixes its ingestors' records, so an edge appends what any of them needs. */
-  private String joinSuffixes(Map<Long, String> suffixesByIngestor, String streamId) {
-    Set<String> suffixes = new TreeSet<>();
-    if (!suffixesByIngestor.isEmpty()) {
-      graph
-          .getFlows(streamId)
-          .keySet()
-          .forEach(key -> suffixes.add(suffixesByIngestor.getOrDefault(key, "")));
+  /** A stream mixes its ingestors' records, so a node appends what any of them needs. */
+  private FlowSuffixes joinSuffixes(GraphNode node, String streamId) {
+    Map<String, Set<String>> suffixesByInput = new TreeMap<>();
+    Set<String> emitterSuffixes = new TreeSet<>();
+    for (Long ingestorKey : graph.getFlows(streamId).keySet()) {
+      FlowSuffixes suffixes =
+          FlowSuffixes.of(Objects.requireNonNull(graph.getFlows(node.nodeId()).get(ingestorKey)));
+      suffixes
+          .suffixesByInput()
+          .forEach((input, suffix) ->
+              suffixesByInput.computeIfAbsent(input, _ -> new TreeSet<>()).add(suffix));
+      emitterSuffixes.add(suffixes.emitterSuffix());
     }
-    return String.join("", suffixes);
+    return new FlowSuffixes(
+        Maps.transformValues(suffixesByInput, suffixes -> String.join("", suffixes)),
+        String.join("", emitterSuffixes));
   }
 
   /** Returns whether any flow differs from that of the old graph. */

@@ -172,6 +172,6 @@ final class WindowSplits {
   private static long hashDestination(GraphNode node) {
     return node.sink() == null
         ? node.nodeKey()
-        : new Hasher().add(Graph.DeliveryKey.getScope(node.sink().destination())).finishLong();
+        : new Hasher().add(IdSuffixes.getScope(node.sink().destination())).finishLong();
   }
 }

@@ -20,6 +20,7 @@ class GeneratedEditsTest {
   private static final int NODE_COUNT = 11;
   private static final int CHANGE_COUNT = 300;
 
+  private final Map<String, String> suffixesByEdge = new TreeMap<>();
   private final TestGraph graph = new TestGraph();
   private int identityCount;
 
@@ -142,6 +143,8 @@ class GeneratedEditsTest {
 
   private void checkSuffixes(ReferenceGraph model) {
     List<Set<String>> choices = model.listRouteChoices();
+    Map<String, String> earlierSuffixes = Map.copyOf(suffixesByEdge);
+    suffixesByEdge.clear();
     model
         .nodes()
         .forEach((nodeId, node) -> {
@@ -162,9 +165,21 @@ class GeneratedEditsTest {
                                             !other.equals(input)
                                                 && model.carriesRecord(ingestorId, other, choice))))
                     .toList();
-            assertThat(flow.getNode().inputs())
-                .map(input -> !input.idSuffix().replace("/" + nodeId, "").isEmpty())
-                .isEqualTo(expected);
+            assertThat(flow.getLinks()).hasSameSizeAs(expected);
+            for (int index = 0; index < expected.size(); index++) {
+              Flow.Link link = flow.getLinks().get(index);
+              String edge = ingestorId + " " + SuffixAssigner.formatReference(link) + " " + nodeId;
+              String suffix = FlowSuffixes.of(flow).getInputSuffix(link);
+              String earlier = earlierSuffixes.get(edge);
+              suffixesByEdge.put(edge, suffix);
+              if (earlier == null) {
+                assertThat(!suffix.isEmpty()).as(edge).isEqualTo(expected.get(index));
+              } else if (!expected.get(index)) {
+                assertThat(suffix).as(edge).isEqualTo(earlier);
+              } else {
+                assertThat(suffix).as(edge).startsWith(earlier);
+              }
+            }
           }
         });
     for (Set<String> choice : choices) {
@@ -199,7 +214,7 @@ class GeneratedEditsTest {
     assertThat(listFlows(restored).stream().map(Flow::getNode).toList())
         .isEqualTo(listFlows(current).stream().map(Flow::getNode).toList());
     assertThat(restored.consumers).isEqualTo(current.consumers);
-    assertThat(restored.unsuffixedEmitters).isEqualTo(current.unsuffixedEmitters);
+    assertThat(restored.emittersByDelivery).isEqualTo(current.emittersByDelivery);
     assertThat(restored.nodeIdsByKey).isEqualTo(current.nodeIdsByKey);
     assertThat(restored.flowCount).isEqualTo(current.flowCount);
   }

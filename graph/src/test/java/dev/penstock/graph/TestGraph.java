@@ -112,16 +112,24 @@ final class TestGraph {
             node.depth(),
             node.state(),
             node.sink(),
-            node.expressionVersion());
+            node.expressionVersion(),
+            node.idSuffixes());
     graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
   }
 
   /** Gives an emitter the plain ids that an earlier release has planned. */
   void removeSuffixes(String nodeId) {
+    makeSuffixesImplicit(nodeId, List.of());
+  }
+
+  /** Stores an emitter as release 0.3.0 did. */
+  void makeSuffixesImplicit(String nodeId, List<Long> suffixedIngestorKeys) {
     GraphNode node = getNode(nodeId);
     GraphNode.Sink sink = Objects.requireNonNull(node.sink());
     GraphNode stored =
-        node.withSink(new GraphNode.Sink(sink.sinkJson(), sink.destination(), List.of()));
+        node.withIdSuffixes(null)
+            .withSink(
+                new GraphNode.Sink(sink.sinkJson(), sink.destination(), suffixedIngestorKeys));
     graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
   }
 

@@ -152,13 +152,15 @@ public final class BacklogCommand {
         description = "Deliver the backlog although the sink may already have later records.")
     private boolean allowReorder;
 
+    @Mixin private IdSuffixOption idSuffix = new IdSuffixOption();
+
     Move(String action) {
       super(action);
     }
 
     @Override
     final void addOptions(ObjectNode body) {
-      body.put("allowReorder", allowReorder);
+      body.put("allowReorder", allowReorder).put("idSuffix", idSuffix.value);
     }
   }
 

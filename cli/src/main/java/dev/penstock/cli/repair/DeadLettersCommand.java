@@ -46,6 +46,8 @@ public final class DeadLettersCommand {
       name = "replay",
       description = "Run a node's dead letters through it again, under the current revision.")
   static final class Replay extends NodeCommand {
+    @Mixin private IdSuffixOption idSuffix = new IdSuffixOption();
+
     @Mixin private ConfirmationOption confirmation = new ConfirmationOption();
 
     @Option(
@@ -58,7 +60,7 @@ public final class DeadLettersCommand {
       confirmation.requireConfirmation(
           terminal,
           (purge ? "Replay and purge" : "Replay") + " the dead letters of " + nodeId + "?");
-      ObjectNode body = ApiClient.createCommandBody();
+      ObjectNode body = ApiClient.createCommandBody().put("idSuffix", idSuffix.value);
       ReplayTotals totals = new ReplayTotals();
       JsonNode step = api.post(getPath("dead-letters/replay"), body);
       while (step.path("records").asLong() > 0) {

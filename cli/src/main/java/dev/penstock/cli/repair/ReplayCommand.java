@@ -34,6 +34,8 @@ public final class ReplayCommand extends NodeCommand {
   @ArgGroup(multiplicity = "1")
   private Start start = new Start();
 
+  @Mixin private IdSuffixOption idSuffix = new IdSuffixOption();
+
   @Mixin private ConfirmationOption confirmation = new ConfirmationOption();
 
   @Option(
@@ -68,6 +70,7 @@ public final class ReplayCommand extends NodeCommand {
             .put("beforeRevision", beforeRevision)
             .put("allowPartial", allowPartial)
             .put("recordsPerSecond", recordsPerSecond)
+            .put("idSuffix", idSuffix.value)
             .put("next", next);
     JsonNode step = api.post(getPath("replay?dryRun=true"), body);
     printNotes(terminal, step);

@@ -11,6 +11,7 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.EmitterHold;
 import dev.penstock.control.api.GraphView;
 import dev.penstock.control.api.HistoryFilter;
+import dev.penstock.control.api.IdPeriod;
 import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
@@ -139,6 +140,14 @@ public final class AgentClient implements ControlClient {
         new Call.GetDownstreamFlows(nodeId, ingestorKey),
         Result.Versions.class,
         Result.Versions::nodes);
+  }
+
+  @Override
+  public CompletableFuture<List<IdPeriod>> getIdPeriods(List<Long> nodeKeys, long fromRevision) {
+    return sendCall(
+        new Call.GetIdPeriods(nodeKeys, fromRevision),
+        Result.IdPeriods.class,
+        Result.IdPeriods::periods);
   }
 
   @Override

@@ -99,6 +99,11 @@ public sealed interface AdminCommand {
     default @Nullable RepairLimits limits() {
       return null;
     }
+
+    /** Returns the suffix of the records for which the emitter has none stored at their sink. */
+    default @Nullable String idSuffix() {
+      return null;
+    }
   }
 
   /** Stops or continues an emitter's deliveries. */
@@ -110,8 +115,19 @@ public sealed interface AdminCommand {
       long beforeRevision,
       String destination,
       String sinkJson,
-      @Nullable RepairLimits limits)
+      @Nullable RepairLimits limits,
+      @Nullable String idSuffix)
       implements EmitterCommand {
+    /** Creates a redirect that states the empty suffix. */
+    public RedirectBacklog(
+        String nodeId,
+        long beforeRevision,
+        String destination,
+        String sinkJson,
+        @Nullable RepairLimits limits) {
+      this(nodeId, beforeRevision, destination, sinkJson, limits, "");
+    }
+
     public RedirectBacklog(
         String nodeId, long beforeRevision, String destination, String sinkJson) {
       this(nodeId, beforeRevision, destination, sinkJson, null);
@@ -134,8 +150,29 @@ public sealed interface AdminCommand {
       Map<Long, Long> consumedNumbers,
       boolean allowMixedRevisions,
       long firstRevision,
-      boolean allowReorder)
+      boolean allowReorder,
+      @Nullable String idSuffix)
       implements EmitterCommand {
+    /** Creates a reprocess that states the empty suffix. */
+    public ReprocessBacklog(
+        String nodeId,
+        long beforeRevision,
+        @Nullable RepairLimits limits,
+        Map<Long, Long> consumedNumbers,
+        boolean allowMixedRevisions,
+        long firstRevision,
+        boolean allowReorder) {
+      this(
+          nodeId,
+          beforeRevision,
+          limits,
+          consumedNumbers,
+          allowMixedRevisions,
+          firstRevision,
+          allowReorder,
+          "");
+    }
+
     public ReprocessBacklog(
         String nodeId,
         long beforeRevision,

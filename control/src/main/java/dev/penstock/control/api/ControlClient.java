@@ -59,6 +59,9 @@ public interface ControlClient {
    */
   CompletableFuture<List<FlowNode>> getDownstreamFlows(String nodeId, long ingestorKey);
 
+  /** Returns the id suffixes that the nodes have had from {@code fromRevision} on. */
+  CompletableFuture<List<IdPeriod>> getIdPeriods(List<Long> nodeKeys, long fromRevision);
+
   /** Plans {@code operations} for a preview, and commits nothing. */
   CompletableFuture<CandidateFlows> planFlows(List<Operation> operations);
 

@@ -4,7 +4,6 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.CursorKey;
-import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Set;
@@ -33,8 +32,7 @@ public record NodeFlows(
     List<SliceItem.Location> inputLogs,
     List<FlowGraph> flows,
     List<CursorKey> heldConsumers,
-    List<Long> readerKeys,
-    List<EmitterRepair.SuffixedRange> suffixedRanges) {
+    List<Long> readerKeys) {
   /** Returns the keys of the nodes that have the segments. */
   public Set<Long> getNodeKeys() {
     return segments.stream().map(segment -> segment.node().nodeKey()).collect(Collectors.toSet());

@@ -11,6 +11,7 @@ import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.AdminValidator;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.IdPeriodReader;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ReprocessOrderCheck;
 import dev.penstock.control.state.RevisionMixCheck;
@@ -112,6 +113,9 @@ final class CallHandler {
       case Call.GetNodeFlows read -> getNodeFlows(read, callback);
       case Call.GetDownstreamFlows(String nodeId, long ingestorKey) ->
           callback.accept(flowQueries.getDownstreamFlows(nodeId, ingestorKey));
+      case Call.GetIdPeriods(List<Long> nodeKeys, long fromRevision) ->
+          callback.accept(
+              new Result.IdPeriods(IdPeriodReader.readPeriods(state, nodeKeys, fromRevision)));
       case Call.PlanFlows plan -> flowQueries.planFlows(plan.operations(), callback);
       case Call.LocateDeadLetters(String nodeId, boolean allowsUnknownNode) ->
           callback.accept(queries.locateDeadLetters(nodeId, allowsUnknownNode));

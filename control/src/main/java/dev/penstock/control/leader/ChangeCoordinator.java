@@ -318,7 +318,8 @@ final class ChangeCoordinator {
             new ChangeRecord(
                 attempt.contentHash,
                 view,
-                FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision())),
+                FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision()),
+                plan.endedIdPeriods()),
             plan.delta(),
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),

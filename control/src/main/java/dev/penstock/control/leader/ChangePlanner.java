@@ -3,7 +3,9 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.state.BacklogSuffixes;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.EndedIdPeriods;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.RedirectOrder;
@@ -47,7 +49,8 @@ final class ChangePlanner {
       Graph baseGraph,
       PlanResult.Plan result,
       GraphEdit edit,
-      List<SourceEdit> sourceEdits)
+      List<SourceEdit> sourceEdits,
+      EndedIdPeriods endedIdPeriods)
       implements Outcome {
     GraphDelta delta() {
       return result.delta();
@@ -182,7 +185,8 @@ final class ChangePlanner {
             graph,
             plan,
             edit,
-            SourceEdit.findEdits(planner, graph, plan.graph(), edit));
+            SourceEdit.findEdits(planner, graph, plan.graph(), edit),
+            EndedIdPeriods.compareFlows(graph, plan.transition(), base.revision() + 1));
       }
     };
   }
@@ -223,6 +227,14 @@ final class ChangePlanner {
       checkRedirects(plan, problems);
       String conflict =
           RedirectOrder.findConflict(context.state, plan.delta(), context.environment.planner());
+      if (conflict == null) {
+        conflict =
+            BacklogSuffixes.selectForChange(
+                    context.state,
+                    plan.delta().findMovedEmitters(context.state.getGraph()),
+                    plan.graph())
+                .findConflict();
+      }
       if (problems.isEmpty() && conflict != null) {
         return createConflict(conflict);
       }

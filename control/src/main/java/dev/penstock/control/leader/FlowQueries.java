@@ -95,8 +95,7 @@ final class FlowQueries {
                     .map(flow -> flow.id().nodeKey())
                     .distinct()
                     .toList()
-                : List.of(),
-            newest.repair().suffixedRanges()),
+                : List.of()),
         holdId);
   }
 

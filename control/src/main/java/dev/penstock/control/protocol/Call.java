@@ -38,6 +38,8 @@ public sealed interface Call {
 
   record GetDownstreamFlows(String nodeId, long ingestorKey) implements Call {}
 
+  record GetIdPeriods(List<Long> nodeKeys, long fromRevision) implements Call {}
+
   record PlanFlows(List<Operation> operations) implements Call {}
 
   record LocateDeadLetters(String nodeId, boolean allowsUnknownNode) implements Call {}

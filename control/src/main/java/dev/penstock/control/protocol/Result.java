@@ -6,6 +6,7 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
+import dev.penstock.control.api.IdPeriod;
 import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
@@ -33,6 +34,8 @@ public sealed interface Result {
   record Flows(NodeFlows flows, long holdId) implements Result {}
 
   record Versions(List<FlowNode> nodes) implements Result {}
+
+  record IdPeriods(List<IdPeriod> periods) implements Result {}
 
   record Candidate(CandidateFlows flows) implements Result {}
 

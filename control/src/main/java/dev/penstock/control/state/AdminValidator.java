@@ -24,7 +24,7 @@ public final class AdminValidator {
       case AdminCommand.Rebalance _, AdminCommand.RecordAction _, AdminCommand.RecordRefusal _ ->
           null;
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.findFinalizationFailure(state);
-      case AdminCommand.EmitterCommand repair -> BacklogEditor.findFailure(state, repair);
+      case AdminCommand.EmitterCommand repair -> RepairValidator.findFailure(state, repair);
       case AdminCommand.ForceActivation(long revision) ->
           state.findPendingChange(revision) == null
               ? createConflict("No change waits for activation at revision=" + revision)

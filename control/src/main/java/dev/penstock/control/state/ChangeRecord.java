@@ -13,13 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param view the change without its gate times, and never in state {@code RETIRED}
  * @param removedTables by node id, the fields that each removed emitter has written to PostgreSQL
  *     tables
+ * @param endedIdPeriods null if the change was refused, or committed by release 0.3.0 or an earlier
+ *     one
  */
-public record ChangeRecord(String contentHash, ChangeView view, Map<String, String> removedTables) {
+public record ChangeRecord(
+    String contentHash,
+    ChangeView view,
+    Map<String, String> removedTables,
+    @Nullable EndedIdPeriods endedIdPeriods) {
   /** What a list element costs beside its text. */
   private static final int ELEMENT_SIZE = 64;
 
   public ChangeRecord(String contentHash, ChangeView view) {
-    this(contentHash, view, Map.of());
+    this(contentHash, view, Map.of(), null);
   }
 
   /** Returns about how many bytes the change occupies. Its progress does not alter the result. */
@@ -55,6 +61,7 @@ public record ChangeRecord(String contentHash, ChangeView view, Map<String, Stri
     return new ChangeRecord(
         contentHash,
         view.withProgress(state, activeNanos, List.of(), maxPauseNanos),
-        removedTables);
+        removedTables,
+        endedIdPeriods);
   }
 }

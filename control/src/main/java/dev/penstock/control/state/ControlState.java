@@ -37,7 +37,6 @@ public final class ControlState {
   final AssignmentTable assignments = new AssignmentTable(recorder);
   final FlowTable flows = new FlowTable(recorder);
   final RemovedSourceTable removedSources = new RemovedSourceTable(recorder);
-  final PlainIdTable plainIds = new PlainIdTable(flows);
   final SinkUseTable sinkUses = new SinkUseTable(recorder, flows);
   final ReceiptHolders receiptHolders = new ReceiptHolders(recorder);
   final ChangeHistory history = new ChangeHistory(recorder);

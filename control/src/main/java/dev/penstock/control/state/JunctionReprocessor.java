@@ -25,6 +25,7 @@ import java.util.TreeSet;
 public final class JunctionReprocessor {
   private final ControlState state;
   private final BacklogEditor backlogs;
+  private final BacklogReprocessor reprocessor;
   private final AdminCommand.ReprocessBacklog command;
   private final AdminCommand.RepairLimits limits;
   private final Set<String> reprocessedIds = new TreeSet<>();
@@ -33,12 +34,13 @@ public final class JunctionReprocessor {
   JunctionReprocessor(
       ControlState state,
       BacklogEditor backlogs,
-      AdminCommand.ReprocessBacklog command,
-      AdminCommand.RepairLimits limits) {
+      BacklogReprocessor reprocessor,
+      AdminCommand.ReprocessBacklog command) {
+    this.reprocessor = reprocessor;
     this.state = state;
     this.backlogs = backlogs;
     this.command = command;
-    this.limits = limits;
+    limits = BacklogEditor.getLimits(command);
   }
 
   static boolean appliesTo(ControlState state, NodeRecord node) {
@@ -88,7 +90,7 @@ public final class JunctionReprocessor {
         && state.flows.findReaders(junction.getKey()).stream()
             .noneMatch(backlogs::deliversRecords)) {
       // It leads to no sink and no log, so its own dead letters are its only result.
-      backlogs.reprocessBacklog(junction, command);
+      reprocessor.reprocessBacklog(junction);
       return;
     }
     Set<Long> readerKeys = new TreeSet<>();
@@ -187,13 +189,10 @@ public final class JunctionReprocessor {
                     && !current.isClosed()
                     && Objects.equals(
                         segment.version().destination(), current.version().destination())
-                    && BacklogEditor.findObstacle(state, segment.version(), current.version())
+                    && RepairValidator.findObstacle(state, segment.version(), current.version())
                         == null)
             .toList();
-    backlogs.replaceVersions(
-        flow,
-        replaced,
-        old -> backlogs.keepIdSuffixes(flow.ingestorId(), old, current.version(), command));
+    backlogs.replaceVersions(flow, replaced, segment -> reprocessor.createVersion(flow, segment));
     backlogs.putNode(
         UnchangedRanges.recordReprocess(state, flow, replaced, selected.getLast().closeRevision()));
     (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);

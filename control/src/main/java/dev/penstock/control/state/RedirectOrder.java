@@ -9,7 +9,6 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.slice.EmitterRepair;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -37,38 +35,18 @@ public final class RedirectOrder {
   private final @Nullable Planner planner;
 
   /** The flows that have delivered to the destination, or may do so now, by ingestor key. */
-  private final Map<Long, List<SinkUse>> usesByIngestor = new TreeMap<>();
+  private final Map<Long, List<SinkUse>> usesByIngestor;
 
   private RedirectOrder(ControlState state, String destination, @Nullable Planner planner) {
     this.state = state;
     this.planner = planner;
     this.destination = destination;
     address = SinkAddress.parseDestination(destination);
-    Set<String> destinations = new TreeSet<>(state.sinkUses.getDestinations());
-    state.getNodes().forEach(node -> destinations.addAll(node.sinkJsonByDestination().keySet()));
-    destinations.stream().filter(this::isSameSink).forEach(this::addUses);
+    usesByIngestor = SinkUse.collectUses(state, this::isSameSink);
   }
 
   private boolean isSameSink(String other) {
     return address.isSameSink(SinkAddress.parseDestination(other));
-  }
-
-  private void addUses(String alias) {
-    Map<FlowId, SinkUse> uses = new TreeMap<>(state.sinkUses.getUses(alias));
-    for (NodeRecord node : state.getNodes()) {
-      if (node.sinkJsonByDestination().containsKey(alias)) {
-        for (FlowId id : state.flows.getIdsByNode(node.getKey())) {
-          FlowRecord flow = state.flows.get(id);
-          flow.segments().stream()
-              .filter(segment -> alias.equals(segment.version().destination()))
-              .forEach(segment ->
-                  uses.compute(
-                      id, (_, use) -> SinkUse.addSegment(use, state.flows, flow, segment)));
-        }
-      }
-    }
-    uses.forEach((id, use) ->
-        usesByIngestor.computeIfAbsent(id.ingestorKey(), _ -> new ArrayList<>()).add(use));
   }
 
   /** Returns why {@code delta} cannot take the backlogs of its moved emitters along, or null. */
@@ -188,7 +166,7 @@ public final class RedirectOrder {
                     : use.startRevision() >= closeRevision
                         || use.selectionRevision() >= selectionEnd
                         || (use.selectionRevision() > first.openRevision()
-                            && !readsOtherRoutes(use, selection))
+                            && !use.readsOtherRoutes(state.flows, selection))
                         || hasOtherPartOfKey(use, first)
                         || hasOmittedCopies(use, first));
     return Stream.concat(
@@ -204,7 +182,7 @@ public final class RedirectOrder {
 
   /** Returns whether a key's records can have alternated between {@code use} and the backlog. */
   private boolean hasOtherPartOfKey(SinkUse use, FlowRecord.Segment first) {
-    FlowRecord.Segment other = findLastSegment(use);
+    FlowRecord.Segment other = use.findLastSegment(state.flows);
     return (use.closeRevision() == 0 || use.closeRevision() > first.openRevision())
         && !selectsWholeKeys(use)
         && !usesByIngestor.values().stream()
@@ -217,17 +195,12 @@ public final class RedirectOrder {
    * Returns whether {@code use} receives the backlog's records too, but a repair has left some out.
    */
   private boolean hasOmittedCopies(SinkUse use, FlowRecord.Segment first) {
-    FlowRecord.Segment other = findLastSegment(use);
+    FlowRecord.Segment other = use.findLastSegment(state.flows);
     FlowId id = use.flowId();
     return other != null
         && state.getNode(id.nodeKey()).repair().getUnrepairedRevision(id.ingestorKey())
             > first.openRevision()
         && state.sharedSinks.hasAllRecords(other, first);
-  }
-
-  private FlowRecord.@Nullable Segment findLastSegment(SinkUse use) {
-    FlowRecord flow = state.flows.find(use.flowId());
-    return flow == null ? null : flow.findSegment(use.lastOpenRevision());
   }
 
   private boolean selectsWholeKeys(SinkUse use) {
@@ -320,19 +293,6 @@ public final class RedirectOrder {
       last = next;
     }
     return Long.MAX_VALUE;
-  }
-
-  /**
-   * Returns whether {@code use} and {@code selection} have different routes of one junction. The
-   * inputs of a flow that no longer has the destination are unknown.
-   */
-  private boolean readsOtherRoutes(SinkUse use, Set<String> selection) {
-    FlowRecord.Segment other = findLastSegment(use);
-    return other != null
-        && use.selectionRevision() == use.startRevision()
-        && state.flows.getSelection(other).stream()
-            .allMatch(first ->
-                selection.stream().allMatch(second -> FlowTable.areExclusive(first, second)));
   }
 
   /** Returns the uses by other ingestors that can have taken the keys of a flow that has ended. */

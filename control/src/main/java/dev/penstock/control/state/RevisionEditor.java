@@ -58,6 +58,12 @@ final class RevisionEditor {
     List<Long> participantKeys =
         ingestorKeys.stream().filter(key -> state.findNode(key) != null).toList();
     List<GraphNode> movedEmitters = commit.delta().findMovedEmitters(state.graph);
+    BacklogSuffixes suffixes =
+        BacklogSuffixes.selectForChange(
+            state, commit.redirectBacklog() ? movedEmitters : List.of(), planned.after());
+    if (suffixes.findConflict() != null && commit.change().endedIdPeriods() != null) {
+      return;
+    }
     state.history.add(commit.change());
     state.editGraph(planned);
     commit.assignments().forEach(assignments::addAssignment);
@@ -70,11 +76,12 @@ final class RevisionEditor {
     }
     state.cutFlows(edit, revision);
     edit.flows().forEach(flow -> delta.flowIds().add(flow.id()));
-    BacklogEditor backlogs = new BacklogEditor(state, delta, assignments, this, revision);
+    BacklogRedirector backlogs =
+        new BacklogRedirector(state, new BacklogEditor(state, delta, assignments, this, revision));
     movedEmitters.forEach(node -> backlogs.recordOvertakes(node.nodeId()));
     commit.delta().removedNodeIds().forEach(backlogs::recordOvertakes);
     if (commit.redirectBacklog()) {
-      backlogs.redirectMovedEmitters(movedEmitters, view, commit.storesSuffixedRanges());
+      backlogs.redirectMovedEmitters(movedEmitters, view, suffixes);
     }
     addPredecessors(
         edit.flows().stream()
@@ -156,7 +163,7 @@ final class RevisionEditor {
         continue;
       }
       FlowRecord.Version version = segment.version();
-      state.plainIds.addFormerSegment(flow.id(), segment);
+
       List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
       segments.remove(flow.countSegmentsBefore(id.openRevision()));
       if (segments.isEmpty()
@@ -173,7 +180,7 @@ final class RevisionEditor {
       nodeKeys.addAll(version.inputLogKeys());
     }
     state.sinkUses.pruneUses();
-    nodeKeys.forEach(state.plainIds::pruneClaims);
+
     nodeKeys.forEach(this::releaseNode);
   }
 

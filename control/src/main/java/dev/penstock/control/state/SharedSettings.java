@@ -10,10 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * Carries over what must outlast a change: the id suffixes of earlier records, and what an operator
- * has set for a name that gets another node.
- */
+/** Carries over what an operator has set for a name that gets another node. */
 final class SharedSettings {
   private static final List<String> RECORD_PROPERTIES =
       List.of(SinkConnection.Headers.FORMER_PROPERTY, SinkConnection.FORMER_FIELDS_PROPERTY);
@@ -30,7 +27,7 @@ final class SharedSettings {
         .map(state::getNode)
         .filter(node -> node.repair().paused())
         .forEach(node -> pausedById.put(node.definition().nodeId(), node));
-    Map<Long, NodeRecord> editedByKey = SuffixedRanges.findEditedNodes(state, edit);
+    Map<Long, NodeRecord> editedByKey = new TreeMap<>();
     for (GraphEdit.NodeEdit nodeEdit : edit.nodes()) {
       GraphNode definition = nodeEdit.node();
       NodeRecord replaced =

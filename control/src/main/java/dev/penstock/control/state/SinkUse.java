@@ -2,8 +2,15 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.protocol.Hashes;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,5 +96,53 @@ public record SinkUse(
         hasEnded,
         inputsRevision,
         inputsHash);
+  }
+
+  /**
+   * Returns the flows that have delivered to the selected destinations or may do so now, by
+   * ingestor key.
+   */
+  static Map<Long, List<SinkUse>> collectUses(ControlState state, Predicate<String> isSelected) {
+    Set<String> destinations = new TreeSet<>(state.sinkUses.getDestinations());
+    state.getNodes().forEach(node -> destinations.addAll(node.sinkJsonByDestination().keySet()));
+    return destinations.stream()
+        .filter(isSelected)
+        .flatMap(destination -> listUses(state, destination).stream())
+        .collect(
+            Collectors.groupingBy(
+                use -> use.flowId.ingestorKey(), TreeMap::new, Collectors.toList()));
+  }
+
+  private static Collection<SinkUse> listUses(ControlState state, String destination) {
+    Map<FlowId, SinkUse> uses = new TreeMap<>(state.sinkUses.getUses(destination));
+    for (NodeRecord node : state.getNodes()) {
+      if (node.sinkJsonByDestination().containsKey(destination)) {
+        for (FlowRecord flow : BacklogEditor.getFlows(state, node)) {
+          flow.segments().stream()
+              .filter(segment -> destination.equals(segment.version().destination()))
+              .forEach(segment ->
+                  uses.compute(flow.id(), (_, use) -> addSegment(use, state.flows, flow, segment)));
+        }
+      }
+    }
+    return uses.values();
+  }
+
+  /**
+   * Returns whether this flow and {@code selection} have different routes of one junction. The
+   * inputs of a flow that no longer has the destination are unknown.
+   */
+  boolean readsOtherRoutes(FlowTable flows, Set<String> selection) {
+    FlowRecord.Segment last = findLastSegment(flows);
+    return last != null
+        && selectionRevision == startRevision
+        && flows.getSelection(last).stream()
+            .allMatch(first ->
+                selection.stream().allMatch(second -> FlowTable.areExclusive(first, second)));
+  }
+
+  FlowRecord.@Nullable Segment findLastSegment(FlowTable flows) {
+    FlowRecord flow = flows.find(flowId);
+    return flow == null ? null : flow.findSegment(lastOpenRevision);
   }
 }

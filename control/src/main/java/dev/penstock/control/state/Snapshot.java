@@ -30,7 +30,6 @@ public record Snapshot(
     List<Report.GatePassed> gateTimes,
     Map<String, Token> tokensByHash,
     Map<Long, AuditRecord> auditRecords,
-    List<PlainIdClaim> plainIdClaims,
     List<SinkUse> sinkUses,
     long[] expiredChangeIdFilter,
     List<ReceiptHolders.ReceiptHolder> receiptHolders) {
@@ -56,7 +55,7 @@ public record Snapshot(
     List<Report.GatePassed> gateTimes = state.history.copyGateTimes();
     Map<String, Token> tokens = state.access.getTokensByHash();
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
-    List<PlainIdClaim> plainIdClaims = state.plainIds.copyClaims();
+
     List<SinkUse> sinkUses = state.sinkUses.copyUses();
     List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
     long[] expiredChangeIdFilter = state.history.expiredIds.getFilter();
@@ -74,7 +73,6 @@ public record Snapshot(
             gateTimes,
             tokens,
             auditRecords,
-            plainIdClaims,
             sinkUses,
             expiredChangeIdFilter,
             receiptHolders);
@@ -97,7 +95,7 @@ public record Snapshot(
     gateTimes.forEach(state.history::addGateTime);
     state.access.restoreTokens(tokensByHash);
     auditRecords.forEach(state.access::addAuditRecord);
-    plainIdClaims.forEach(state.plainIds::addClaim);
+
     sinkUses.forEach(state.sinkUses::putUse);
     receiptHolders.forEach(state.receiptHolders::add);
   }

@@ -86,7 +86,10 @@ public record StoredFlows(List<FlowNode> templates, List<byte[]> blocks) {
         node.inputs().stream()
             .map(input ->
                 new FlowNode.Input(
-                    replace.apply(input.signature()), input.route(), input.idSuffix()))
+                    replace.apply(input.signature()),
+                    input.route(),
+                    input.idSuffix(),
+                    input.emitterSuffix()))
             .toList(),
         node.destination());
   }

@@ -89,7 +89,8 @@ class FirstReleaseReplayTest {
             0,
             null,
             new GraphNode.Sink("{}", "url", List.of()),
-            0);
+            0,
+            null);
     state.putNode(
         new NodeRecord(emitter, 1, Map.of("url", "{}"), false, 0, List.of(), EmitterRepair.NONE));
     state.assignments.put(EMITTER_KEY, Assignment.create(EMITTER_KEY, "d1", List.of(), null, 0));

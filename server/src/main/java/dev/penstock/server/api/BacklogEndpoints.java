@@ -42,9 +42,9 @@ final class BacklogEndpoints {
   List<Endpoint> getEndpoints() {
     return List.of(
         Endpoint.get("/v1/nodes/{id}/backlog", Permission.READ, this::getBacklog),
-        createRepairEndpoint("redirect", this::createRedirect, "sink", "allowReorder"),
+        createRepairEndpoint("redirect", this::createRedirect, "sink", "allowReorder", "idSuffix"),
         createRepairEndpoint(
-            "reprocess", this::createReprocess, "allowReorder", "allowMixedRevisions"),
+            "reprocess", this::createReprocess, "allowReorder", "allowMixedRevisions", "idSuffix"),
         createRepairEndpoint("discard", this::createDiscard, "all", "end", "dropRecords"),
         Endpoint.post("/v1/nodes/{id}/pause", Permission.CHANGE, call -> setPaused(call, true)),
         Endpoint.post("/v1/nodes/{id}/resume", Permission.CHANGE, call -> setPaused(call, false)));
@@ -280,7 +280,12 @@ final class BacklogEndpoints {
                   services, flows, destination, segment -> segment.isClosedBy(beforeRevision)));
     }
     return new AdminCommand.RedirectBacklog(
-        flows.node().nodeId(), beforeRevision, destination, sink.toString(), limits);
+        flows.node().nodeId(),
+        beforeRevision,
+        destination,
+        sink.toString(),
+        limits,
+        body.findIdSuffix());
   }
 
   /** A token with scopes may use a secret only as its pipelines already do. */
@@ -340,7 +345,8 @@ final class BacklogEndpoints {
         consumedNumbers,
         body.getFlag("allowMixedRevisions"),
         firstRevision,
-        body.getFlag("allowReorder"));
+        body.getFlag("allowReorder"),
+        body.findIdSuffix());
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {

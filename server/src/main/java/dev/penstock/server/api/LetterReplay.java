@@ -22,7 +22,6 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
-import dev.penstock.slice.EmitterRepair;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -91,8 +90,8 @@ final class LetterReplay {
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
-  private final Map<Long, EarlierIds> earlierIdsByIngestor = new HashMap<>();
-  private final Map<String, NodeFlows> emittersById = new HashMap<>();
+  private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
+  private final @Nullable String idSuffix;
   private final Map<Long, String> keyFieldsByIngestor = new HashMap<>();
 
   /**
@@ -103,7 +102,9 @@ final class LetterReplay {
       NodeFlows flows,
       NodeSuccessors successors,
       Consumer<String> scopeCheck,
+      @Nullable String idSuffix,
       Redelivery redelivery) {
+    this.idSuffix = idSuffix;
     this.services = services;
     node = flows.node();
     ingestors = flows.flows().stream().map(flow -> flow.nodes().getFirst()).toList();
@@ -127,7 +128,7 @@ final class LetterReplay {
   /** Evaluates {@code failures}. The outputs wait in the {@link Redelivery}. */
   void evaluateLetters(List<RecordFailure> failures) {
     long oldestRevision = failures.stream().mapToLong(RecordFailure::revision).min().orElse(0);
-    earlierIdsByIngestor.clear();
+    idsByIngestor.clear();
     List<Letter> group = new ArrayList<>();
     for (RecordFailure failure : failures) {
       Letter letter = parseLetter(failure);
@@ -223,13 +224,12 @@ final class LetterReplay {
     Letter first = group.getFirst();
     long ingestorKey = findIngestorKey(first);
     List<FlowNode> currentNodes = flowsByIngestor.computeIfAbsent(ingestorKey, this::readFlows);
-    EarlierIds earlierIds =
-        earlierIdsByIngestor.computeIfAbsent(
+    long ownKey = FlowNode.getNodeKey(first.partitionId());
+    ReplayIds ids =
+        idsByIngestor.computeIfAbsent(
             ingestorKey,
-            _ ->
-                new EarlierIds(
-                    services, currentNodes.stream(), this::readSuffixedRanges, oldestRevision));
-    List<FlowNode> nodes = earlierIds.restoreSuffixes(currentNodes, first.revision());
+            _ -> new ReplayIds(services.control(), currentNodes, oldestRevision, idSuffix));
+    List<FlowNode> nodes = ids.restoreSuffixes(ownKey, first.revision());
     Origin origin =
         new Origin(
             first.partitionId(),
@@ -266,7 +266,8 @@ final class LetterReplay {
             createStrings(
                 group.stream()
                     .flatMap(Letter::listSuffixes)
-                    .map(suffix -> earlierIds.addOwnSuffix(start, suffix, first.revision()))));
+                    .map(suffix ->
+                        ids.convertLetterSuffix(start, ownKey, first.revision(), suffix))));
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       evaluator.evaluateInput(start, records, outputs -> redelivery.addOutputs(nodes, outputs));
     }
@@ -329,12 +330,6 @@ final class LetterReplay {
           awaitResult(services.control().locateIngestor(nodes.getFirst().nodeId())).keyField());
     }
     return nodes;
-  }
-
-  private List<EmitterRepair.SuffixedRange> readSuffixedRanges(FlowNode version) {
-    return emittersById
-        .computeIfAbsent(version.nodeId(), id -> awaitResult(services.control().getNodeFlows(id)))
-        .suffixedRanges();
   }
 
   private static BytesColumn createStrings(Stream<String> values) {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -41,13 +42,15 @@ final class Replay {
    * Which records to replay, and how.
    *
    * @param allowPartial whether to skip, instead of refusing, what the log no longer holds
+   * @param idSuffix for the records for which the emitter has no suffix stored at its sink
    */
   record Request(
       long fromRevision,
       long fromNanos,
       long beforeRevision,
       boolean allowPartial,
-      long recordsPerSecond) {
+      long recordsPerSecond,
+      @Nullable String idSuffix) {
     boolean hasStarted(Origin origin) {
       return origin.revision() >= fromRevision && origin.ingestTimeNanos() >= fromNanos;
     }
@@ -62,7 +65,7 @@ final class Replay {
   private final Request request;
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
-  private final EarlierIds earlierIds;
+  private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
   private final Set<String> notes = new LinkedHashSet<>();
   private final Map<Long, LogReader> readersByLogId = new HashMap<>();
@@ -80,12 +83,6 @@ final class Replay {
     this.request = request;
     junctions = services.createJunctionCache();
     redelivery = new Redelivery(services);
-    earlierIds =
-        new EarlierIds(
-            services,
-            flows.flows().stream().flatMap(flow -> flow.nodes().stream()),
-            _ -> flows.suffixedRanges(),
-            request.fromRevision());
   }
 
   /** Finds the requested records in each partition. */
@@ -120,6 +117,7 @@ final class Replay {
           reportGap(flow, "it has dropped records that follow an older backlog");
         }
         if (first != null && !request.hasEnded(first.getOrigin())) {
+          requireSuffixes(flow, reader, bounds, first.getOrigin().revision());
           long endRecordCount =
               end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
           ranges.add(
@@ -132,6 +130,29 @@ final class Replay {
         }
       }
     }
+  }
+
+  /**
+   * Refuses the replay before its first delivery if a later record of the partition needs {@code
+   * idSuffix}.
+   */
+  private void requireSuffixes(
+      FlowGraph flow, LogReader reader, Inspector.EntryPage bounds, long firstRevision) {
+    long ingestorKey = flow.getIngestor().nodeKey();
+    for (long revision : getIds(flow).listUnknownRevisions(ingestorKey, firstRevision)) {
+      LogReader.Entry entry = reader.searchEntry(bounds, origin -> origin.revision() >= revision);
+      if (entry != null && !request.hasEnded(entry.getOrigin())) {
+        var _ = getIds(flow).restoreSuffixes(ingestorKey, entry.getOrigin().revision());
+      }
+    }
+  }
+
+  private ReplayIds getIds(FlowGraph flow) {
+    return idsByIngestor.computeIfAbsent(
+        flow.getIngestor().nodeKey(),
+        _ ->
+            new ReplayIds(
+                services.control(), flow.nodes(), request.fromRevision(), request.idSuffix()));
   }
 
   /** Returns whether a deleted range below {@code endOffset} can have held requested records. */
@@ -257,7 +278,8 @@ final class Replay {
    */
   private long replayEntry(
       FlowGraph flow, LogReader.Entry entry, List<Junction.Output> inputs, long firstNumber) {
-    List<FlowNode> nodes = earlierIds.restoreSuffixes(flow.nodes(), entry.getOrigin().revision());
+    List<FlowNode> nodes =
+        getIds(flow).restoreSuffixes(flow.getIngestor().nodeKey(), entry.getOrigin().revision());
     long inputNumber = entry.getOrigin().firstRecordNumber();
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       for (Junction.Output input : inputs) {

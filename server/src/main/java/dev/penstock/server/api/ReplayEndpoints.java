@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Replays retained records and dead letters, and purges dead letters. */
 final class ReplayEndpoints {
@@ -59,6 +60,7 @@ final class ReplayEndpoints {
             "beforeRevision",
             "allowPartial",
             "recordsPerSecond",
+            "idSuffix",
             "next");
     Replay.Request request = readRequest(body, flows.revision());
     RepairServices.checkLimits(call, body, flows);
@@ -112,7 +114,8 @@ final class ReplayEndpoints {
             ? body.getNumber("beforeRevision", currentRevision)
             : Long.MAX_VALUE,
         body.getFlag("allowPartial"),
-        recordsPerSecond);
+        recordsPerSecond,
+        body.findIdSuffix());
   }
 
   private static long readEpochNanos(RequestObject body, String name) {
@@ -126,7 +129,7 @@ final class ReplayEndpoints {
 
   private void replayLetters(Call call) throws IOException {
     String nodeId = RepairServices.getNodeId(call);
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "after");
+    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "after", "idSuffix");
     long offset = readOffset(body, "after", 0);
     call.sendJson(
         awaitResult(
@@ -144,7 +147,8 @@ final class ReplayEndpoints {
                     }
                     redelivery.deliverOutputs();
                   };
-              evaluateLetters(call, nodeId, page.records(), redelivery, delivery);
+              evaluateLetters(
+                  call, nodeId, page.records(), body.findIdSuffix(), redelivery, delivery);
               delivery.run();
               return redelivery.renderCounts().put("next", Long.toString(page.nextOffset()));
             })));
@@ -155,6 +159,7 @@ final class ReplayEndpoints {
       Call call,
       String nodeId,
       List<RecordFailure> failures,
+      @Nullable String idSuffix,
       Redelivery redelivery,
       Runnable onFull) {
     NodeSuccessors successors =
@@ -174,7 +179,7 @@ final class ReplayEndpoints {
           NodeFlows flows = awaitResult(services.control().getNodeFlows(currentId));
           requireRunning(flows);
           LetterReplay replay =
-              new LetterReplay(services, flows, successors, scopeCheck, redelivery);
+              new LetterReplay(services, flows, successors, scopeCheck, idSuffix, redelivery);
           List<List<RecordFailure>> parts =
               flows.node().kind() == NodeKind.INGESTOR
                   ? splitLetters(group, flows.node().outputSchema().size())

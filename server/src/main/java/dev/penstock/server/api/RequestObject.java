@@ -1,9 +1,11 @@
 package dev.penstock.server.api;
 
 import dev.penstock.graph.GraphJson;
+import dev.penstock.graph.IdSuffixes;
 import dev.penstock.graph.Suggestions;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 
@@ -95,5 +97,15 @@ final class RequestObject {
             + name
             + "'; expected "
             + expected);
+  }
+
+  @Nullable String findIdSuffix() {
+    return has("idSuffix")
+        ? getValue(
+                "idSuffix",
+                value -> value.isString() && IdSuffixes.isValid(value.stringValue()),
+                IdSuffixes.SYNTAX)
+            .stringValue()
+        : null;
   }
 }

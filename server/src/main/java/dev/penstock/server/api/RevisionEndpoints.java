@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -122,9 +123,7 @@ final class RevisionEndpoints {
       before.compute(node.node(), (_, _) -> node.beforeJson());
       after.compute(node.node(), (_, _) -> node.afterJson());
     }
-    absentIds.stream()
-        .filter(new RenameHistory(control, absentIds, revision)::isFormerId)
-        .forEach(editedIds::add);
+    editedIds.addAll(findRenamedIds(absentIds, revision));
     if (!editedIds.isEmpty()) {
       throw new HttpProblem(
           409,
@@ -138,6 +137,25 @@ final class RevisionEndpoints {
         revision,
         plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
         Operations.createRestoration(after, before, newIds));
+  }
+
+  /** Returns those of {@code nodeIds} that a change after {@code revision} has renamed. */
+  private Set<String> findRenamedIds(List<String> nodeIds, long revision) {
+    Set<String> formerIds = new TreeSet<>();
+    long before = Long.MAX_VALUE;
+    while (!nodeIds.isEmpty() && before > revision) {
+      List<ChangeView> page =
+          awaitResult(
+              control.searchHistory(
+                  before, MAX_SEARCHED_CHANGE_COUNT, new HistoryFilter(List.of(), nodeIds, "")));
+      before = page.isEmpty() ? 0 : page.getLast().revision();
+      page.stream()
+          .filter(change -> change.revision() > revision)
+          .forEach(
+              change -> formerIds.addAll(Objects.requireNonNull(change.plan()).renames().values()));
+    }
+    formerIds.retainAll(Set.copyOf(nodeIds));
+    return formerIds;
   }
 
   private ChangeView getChange(long revision) {

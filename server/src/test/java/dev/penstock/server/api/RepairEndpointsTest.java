@@ -245,6 +245,7 @@ class RepairEndpointsTest {
   private void answerHistory(Map<Long, PlanSummary> plans) {
     PlanSummary empty = new PlanSummary("", List.of(), List.of(), List.of());
     api.answerWith("searchHistory", _ -> List.of());
+    api.answerWith("getIdPeriods", _ -> List.of());
     api.answerWith(
         "getHistory",
         arguments ->
@@ -337,7 +338,8 @@ class RepairEndpointsTest {
             1,
             null,
             null,
-            0);
+            0,
+            null);
     FlowGraph flow =
         new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
     return new NodeFlows(
@@ -349,7 +351,6 @@ class RepairEndpointsTest {
         flow.getLogs(INGESTOR_KEY),
         List.of(flow),
         List.of(),
-        List.of(emitter.nodeKey()),
-        List.of());
+        List.of(emitter.nodeKey()));
   }
 }

@@ -104,7 +104,7 @@ final class ConfirmedCommandTest {
         .hasMessageContaining("has changed the flows of stale.out");
     assertThatThrownBy(() -> api.post(path, parseJson("{'destinations':['other']}")))
         .hasMessageContaining("now waits for " + sink.getUrl("dead"));
-    JsonNode body = parseJson("{'id':'a','revision':" + revision + "}");
+    JsonNode body = parseJson("{'id':'a','idSuffix':'','revision':" + revision + "}");
     api.post(path, body);
     waitUntil(() -> assertThat(countBacklog("stale.out")).containsExactly(0L));
 
@@ -244,7 +244,7 @@ final class ConfirmedCommandTest {
     pipeline.sendValues(1, 4);
     pipeline.applyGraph("{set: {value: value * 10}}", "fixed");
 
-    pipeline.runJson("backlog", "reprocess", "fixed.step", "--yes");
+    pipeline.runJson("backlog", "reprocess", "fixed.step", "--yes", "--allow-reorder");
     pipeline.runJson("resume", "fixed.step", "--yes");
 
     waitUntil(() ->
@@ -337,7 +337,7 @@ final class ConfirmedCommandTest {
 
     Pipeline.Result result = pipeline.runCommand("backlog", "reprocess", "restarted.out", "--yes");
 
-    assertThat(result.err()).contains("has acknowledged a part");
+    assertThat(result.err()).contains("--allow-reorder");
   }
 
   @Test
@@ -348,7 +348,7 @@ final class ConfirmedCommandTest {
     Pipeline.Result result =
         pipeline.runCommand("backlog", "reprocess", "unacknowledged.out", "--yes");
 
-    expectFailure("operator-46", () -> assertThat(result.err()).contains("--allow-reorder"));
+    assertThat(result.err()).contains("--allow-reorder");
   }
 
   @ParameterizedTest
@@ -411,7 +411,7 @@ final class ConfirmedCommandTest {
 
     for (String nodeId : List.of("partial.out", "partial.step")) {
       assertThat(pipeline.runCommand("backlog", "reprocess", nodeId, "--yes").err())
-          .contains("partial.out has acknowledged a part");
+          .contains("lead to partial.out have changed", "--allow-reorder");
     }
     pipeline.runJson("backlog", "reprocess", "partial.out", "--yes", "--allow-reorder");
   }
@@ -426,7 +426,7 @@ final class ConfirmedCommandTest {
     pipeline.sendValues(1, 4);
     pipeline.applyGraph(PASS, "unpaused");
 
-    pipeline.runJson("backlog", "reprocess", "unpaused.step", "--yes");
+    pipeline.runJson("backlog", "reprocess", "unpaused.step", "--yes", "--allow-reorder");
     pipeline.runJson("resume", "unpaused.gate", "--yes");
 
     waitUntil(() -> assertThat(sink.getValues("unpaused", "value")).hasSize(4));
@@ -442,10 +442,15 @@ final class ConfirmedCommandTest {
     String id = pipeline.sendValues(1, 1).getFirst();
     waitUntil(() -> assertThat(sink.getLines("suffix")).hasSize(1));
     pipeline.applyGraph("{set: {value: value * 10}}", "suffix");
-    pipeline.runJson("backlog", "redirect", "suffix.out", "--yes", "--allow-reorder");
+    pipeline.runJson(
+        "backlog", "redirect", "--id-suffix=/suffix.out", "suffix.out", "--yes", "--allow-reorder");
     waitUntil(() -> assertThat(sink.getLines("suffix")).hasSize(2));
 
-    pipeline.runJson("replay", "suffix.out", "--from-revision", revision, "--yes");
+    assertThat(
+            pipeline.runCommand("replay", "suffix.out", "--from-revision", revision, "--yes").err())
+        .contains("--id-suffix");
+    pipeline.runJson(
+        "replay", "suffix.out", "--id-suffix=/suffix.out", "--from-revision", revision, "--yes");
 
     assertThat(listIds("suffix")).containsExactly(id, id + "/suffix.out");
   }
@@ -465,10 +470,22 @@ final class ConfirmedCommandTest {
     applyOperations(
         formatDeletion(name + ".out"),
         formatEmitter(name + ".second", "'inputs':['step'],'renamedFrom':'out'", name));
-    pipeline.runJson("backlog", "reprocess", name + ".second", "--yes", "--allow-reorder");
+    pipeline.runJson(
+        "backlog",
+        "reprocess",
+        name + ".second",
+        "--id-suffix=/" + name + ".out",
+        "--yes",
+        "--allow-reorder");
     waitUntil(() -> assertThat(listIds(name)).hasSize(2));
 
-    pipeline.runJson("replay", name + ".second", "--from-revision", revision, "--yes");
+    pipeline.runJson(
+        "replay",
+        name + ".second",
+        "--id-suffix=/" + name + ".out",
+        "--from-revision",
+        revision,
+        "--yes");
 
     assertThat(listIds(name)).containsExactly(id, id + "/" + name + ".out");
   }

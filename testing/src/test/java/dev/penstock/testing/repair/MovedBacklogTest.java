@@ -51,7 +51,8 @@ final class MovedBacklogTest {
         "-f",
         pipeline.writeGraph(steps, "idle-new"));
 
-    assertThat(pipeline.runCommand("backlog", "redirect", "idle.out", "--yes").err())
+    assertThat(
+            pipeline.runCommand("backlog", "redirect", "--id-suffix=", "idle.out", "--yes").err())
         .contains("out of order");
   }
 
@@ -72,7 +73,7 @@ final class MovedBacklogTest {
     pipeline.applyGraph(steps, "lag-8");
     waitUntil(() -> assertThat(api.get("/v1/nodes/lag.out/backlog").path("segments")).hasSize(2));
 
-    assertThat(pipeline.runCommand("backlog", "redirect", "lag.out", "--yes").err())
+    assertThat(pipeline.runCommand("backlog", "redirect", "--id-suffix=", "lag.out", "--yes").err())
         .contains("out of order");
   }
 
@@ -102,20 +103,6 @@ final class MovedBacklogTest {
   }
 
   @Test
-  void refusesAnotherNameOfTheServerWithoutAPreview() throws IOException {
-    Pipeline pipeline = createStalledPipeline("name", "name");
-    Path file = Path.of(pipeline.writeGraph(PASS, "name"));
-    String graph = Files.readString(file);
-    String[] command = {"apply", "--yes", "--preview-timeout=0", "-f", file.toString()};
-
-    Files.writeString(file, graph.replace("127.0.0.1", "[::ffff:127.0.0.1]"));
-    assertThat(pipeline.runCommand(command).err()).contains("lead to one server", "--force");
-
-    assertThat(pipeline.runJson("apply", "--yes", "--force", "-f", file.toString()).path("diff"))
-        .hasSize(1);
-  }
-
-  @Test
   void refusesToDivideASortBetweenEmittersOfOneSinkWithoutAPreview() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "split");
     String steps = "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 1s}}";
@@ -139,6 +126,53 @@ final class MovedBacklogTest {
   }
 
   @Test
+  void requiresRedirectBacklogForAnotherHostWithoutAnyLag() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "host");
+    pipeline.applyGraph(PASS, "host");
+    Path file = Path.of(pipeline.writeGraph(PASS, "host"));
+    String graph = Files.readString(file).replace("127.0.0.1", "127.0.0.2");
+
+    Files.writeString(file, graph.replace("out: {", "next: {"));
+    assertThat(
+            pipeline
+                .runCommand("apply", "--yes", "--redirect-backlog", "-f", file.toString())
+                .err())
+        .contains("renamedFrom");
+    Files.writeString(file, graph);
+    assertThat(pipeline.runCommand("apply", "--yes", "--force", "-f", file.toString()).err())
+        .contains("redirectBacklog=true", "redirectBacklog=false");
+    String revision =
+        pipeline
+            .runJson("apply", "--yes", "--redirect-backlog=false", "-f", file.toString())
+            .path("revision")
+            .toString();
+
+    assertThat(
+            api.get("/v1/revisions/" + revision + "/revert").path("redirectBacklog").booleanValue())
+        .isFalse();
+    assertThat(pipeline.runJson("revert", revision, "--yes").path("diff")).hasSize(1);
+  }
+
+  @Test
+  void revertsAnEditOfTheHostWithItsBacklog() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "undo");
+    pipeline.applyGraph(PASS, "undo");
+    Path file = Path.of(pipeline.writeGraph(PASS, "undo"));
+    Files.writeString(file, Files.readString(file).replace("http://", "https://"));
+    String revision =
+        pipeline
+            .runJson("apply", "--yes", "--redirect-backlog", "-f", file.toString())
+            .path("revision")
+            .toString();
+    pipeline.sendValues(7, 7);
+
+    pipeline.runJson("revert", revision, "--yes");
+    pipeline.sendValues(14, 14);
+
+    waitUntil(() -> assertThat(sink.getValues("undo", "value")).containsExactly(7L, 14L));
+  }
+
+  @Test
   void keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne() throws IOException {
     Pipeline pipeline = createStalledPipeline("p", "alias");
     Path file = Path.of(pipeline.writeGraph(PASS, "alias"));
@@ -150,10 +184,10 @@ final class MovedBacklogTest {
             pipeline
                 .runCommand("apply", "--yes", "--preview-timeout=30", "-f", file.toString())
                 .err())
-        .contains("would overtake its backlog", "--force");
+        .contains("would overtake the backlog", "--redirect-backlog");
 
     Files.writeString(file, graph.replace("127.0.0.1", "localhost"));
-    pipeline.runJson("apply", "--yes", "-f", file.toString());
+    pipeline.runJson("apply", "--yes", "--redirect-backlog=false", "-f", file.toString());
     pipeline.sendValues(14, 14);
     waitUntil(() ->
         assertThat(api.get("/v1/nodes/p.out/backlog").at("/segments/1/ageSeconds").asDouble(0))

@@ -220,6 +220,7 @@ final class NodeIdentityTest {
     pipeline.runJson(
         "backlog",
         "redirect",
+        "--id-suffix=",
         "kind.out",
         "--yes",
         "--sink",

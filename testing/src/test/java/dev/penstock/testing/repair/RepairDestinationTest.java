@@ -1,6 +1,5 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.parseJson;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,7 @@ final class RepairDestinationTest {
     for (String node : List.of("raw", "out")) {
       applyOperations(formatDeletion(node));
       applyOperations(formatEmitter("out", "step", name), formatEmitter("raw", "source", name));
-      replayEmitter(node);
+      replayWithSuffix(node, node.equals("raw") ? "/" + name + ".raw" : "");
       assertThat(listOutputs()).containsExactlyInAnyOrder(id + "=10", id + "/" + name + ".raw=1");
     }
   }
@@ -71,7 +71,7 @@ final class RepairDestinationTest {
     applyOperations(formatDeletion("raw"));
     applyOperations(formatEmitter("raw", "source", name));
 
-    replayEmitter("raw");
+    replayWithSuffix("raw", "/" + name + ".raw");
 
     assertThat(listOutputs()).containsExactly(id + "/" + name + ".raw=1");
   }
@@ -88,8 +88,11 @@ final class RepairDestinationTest {
     }
     applyOperations(formatEmitter("out", "step", name));
 
-    pipeline.runJson("dead-letters", "replay", name + ".out", "--yes");
-    replayEmitter("out");
+    assertThat(pipeline.runCommand("dead-letters", "replay", name + ".out", "--yes").err())
+        .contains("--id-suffix");
+    pipeline.runJson(
+        "dead-letters", "replay", name + ".out", "--yes", "--id-suffix=/" + name + ".out");
+    replayWithSuffix("out", "/" + name + ".out");
 
     assertThat(listOutputs()).containsExactly(id + "=1", id + "/" + name + ".out=10");
   }
@@ -120,7 +123,7 @@ final class RepairDestinationTest {
     applyOperations(formatDeletion("out"));
     applyOperations(formatEmitter("second", "step", name));
 
-    replayEmitter("second");
+    replayWithSuffix("second", "");
 
     assertThat(listOutputs()).containsExactly(id + "=10");
   }
@@ -135,7 +138,7 @@ final class RepairDestinationTest {
             .formatted(name),
         formatEmitter("second", inputs, name));
 
-    replayEmitter("second");
+    replayWithSuffix("second", "");
 
     assertThat(listOutputs()).containsExactly(id + "=1");
   }
@@ -164,7 +167,7 @@ final class RepairDestinationTest {
         formatEmitter("scaled", "step", name));
 
     replayEmitter(newName);
-    replayEmitter("scaled");
+    replayWithSuffix("scaled", "/" + name + ".scaled");
 
     assertThat(listOutputs()).containsExactly(id + "=1", id + "/" + name + ".scaled=10");
   }
@@ -179,7 +182,7 @@ final class RepairDestinationTest {
     String id = sendRecord(1);
     applyOperations(formatDeletion("out"), formatEmitter("second", "split:low", name));
 
-    replayEmitter("second");
+    replayWithSuffix("second", "");
 
     assertThat(listOutputs()).containsExactly(id + "=1");
   }
@@ -191,13 +194,13 @@ final class RepairDestinationTest {
     applyOperations(
         formatDeletion("raw"),
         formatEmitter("plain", "source", name).replace("'kind'", "'renamedFrom':'raw','kind'"));
-    sendRecord(2);
+    String id = sendRecord(2);
     applyOperations(formatDeletion("plain"));
     applyOperations(formatEmitter("raw", "source", name));
 
-    replayEmitter("raw");
+    replayWithSuffix("raw", "/" + name + ".raw");
 
-    expectFailure("operator-112", () -> assertThat(listOutputs()).hasSize(2));
+    assertThat(listOutputs()).containsExactlyInAnyOrder(id + "=10", id + "/" + name + ".raw=1");
   }
 
   @Test
@@ -205,13 +208,13 @@ final class RepairDestinationTest {
     pipeline.applyGraph(SCALE, "trial");
     String id = sendRecord(0);
     applyOperations(formatEmitter("raw", "source", name));
-    replayEmitter("raw");
+    replayWithSuffix("raw", "");
     applyOperations(formatDeletion("raw"));
     applyOperations(formatEmitter("out", "step", name));
 
-    replayEmitter("out");
+    replayWithSuffix("out", "/scaled");
 
-    expectFailure("operator-103", () -> assertThat(listOutputs()).doesNotContain(id + "=10"));
+    assertThat(listOutputs()).containsExactly(id + "=1", id + "/scaled=10");
   }
 
   @ParameterizedTest
@@ -242,7 +245,7 @@ final class RepairDestinationTest {
     applyTag("north", "dead");
     pipeline.sendValues(2, 2);
     applyTag("south", name);
-    pipeline.runJson("backlog", "redirect", name + ".out", "--yes");
+    pipeline.runJson("backlog", "redirect", "--id-suffix=", name + ".out", "--yes");
 
     sink.requireTag(name, "north");
     sink.setStatus(name, 200);
@@ -270,6 +273,7 @@ final class RepairDestinationTest {
     pipeline.runJson(
         "backlog",
         "redirect",
+        "--id-suffix=",
         name + ".out",
         "--yes",
         "--sink",
@@ -305,10 +309,20 @@ final class RepairDestinationTest {
             .hasSize(1));
   }
 
-  private void replayEmitter(String node) {
+  private void replayWithSuffix(String node, String suffix) {
+    assertThat(pipeline.runCommand("replay", name + "." + node, "--from-revision=1", "--yes").err())
+        .contains("--id-suffix");
+    replayEmitter(node, "--id-suffix=" + suffix);
+  }
+
+  private void replayEmitter(String node, String... options) {
     assertThat(
             pipeline
-                .runJson("replay", name + "." + node, "--from-revision=1", "--yes")
+                .runJson(
+                    Stream.concat(
+                            Stream.of("replay", name + "." + node, "--from-revision=1", "--yes"),
+                            Stream.of(options))
+                        .toArray(String[]::new))
                 .path("outputs")
                 .asLong())
         .isOne();

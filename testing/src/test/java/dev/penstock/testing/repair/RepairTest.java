@@ -68,13 +68,17 @@ class RepairTest {
       assertThat(pipeline.runCommand("backlog", repair, "redirect.out", "--yes").err())
           .contains("out of order", "--allow-reorder");
     }
-    pipeline.runJson("backlog", "redirect", "redirect.out", "--yes", "--allow-reorder");
+    pipeline.runJson(
+        "backlog", "redirect", "--id-suffix=", "redirect.out", "--yes", "--allow-reorder");
     waitForValues(
         "corrected",
         LongStream.concat(LongStream.rangeClosed(1, 10), LongStream.rangeClosed(111, 115)));
     waitUntil(
         () -> assertThat(api.get("/v1/nodes/redirect.out/backlog").path("segments")).hasSize(1));
-    assertThat(pipeline.runCommand("backlog", "redirect", "redirect.out", "--yes").err())
+    assertThat(
+            pipeline
+                .runCommand("backlog", "redirect", "--id-suffix=", "redirect.out", "--yes")
+                .err())
         .contains("has no backlog");
     assertThat(getAuditActions())
         .anyMatch(action -> action.startsWith("redirect the backlog of redirect.out"));
@@ -90,7 +94,10 @@ class RepairTest {
     }
     pipeline.runJson("pause", "inflight.out", "--yes");
 
-    assertThat(pipeline.runCommand("backlog", "redirect", "inflight.out", "--yes").err())
+    assertThat(
+            pipeline
+                .runCommand("backlog", "redirect", "--id-suffix=", "inflight.out", "--yes")
+                .err())
         .contains("out of order");
   }
 
@@ -112,7 +119,10 @@ class RepairTest {
     pipeline.sendValues(11, 20);
     waitForValues("bypassed-new", LongStream.rangeClosed(11, 20));
 
-    assertThat(pipeline.runCommand("backlog", "redirect", "bypassed.out", "--yes").err())
+    assertThat(
+            pipeline
+                .runCommand("backlog", "redirect", "--id-suffix=", "bypassed.out", "--yes")
+                .err())
         .contains("out of order");
   }
 
@@ -129,7 +139,8 @@ class RepairTest {
     pipeline.sendValues(21, 30);
 
     // A log that answers late makes the check refuse.
-    waitUntil(() -> pipeline.runJson("backlog", "redirect", "ordered.out", "--yes"));
+    waitUntil(
+        () -> pipeline.runJson("backlog", "redirect", "--id-suffix=", "ordered.out", "--yes"));
     pipeline.runJson("resume", "ordered.out", "--yes");
 
     waitForValues("ordered-new", LongStream.rangeClosed(1, 30));
@@ -187,7 +198,7 @@ class RepairTest {
     pipeline.applyGraph(PASS, "offline");
     pipeline.sendValues(1, 10);
     pipeline.applyGraph(PASS, "online");
-    pipeline.runJson("backlog", "redirect", "early.out", "--yes");
+    pipeline.runJson("backlog", "redirect", "--id-suffix=", "early.out", "--yes");
     waitForValues("online", LongStream.rangeClosed(1, 10));
   }
 
@@ -220,12 +231,18 @@ class RepairTest {
     assertThat(
             pipeline
                 .runCommand(
-                    "backlog", "redirect", "removed.out", "--yes", "--sink={\"type\":\"http\"}")
+                    "backlog",
+                    "redirect",
+                    "--id-suffix=",
+                    "removed.out",
+                    "--yes",
+                    "--sink={\"type\":\"http\"}")
                 .err())
         .contains("sink.url");
     pipeline.runJson(
         "backlog",
         "redirect",
+        "--id-suffix=",
         "removed.out",
         "--yes",
         "--sink={\"type\":\"http\",\"url\":\"" + sink.getUrl("archive") + "\"}");

@@ -119,16 +119,13 @@ final class OutputIdTest {
 
   @ParameterizedTest
   @CsvSource({
-    // The other emitter's input, what happens to it, and the suffix of the redirected record.
     "in, stays, /p.moved",
-    "in, isRemoved, /p.moved",
+    "in, isRemoved, /second",
     "split:early, isEdited, /p.moved",
     "split:default, stays, ''",
-    "split:default, isEdited, ''",
     "in, startsLater, ''"
   })
-  void suffixesARedirectedBacklogOnlyIfAnotherEmitterHasItsIds(
-      String otherInput, String event, String suffix) {
+  void redirectsABacklogOnlyWithAStatedSuffix(String otherInput, String event, String suffix) {
     cluster.members.stalledDestinations.add(2);
     Operation other = createEmitter("p.other", "'" + otherInput + "'", 1);
     cluster.applyChange(
@@ -148,8 +145,18 @@ final class OutputIdTest {
             }));
     cluster.simulation.getServer("control-1").restart();
 
+    assertThat(
+            cluster.members.<String>await(member ->
+                member
+                    .control()
+                    .runCommand(
+                        "operator",
+                        new AdminCommand.RedirectBacklog(
+                            "p.moved", 2, "1", "{\"destination\":1}", null, null))
+                    .handle((_, failure) -> String.valueOf(failure))))
+        .contains("idSuffix");
     AdminCommand redirect =
-        new AdminCommand.RedirectBacklog("p.moved", 2, "1", "{\"destination\":1}");
+        new AdminCommand.RedirectBacklog("p.moved", 2, "1", "{\"destination\":1}", null, suffix);
     cluster.members.await(
         member -> member.control().runCommand("operator", redirect).thenApply(_ -> true));
     cluster.simulation.runFor(Duration.ofSeconds(5));
@@ -165,7 +172,7 @@ final class OutputIdTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "'both' | 'both', 'copy' | /p.in /p.copy /p.copy/p.out",
+        "'both' | 'both', 'copy' | /p.in /p.copy /p.copy.2",
         "'in', 'copy' | 'copy' | /p.copy"
       })
   void reprocessesWithTheSuffixesOfTheEarlierInputs(

@@ -191,14 +191,14 @@ final class RedirectOrderTest {
             Map.of(),
             true,
             0,
-            true);
+            false);
     String outcome =
         cluster.scripted.members.await(member ->
             member
                 .control()
                 .runCommand("operator", command)
                 .handle((_, failure) -> String.valueOf(failure)));
-    assertThat(outcome).contains("out of order", "p.sibling");
+    assertThat(outcome).contains("allowReorder=true");
   }
 
   @Test

@@ -214,26 +214,6 @@ final class RevisionMixTest {
     assertThat(submitReprocess("p.sum", false)).contains("open window of p.sum");
   }
 
-  @Test
-  void refusesARenamedAndMovedEmitterAtTheFirstFeatureLevel() {
-    cluster = SequencedCluster.createUnfinalized(1);
-    cluster.stalledDestinations.add(1);
-    cluster.applyChange(
-        createIngestor("p.in", 1),
-        createEmitter("p.first", "data-4", "in", 1),
-        createEmitter("p.raw", "data-4", "in", 2));
-    cluster.appendRecords("p.in", 5);
-    cluster.applyChange(
-        Operation.delete("p.raw"),
-        Operation.delete("p.first"),
-        ScriptedCluster.createNode(
-            "p.second",
-            "data-4",
-            "'kind': 'emitter', 'inputs': ['in'], 'renamedFrom': 'first', 'sink': {'destination': 2}"));
-
-    assertThat(submitReprocess("p.second", false)).contains("current name of a renamed node");
-  }
-
   /** Returns the refusal, or an empty text. */
   private String submitReprocess(String nodeId, boolean allowMixedRevisions) {
     AdminCommand command =

@@ -165,7 +165,8 @@ final class SimulatedRepairs {
                 revision,
                 Integer.toString(destination),
                 NodeSpec.formatSink(destination),
-                RepairLimits.NONE.withHold(holdId));
+                RepairLimits.NONE.withHold(holdId),
+                "/moved." + emitter.getNodeId());
     long submitNanos = cluster.simulation.getNowNanos();
     runCommand(
         command,

@@ -1,0 +1,204 @@
+package dev.penstock.control.state;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.IdHistory;
+import dev.penstock.graph.Flow;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.Graph;
+import dev.penstock.graph.GraphNode;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the emitter suffixes of the segments that one command or change moves or reprocesses. */
+public final class BacklogSuffixes {
+  private final ControlState state;
+  private final IdHistory history;
+  private final Map<SegmentId, String> suffixesBySegment = new HashMap<>();
+  private final Map<String, Map<Long, List<SinkUse>>> usesByDestination = new HashMap<>();
+  private @Nullable String conflict;
+
+  private BacklogSuffixes(ControlState state, List<NodeRecord> emitters) {
+    this.state = state;
+    long fromRevision =
+        emitters.stream()
+            .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
+            .mapToLong(flow -> flow.segments().getFirst().openRevision())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    history =
+        new IdHistory(
+            IdPeriodReader.readPeriods(
+                state, emitters.stream().map(NodeRecord::getKey).toList(), fromRevision));
+  }
+
+  static BacklogSuffixes selectForCommand(ControlState state, AdminCommand.EmitterCommand command) {
+    List<BacklogRange> ranges =
+        switch (command) {
+          case AdminCommand.ReprocessBacklog reprocess ->
+              BacklogRange.listReprocessed(state, reprocess);
+          case AdminCommand.RedirectBacklog redirect ->
+              BacklogEditor.findEmitters(state, command.nodeId()).stream()
+                  .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
+                  .map(flow ->
+                      new BacklogRange(
+                          flow, BacklogEditor.selectSegments(flow, redirect.beforeRevision())))
+                  .toList();
+          default -> List.of();
+        };
+    BacklogSuffixes suffixes =
+        new BacklogSuffixes(
+            state,
+            ranges.stream().map(range -> state.getNode(range.flow().id().nodeKey())).toList());
+    ranges.stream()
+        .filter(range -> range.getCurrent().version().destination() != null)
+        .forEach(range -> suffixes.selectForRange(range, command));
+    return suffixes;
+  }
+
+  /**
+   * {@code state} is that before the change with {@code redirectBacklog} whose graph is {@code
+   * after}.
+   */
+  public static BacklogSuffixes selectForChange(
+      ControlState state, List<GraphNode> movedEmitters, Graph after) {
+    Function<GraphNode, Stream<NodeRecord>> streamRecords =
+        moved ->
+            Stream.concat(
+                    Stream.ofNullable(state.findNode(moved.nodeKey())),
+                    BacklogEditor.findEmitters(state, moved.nodeId()).stream()
+                        .filter(node -> !node.removed()))
+                .limit(1);
+    BacklogSuffixes suffixes =
+        new BacklogSuffixes(state, movedEmitters.stream().flatMap(streamRecords).toList());
+    for (GraphNode moved : movedEmitters) {
+      streamRecords
+          .apply(moved)
+          .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
+          .forEach(flow ->
+              suffixes.selectForMove(
+                  flow, moved, after.getStreamFlows(moved.nodeId()).get(flow.id().ingestorKey())));
+    }
+    return suffixes;
+  }
+
+  /** Returns why the request must state {@code idSuffix}, or null. */
+  public @Nullable String findConflict() {
+    return conflict;
+  }
+
+  String getSuffix(FlowRecord flow, FlowRecord.Segment segment) {
+    return suffixesBySegment.getOrDefault(
+        new SegmentId(flow.id(), segment.openRevision()), getProgram(segment).getEmitterSuffix());
+  }
+
+  private void selectForRange(BacklogRange range, AdminCommand.EmitterCommand command) {
+    FlowRecord flow = range.flow();
+    NodeRecord emitter = state.getNode(flow.id().nodeKey());
+    FlowNode current = getProgram(range.getCurrent());
+    String destination =
+        command instanceof AdminCommand.RedirectBacklog redirect
+            ? redirect.destination()
+            : Objects.requireNonNull(current.destination());
+    String stated =
+        command.idSuffix() != null ? command.idSuffix() : emitter.definition().findDeclaredSuffix();
+    for (FlowRecord.Segment segment : range.segments()) {
+      boolean hasGainedSuffix =
+          command instanceof AdminCommand.ReprocessBacklog
+              && getProgram(segment).getEmitterSuffix().isEmpty()
+              && !current.getEmitterSuffix().isEmpty();
+      // The reprocess of a junction moves no segment of a consumer.
+      boolean needsSuffix =
+          history.sharesIds(segment.version().destination(), destination)
+              ? hasGainedSuffix
+              : emitter.definition().nodeId().equals(command.nodeId());
+      if (needsSuffix && !selectSuffix(flow, segment, destination, stated)) {
+        conflict = IdHistory.describeMissingSuffix(current, destination, segment.openRevision());
+        return;
+      }
+    }
+  }
+
+  /**
+   * A backlog that follows its emitter keeps its ids, unless another emitter may have used them.
+   */
+  private void selectForMove(FlowRecord flow, GraphNode moved, @Nullable Flow newFlow) {
+    String destination = Objects.requireNonNull(moved.sink()).destination();
+    String assigned = newFlow == null ? "" : newFlow.getNode().getEmitterSuffix();
+    String stated = assigned.isEmpty() ? moved.findDeclaredSuffix() : assigned;
+    List<SinkUse> others = listOtherUses(flow, destination);
+    for (FlowRecord.Segment segment : flow.segments()) {
+      if (segment.overtakenAt().contains(destination)
+          || history.sharesIds(segment.version().destination(), destination)) {
+        continue;
+      }
+      SinkUse other =
+          others.stream()
+              .filter(use ->
+                  (use.closeRevision() == 0 || use.closeRevision() > segment.openRevision())
+                      && !use.readsOtherRoutes(state.flows, state.flows.getSelection(segment)))
+              .findFirst()
+              .orElse(null);
+      if (!selectSuffix(
+              flow,
+              segment,
+              destination,
+              other == null ? getProgram(segment).getEmitterSuffix() : stated)
+          && other != null) {
+        conflict =
+            "The backlog of %s could repeat ids that %s has delivered to %s. Give the emitter an idSuffix: an empty one if they deliver no record in common, otherwise one that the sink has not seen"
+                .formatted(moved.nodeId(), other.nodeId(), destination);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Selects the stored suffix, or else {@code stated}. Returns false if one is needed and missing.
+   */
+  private boolean selectSuffix(
+      FlowRecord flow, FlowRecord.Segment segment, String destination, @Nullable String stated) {
+    FlowId id = flow.id();
+    String stored =
+        history.findEmitterSuffix(
+            id.nodeKey(), id.ingestorKey(), segment.openRevision(), destination);
+    String suffix = stored != null ? stored : stated;
+    if (suffix == null) {
+      return state
+          .getNode(id.nodeKey())
+          .repair()
+          .isSegmentDiscarded(id.ingestorKey(), segment.openRevision());
+    }
+    suffixesBySegment.put(new SegmentId(id, segment.openRevision()), suffix);
+    return true;
+  }
+
+  private List<SinkUse> listOtherUses(FlowRecord flow, String destination) {
+    Set<Long> ingestorKeys = findIngestorKeys(flow.id().ingestorKey());
+    return usesByDestination
+        .computeIfAbsent(
+            destination,
+            _ -> SinkUse.collectUses(state, other -> history.sharesIds(other, destination)))
+        .entrySet()
+        .stream()
+        .filter(uses -> !Collections.disjoint(findIngestorKeys(uses.getKey()), ingestorKeys))
+        .flatMap(uses -> uses.getValue().stream())
+        .filter(use -> use.flowId().nodeKey() != flow.id().nodeKey())
+        .toList();
+  }
+
+  private Set<Long> findIngestorKeys(long streamKey) {
+    GraphNode node = state.graph.findNodeByKey(streamKey);
+    return node == null ? Set.of(streamKey) : state.graph.getFlows(node.nodeId()).keySet();
+  }
+
+  private FlowNode getProgram(FlowRecord.Segment segment) {
+    return state.flows.getProgram(segment.version().signature());
+  }
+}

@@ -1,0 +1,63 @@
+package dev.penstock.control.state;
+
+import com.google.common.collect.Iterables;
+import dev.penstock.control.api.IdPeriod;
+import dev.penstock.graph.Flow;
+import dev.penstock.graph.FlowChange;
+import dev.penstock.graph.FlowSuffixes;
+import dev.penstock.graph.Graph;
+import dev.penstock.graph.GraphNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The id suffixes that one change replaces. */
+public record EndedIdPeriods(List<IdPeriod> periods) {
+  /** Compares the flows in scope, by ingestor and by stream, for the change to {@code revision}. */
+  public static EndedIdPeriods compareFlows(
+      Graph before, Graph.Transition transition, long revision) {
+    List<IdPeriod> periods = new ArrayList<>();
+    Graph after = transition.graph();
+    Set<FlowId> visitedIds = new HashSet<>();
+    for (FlowChange change :
+        Iterables.concat(transition.flowChanges(), transition.streamChanges())) {
+      FlowId id = new FlowId(change.nodeKey(), change.ingestorKey());
+      if (!visitedIds.add(id) || after.findNodeByKey(id.nodeKey()) == null) {
+        continue;
+      }
+      IdPeriod old = describeFlow(before, id, revision);
+      IdPeriod next = describeFlow(after, id, revision);
+      if (!Objects.equals(old.destination(), next.destination())
+          || !old.suffixes().emitterSuffix().equals(next.suffixes().emitterSuffix())
+          || !next.suffixes()
+              .suffixesByInput()
+              .entrySet()
+              .containsAll(old.suffixes().suffixesByInput().entrySet())) {
+        periods.add(old);
+      }
+    }
+    return new EndedIdPeriods(List.copyOf(periods));
+  }
+
+  static IdPeriod describeFlow(Graph graph, FlowId id, long beforeRevision) {
+    Flow flow = findFlow(graph, id);
+    return new IdPeriod(
+        id.nodeKey(),
+        id.ingestorKey(),
+        beforeRevision,
+        flow == null ? null : flow.getNode().destination(),
+        flow == null ? FlowSuffixes.NONE : FlowSuffixes.of(flow));
+  }
+
+  private static @Nullable Flow findFlow(Graph graph, FlowId id) {
+    GraphNode node = graph.findNodeByKey(id.nodeKey());
+    if (node == null) {
+      return null;
+    }
+    Flow flow = graph.getFlows(node.nodeId()).get(id.ingestorKey());
+    return flow != null ? flow : graph.getStreamFlows(node.nodeId()).get(id.ingestorKey());
+  }
+}
