@@ -1,7 +1,5 @@
 """Pipelines with backlogs around windows, sorts and shared sinks, for write_archive.py and HeldRecordUpgradeTest."""
 
-import json
-
 # The archive stores this address, and nothing listens there until the backlogs are collected.
 SINK_ADDRESS = ("127.0.0.2", 18411)
 MAX_DURATION = "3650d"

@@ -5,14 +5,15 @@ package dev.penstock.protocol;
  * cluster uses one at a time. Code that an older release would misread or contradict must check the
  * cluster's level.
  *
- * @param minFeatureLevel the lowest level at which it can run, which the previous release has
+ * @param minFeatureLevel the lowest level at which it can run. For a rolling upgrade, the previous
+ *     release must have it
  * @param maxFeatureLevel the level that finalizing an upgrade to it commits
  */
 public record Release(String version, int minFeatureLevel, int maxFeatureLevel) {
   /** The level of release 0.2.0, and of a cluster whose data release 0.1.0 wrote. */
   public static final int FIRST_FEATURE_LEVEL = 1;
 
-  public static final Release CURRENT = new Release("0.3.0", 1, 2);
+  public static final Release CURRENT = new Release("0.4.0", 3, 3);
 
   /** The level of release 0.3.0. */
   public static final int SECOND_FEATURE_LEVEL = 2;

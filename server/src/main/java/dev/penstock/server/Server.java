@@ -176,15 +176,19 @@ public final class Server {
             hasDataRole ? new ShardSlices() : null,
             this::learnAddress);
     this.agent = agent;
+    ReleaseGuard releaseGuard = new ReleaseGuard(dataDirectory.readFeatureLevel());
+    network.setOutdatedPeerListener(releaseGuard::handleOutdatedPeer);
     Worker levelWriter = loop.createWorker("feature-level");
-    agent.setFeatureLevelListener(level ->
-        levelWriter.submit(
-            () -> {
-              dataDirectory.recordFeatureLevel(level);
-              return level;
-            },
-            _ -> {},
-            failure -> LOG.warn("Cannot record featureLevel={}", level, failure)));
+    agent.setFeatureLevelListener(level -> {
+      releaseGuard.setFeatureLevel(level);
+      levelWriter.submit(
+          () -> {
+            dataDirectory.recordFeatureLevel(level);
+            return level;
+          },
+          _ -> {},
+          failure -> LOG.warn("Cannot record featureLevel={}", level, failure));
+    });
     agent.setTokenStore(
         dataDirectory.readTokens(),
         tokens ->

@@ -30,17 +30,8 @@ public sealed interface AdminCommand {
   /** Evens out the number of log primaries per server. */
   record Rebalance() implements AdminCommand {}
 
-  /**
-   * Commits the highest feature level, which every server must support.
-   *
-   * @param marksSegments whether the stateless nodes' segments from the first level count as
-   *     consumed
-   */
-  record FinalizeUpgrade(boolean marksSegments) implements AdminCommand {
-    public FinalizeUpgrade() {
-      this(true);
-    }
-  }
+  /** Commits the highest feature level, which every server must support. */
+  record FinalizeUpgrade() implements AdminCommand {}
 
   /** Activates a committed revision although a partition in scope lacks its barrier. */
   record ForceActivation(long revision) implements AdminCommand {}
@@ -57,11 +48,11 @@ public sealed interface AdminCommand {
   /** Audits a repair that runs outside the control plane, such as a replay. */
   record RecordAction(String action) implements AdminCommand {}
 
-  /** Takes a refused command's id, so that no delayed attempt commits. Needs feature level 2. */
+  /** Takes a refused command's id, so that no delayed attempt commits. */
   record RecordRefusal(String detail) implements AdminCommand {}
 
   /**
-   * What a repair must keep to. The state machine applies it from feature level 2.
+   * What a repair must keep to.
    *
    * @param revision if set, the repair is refused if a later change has had the node in scope
    * @param scopes the pipelines in which it may repair further nodes; empty for all
@@ -202,9 +193,9 @@ public sealed interface AdminCommand {
    * entries up to its element of {@code positions}.
    *
    * @param all whether it also skips the backlogs of removed nodes upstream that have no other
-   *     consumer. At feature level 1, {@code positions} decide that, and only for log owners
+   *     consumer
    * @param startPositions for a stateless junction whose consumers skip the records too, the
-   *     position at which its backlog starts on each partition. Needs feature level 2
+   *     position at which its backlog starts on each partition
    */
   record DiscardBacklog(
       String nodeId,

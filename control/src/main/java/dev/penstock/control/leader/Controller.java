@@ -4,32 +4,42 @@ import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.Call;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.Result;
-import dev.penstock.control.state.CommandApplier;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.Decision;
 import dev.penstock.control.state.DecisionApplier;
-import dev.penstock.control.state.FirstReleaseReplay;
-import dev.penstock.control.state.LogEntry;
-import dev.penstock.control.state.StorageFormat;
 import dev.penstock.control.state.StoredSnapshot;
 import dev.penstock.control.state.TableUpdate;
+import dev.penstock.control.upgrade.CommandReplay;
+import dev.penstock.control.upgrade.StateConverter;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Network;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The control plane on one control server: it applies the consensus log, and runs a {@link Leader}
  * while this server leads. Used only on the event loop.
  */
 public final class Controller implements Consensus.StateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /**
+   * A server of the former release that still runs connects within this time, which halts this one.
+   */
+  private static final long CONVERSION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Environment environment;
   private final HolderAges holderAges;
   private ControlState state = new ControlState();
-  private FirstReleaseReplay replay = new FirstReleaseReplay();
+  private CommandReplay replay = new CommandReplay();
   private @Nullable Leader leader;
+
+  /** The term in which this server leads, or 0. */
   private long leaderTerm;
 
   public Controller(Environment environment) {
@@ -60,15 +70,24 @@ public final class Controller implements Consensus.StateMachine {
 
   @Override
   public void apply(long index, byte[] command) {
-    if (command[0] != Decision.VERSION) {
-      LogEntry entry = StorageFormat.decode(LogEntry.class, command);
-      state = replay.selectState(state, entry.command());
-      state.getAppliedEntries().addEntry(entry.term(), entry.sequence());
-      CommandApplier.applyCommand(state, entry.command());
-      holderAges.observeHolders(state);
-      return;
+    switch (command[0]) {
+      case Decision.VERSION -> applyDecision(Decision.decode(command));
+      case StoredSnapshot.VERSION -> applyConversion(command);
+      default -> state = replay.applyEntry(state, command);
     }
-    Decision decision = Decision.decode(command);
+  }
+
+  private void applyConversion(byte[] snapshot) {
+    if (StateConverter.needsConversion(state)) {
+      replaceState(snapshot);
+      LOG.info("Converted the control state: featureLevel={}", state.getFeatureLevel());
+      if (leaderTerm != 0) {
+        onLeaderChanged(environment.localName(), leaderTerm);
+      }
+    }
+  }
+
+  private void applyDecision(Decision decision) {
     if (leader == null || !leader.applyOwnDecision(decision)) {
       boolean hasEffect = DecisionApplier.applyDecision(state, decision, List.of());
       if (hasEffect && leader != null) {
@@ -84,14 +103,18 @@ public final class Controller implements Consensus.StateMachine {
 
   @Override
   public Supplier<byte[]> captureSnapshot() {
-    return StoredSnapshot.captureState(replay.selectSnapshotState(state));
+    return StoredSnapshot.captureState(replay.selectFinalState(state));
   }
 
   @Override
   public void restoreSnapshot(long index, byte[] snapshot) {
     stopLeading();
+    replaceState(snapshot);
+  }
+
+  private void replaceState(byte[] snapshot) {
     state = StoredSnapshot.restoreState(snapshot);
-    replay = new FirstReleaseReplay();
+    replay = new CommandReplay();
     holderAges.observeHolders(state);
     checkFeatureLevel();
   }
@@ -101,8 +124,27 @@ public final class Controller implements Consensus.StateMachine {
     stopLeading();
     if (environment.localName().equals(leaderName)) {
       leaderTerm = term;
-      leader = new Leader(new LeaderContext(environment, state, term), holderAges);
-      leader.start();
+      if (StateConverter.needsConversion(state)) {
+        scheduleConversion(term);
+      } else {
+        leader = new Leader(new LeaderContext(environment, state, term), holderAges);
+        leader.start();
+      }
+    }
+  }
+
+  private void scheduleConversion(long term) {
+    environment.loop().schedule(CONVERSION_DELAY_NANOS, () -> proposeConversion(term));
+  }
+
+  private void proposeConversion(long term) {
+    if (term == leaderTerm && StateConverter.needsConversion(state)) {
+      ControlState converted =
+          StateConverter.convertState(
+              replay.selectFinalState(state), environment.loop().getEpochNanos());
+      environment
+          .consensus()
+          .propose(StoredSnapshot.captureState(converted).get(), () -> scheduleConversion(term));
     }
   }
 
@@ -116,6 +158,7 @@ public final class Controller implements Consensus.StateMachine {
   }
 
   private void stopLeading() {
+    leaderTerm = 0;
     if (leader != null) {
       leader.close();
       leader = null;

@@ -1,8 +1,6 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.state.Command;
-import dev.penstock.control.state.CommandApplier;
-import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.Decision;
 import dev.penstock.control.state.DecisionApplier;
 import dev.penstock.control.state.PlannedEdit;
@@ -12,7 +10,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,20 +48,13 @@ final class DecisionProposer {
   }
 
   void proposeCommand(Command command, List<PlannedEdit> plannedEdits, Runnable onDone) {
-    proposeEdit(
-        (state, delta) -> CommandApplier.applyCommand(state, delta, command, plannedEdits),
-        plannedEdits,
-        onDone);
-  }
-
-  void proposeEdit(
-      BiConsumer<ControlState, StateDelta> edit, List<PlannedEdit> plannedEdits, Runnable onDone) {
     long sequence = nextSequence++;
     if (speculation == null) {
       speculation = new SpeculativeState(context.state);
       speculationSequence = sequence;
     }
-    SpeculativeState.Outcome outcome = speculation.recordEdit(context.term, sequence, edit);
+    SpeculativeState.Outcome outcome =
+        speculation.decideCommand(context.term, sequence, command, plannedEdits);
     proposals.put(sequence, new Proposal(outcome, plannedEdits, onDone));
     context
         .environment

@@ -71,7 +71,7 @@ final class BacklogEditor {
 
   /** Resuming a node that is not paused restarts its tasks, which retries a suspended flow. */
   private void setPaused(NodeRecord node, boolean paused) {
-    boolean restarts = state.restartsOnResume && !paused && !node.repair().paused();
+    boolean restarts = !paused && !node.repair().paused();
     EmitterRepair repair = node.repair().withPaused(paused, state.history.getRevision());
     if (paused && !node.repair().paused() && JunctionReprocessor.appliesTo(state, node)) {
       repair = repair.withHeldBarriers(JunctionReprocessor.findBarrierRevisions(state, node));

@@ -65,9 +65,7 @@ public final class CommandApplier {
     if (state.getServers().isEmpty()) {
       state.setIdentity(
           Math.max(state.featureLevel, release.maxFeatureLevel()),
-          state.historyId == 0 && release.maxFeatureLevel() > 1
-              ? registration.historyId()
-              : state.historyId);
+          state.historyId == 0 ? registration.historyId() : state.historyId);
     }
     String name = registration.info().name();
     ServerRecord previous = state.findServer(name);
@@ -167,10 +165,7 @@ public final class CommandApplier {
         yield "move instance " + instanceIndex + " of " + nodeId + " to " + server;
       }
       case AdminCommand.Rebalance _ -> "rebalance";
-      case AdminCommand.FinalizeUpgrade(boolean marksSegments) -> {
-        if (marksSegments && state.featureLevel == Release.FIRST_FEATURE_LEVEL) {
-          UnreadNodes.markAllSegments(state);
-        }
+      case AdminCommand.FinalizeUpgrade _ -> {
         state.setIdentity(FeatureLevels.findNewestLevel(state), state.historyId);
         state.getServers().forEach(server -> delta.servers().add(server.getName()));
         yield "finalize the upgrade at feature level " + state.featureLevel;

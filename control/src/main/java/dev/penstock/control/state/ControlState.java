@@ -49,9 +49,6 @@ public final class ControlState {
   /** The sequence of the last {@link Decision} that had an effect, or 0. */
   long decisionSequence;
 
-  /** False only in a {@link FirstReleaseReplay}. */
-  boolean restartsOnResume = true;
-
   final Map<Long, LogRecovery> recoveries = new TreeMap<>();
 
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();

@@ -27,11 +27,16 @@ public final class DecisionApplier {
       return false;
     }
     state.decisionSequence = decision.sequence();
-    decision.updates().forEach(new DecisionApplier(state, plannedEdits)::applyUpdate);
+    decision.updates().forEach(new DecisionApplier(state, plannedEdits)::writeTable);
     return true;
   }
 
-  private void applyUpdate(TableUpdate update) {
+  /** Applies one update that is no {@link TableUpdate.CutFlows}. */
+  public static void applyUpdate(ControlState state, TableUpdate update) {
+    new DecisionApplier(state, List.of()).writeTable(update);
+  }
+
+  private void writeTable(TableUpdate update) {
     switch (update) {
       case TableUpdate.SetIdentity(int level, long historyId) ->
           state.setIdentity(level, historyId);

@@ -104,7 +104,7 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           awaitedJunctionKeys);
     }
 
-    Segment withConsumed() {
+    public Segment withConsumed() {
       return new Segment(
           openRevision,
           closeRevision,
@@ -166,7 +166,7 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     return logKey == id.ingestorKey() ? logKey + partitionIndex : logKey;
   }
 
-  FlowRecord withSegments(List<Segment> newSegments) {
+  public FlowRecord withSegments(List<Segment> newSegments) {
     return new FlowRecord(id, ingestorId, partitionCount, List.copyOf(newSegments));
   }
 }

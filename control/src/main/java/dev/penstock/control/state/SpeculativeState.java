@@ -1,7 +1,6 @@
 package dev.penstock.control.state;
 
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /**
  * The leader's private copy of the state, which includes the decisions that are not committed yet.
@@ -17,10 +16,13 @@ public final class SpeculativeState {
     state = StoredSnapshot.copyState(committed);
   }
 
-  /** Runs {@code edit} on the copy, and returns what it has written. */
-  public Outcome recordEdit(long term, long sequence, BiConsumer<ControlState, StateDelta> edit) {
+  /** Runs {@code command} on the copy, and returns what it has written. */
+  public Outcome decideCommand(
+      long term, long sequence, Command command, List<PlannedEdit> plannedEdits) {
     StateDelta delta = new StateDelta();
-    List<TableUpdate> updates = state.recorder.collectUpdates(() -> edit.accept(state, delta));
+    List<TableUpdate> updates =
+        state.recorder.collectUpdates(
+            () -> CommandApplier.applyCommand(state, delta, command, plannedEdits));
     Decision decision = new Decision(term, sequence, state.decisionSequence, updates);
     state.decisionSequence = sequence;
     return new Outcome(decision, delta);

@@ -17,7 +17,8 @@ public record StoredSnapshot(
     Map<Long, LogRecovery> recoveries,
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm,
     long decisionSequence) {
-  private static final byte VERSION = 3;
+  /** The first byte of the stored form. */
+  public static final byte VERSION = 3;
 
   /** Version 2 of this record. */
   public record Version2(Snapshot snapshot, List<long[]> expiredChangeIds) {}
@@ -29,7 +30,7 @@ public record StoredSnapshot(
   }
 
   /** Returns an equal state that shares only immutable records with {@code state}. */
-  static ControlState copyState(ControlState state) {
+  public static ControlState copyState(ControlState state) {
     ControlState copy = buildState(capture(state, Snapshot.captureTables(state)).get());
     copy.graph = state.graph;
     copy.flows.addPrograms(state.flows.copyPrograms());

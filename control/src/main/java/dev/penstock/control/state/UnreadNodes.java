@@ -98,17 +98,6 @@ final class UnreadNodes {
     }
   }
 
-  /** The first feature level marks no segment, so a consumer may have finished any of them. */
-  static void markAllSegments(ControlState state) {
-    for (FlowRecord flow : List.copyOf(state.flows.getAll())) {
-      if (state.getNode(flow.id().nodeKey()).definition().kind() == NodeKind.JUNCTION) {
-        state.flows.put(
-            flow.withSegments(
-                flow.segments().stream().map(FlowRecord.Segment::withConsumed).toList()));
-      }
-    }
-  }
-
   /** Returns whether the node writes to a sink or a log. */
   static boolean deliversRecords(NodeRecord node) {
     return node.definition().kind() == NodeKind.EMITTER || node.definition().ownsLog();

@@ -6,6 +6,7 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.leader.Controller;
 import dev.penstock.control.leader.Environment;
+import dev.penstock.control.upgrade.LogEntry;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -29,7 +30,7 @@ class FirstReleaseReplayTest {
     ControlState initial = createState();
     Controller controller = createFollower();
     controller.restoreSnapshot(0, StoredSnapshot.captureState(initial).get());
-    Release next = isDirectUpgrade ? Release.CURRENT : new Release("0.2.0", 0, 1);
+    Release next = isDirectUpgrade ? new Release("0.3.0", 1, 2) : new Release("0.2.0", 0, 1);
 
     for (Command command :
         List.of(

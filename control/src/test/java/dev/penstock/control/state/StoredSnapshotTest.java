@@ -7,7 +7,6 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ class StoredSnapshotTest {
 
   @Test
   void storesTheLogicOfManyNodeVersionsOnce() {
-    state.featureLevel = Release.SECOND_FEATURE_LEVEL;
+
     Schema schema = Schema.of(new Field("key", FieldType.STRING, false));
     String logicJson = "{" + " ".repeat(1000) + "}";
     for (long ingestorKey = 1024; ingestorKey <= 10 * 1024; ingestorKey += 1024) {

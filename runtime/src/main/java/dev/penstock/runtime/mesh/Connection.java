@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ByteToMessageDecoder {
   static final int HEADER_BYTES = 8;
   static final int HEARTBEAT_PROTOCOL_ID = 0;
-  private static final int WIRE_VERSION = 3;
+  private static final int WIRE_VERSION = 4;
   private static final int MAX_HELLO_BYTES = 4096;
   private static final long HANDSHAKE_TIMEOUT_NANOS =
       Session.HANDSHAKE_TICKS * MeshNetwork.TICK_NANOS;
@@ -157,6 +157,9 @@ final class Connection extends ByteToMessageDecoder {
         }
       } else if (protocolId == WIRE_VERSION) {
         onHello(HELLO_CODEC.decode(payload));
+      } else if (protocolId > 0 && protocolId < WIRE_VERSION) {
+        mesh.notifyOutdatedPeer(getCertifiedName());
+        fail(ResetCause.CLOSED);
       } else {
         throw new IllegalArgumentException(
             "Unsupported wireVersion=" + protocolId + ", expected " + WIRE_VERSION);

@@ -77,6 +77,7 @@ public final class MeshNetwork implements Network {
   private final ArrayDeque<Session> unflushedSessions = new ArrayDeque<>();
   private final Set<String> monitoredServers = new HashSet<>();
   private final HostPort advertisedAddress;
+  private Consumer<String> outdatedPeerListener = _ -> {};
   private boolean flushScheduled;
   private boolean isSuspended;
   private volatile boolean isCompressing;
@@ -205,6 +206,15 @@ public final class MeshNetwork implements Network {
     if (decoder != null) {
       loop.runGuarded(decoder.decodeMessage(peer, message.payload()));
     }
+  }
+
+  /** Sets what receives the name of each refused peer that has an older wire version. */
+  public void setOutdatedPeerListener(Consumer<String> listener) {
+    outdatedPeerListener = listener;
+  }
+
+  void notifyOutdatedPeer(String peer) {
+    loop.runGuarded(() -> outdatedPeerListener.accept(peer));
   }
 
   void notifyReset(String peer, ResetCause cause) {

@@ -74,12 +74,19 @@ public final class DataDirectory implements Closeable {
         throw new IOException(
             "dataDirectory=%s has %s, but this server has %s".formatted(path, actual, expected));
       }
-      checkFeatureLevel(path.resolve(FEATURE_LEVEL_FILE));
-      return new DataDirectory(path, channel);
+      DataDirectory directory = new DataDirectory(path, channel);
+      directory.checkFeatureLevel();
+      return directory;
     } catch (IOException e) {
       channel.close();
       throw e;
     }
+  }
+
+  /** Returns the recorded level, or 0. */
+  public int readFeatureLevel() throws IOException {
+    String stamp = readStamp(path.resolve(FEATURE_LEVEL_FILE));
+    return stamp == null ? 0 : Integer.parseInt(stamp);
   }
 
   /** Records the cluster's level, so that an older release explains why it cannot start here. */
@@ -194,10 +201,10 @@ public final class DataDirectory implements Closeable {
   }
 
   /** The level may have risen since it was recorded, so the leader checks it too. */
-  private static void checkFeatureLevel(Path file) throws IOException {
-    String stamp = readStamp(file);
-    if (stamp != null && Integer.parseInt(stamp) > Release.CURRENT.maxFeatureLevel()) {
-      throw new IOException(Release.CURRENT.describeMismatch(Integer.parseInt(stamp)));
+  private void checkFeatureLevel() throws IOException {
+    int level = readFeatureLevel();
+    if (level > Release.CURRENT.maxFeatureLevel()) {
+      throw new IOException(Release.CURRENT.describeMismatch(level));
     }
   }
 

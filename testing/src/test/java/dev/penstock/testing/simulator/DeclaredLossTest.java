@@ -12,9 +12,6 @@ import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.graph.Operation;
-import dev.penstock.protocol.Release;
-import dev.penstock.simulation.SimulatedServer;
-import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -157,28 +154,6 @@ final class DeclaredLossTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void continuesAJunctionThatWasLostBeforeTheUpgradeWasFinalized(boolean restartsServers) {
-    loseLogBeforeFinalization("p.count", restartsServers);
-    List<String> keys = sendRecords("early", 5);
-
-    runCommand(new AdminCommand.FinalizeUpgrade());
-
-    assertDelivered(sendRecords("later", 5), 1, 2, 3);
-    assertDelivered(keys, 1, 2, 3);
-  }
-
-  @Test
-  void replacesAnIngestorThatWasLostBeforeTheUpgradeWasFinalized() {
-    loseLogBeforeFinalization("p.in", false);
-    runCommand(new AdminCommand.FinalizeUpgrade());
-
-    cluster.applyChange(List.of(Operation.delete("p.in"), createIngestor()));
-
-    assertDelivered(sendRecords("later", 5), 1, 2, 3);
-  }
-
   @Test
   void storesLaterDeadLettersInAShortenedLog() {
     List<String> replicas = new ArrayList<>();
@@ -307,20 +282,6 @@ final class DeclaredLossTest {
     cluster.simulation.runFor(Duration.ofSeconds(3));
     lost.forEach(server -> runCommand(new AdminCommand.DeclareServerLost(server)));
     cluster.simulation.runFor(Duration.ofSeconds(10));
-  }
-
-  private void loseLogBeforeFinalization(String nodeId, boolean restartsServers) {
-    SimulatedCluster members = SimulatedCluster.createWithDefaultExecution(new Simulation(1), 9);
-    members.release = new Release("0.2.0", 0, Release.FIRST_FEATURE_LEVEL);
-    cluster = new ScriptedCluster(members);
-    members.release = Release.CURRENT;
-    cluster.simulation.getServers().forEach(SimulatedServer::kill);
-    restartServers();
-    createGraph();
-    declareLost(wipeReplicas(cluster.getNode(nodeId)));
-    if (restartsServers) {
-      restartServers();
-    }
   }
 
   private void runCommand(AdminCommand command) {

@@ -200,12 +200,8 @@ final class JunctionRepairTest {
     assertThat(members.readDeadLetters("p.first")).hasSize(6);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished(boolean isUnfinalized) {
-    if (isUnfinalized) {
-      cluster = SequencedCluster.createUnfinalized(1);
-    }
+  @Test
+  void keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished() {
     createPausedPipeline("{'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
     cluster.applyChange(createEmitter("p.debug", "data-4", "work", 3));
@@ -217,9 +213,6 @@ final class JunctionRepairTest {
     cluster.applyChange(
         Operation.delete("p.work"), Operation.delete("p.out"), Operation.delete("p.debug"));
     cluster.simulation.runFor(Duration.ofSeconds(10));
-    if (isUnfinalized) {
-      cluster.runCommand(new AdminCommand.FinalizeUpgrade());
-    }
 
     cluster.runCommand(cluster.scripted.createWholeDiscard("p.debug", "p.in"));
     cluster.simulation.runFor(Duration.ofSeconds(10));

@@ -51,8 +51,8 @@ final class RedirectOrderTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"in", "renamed"})
-  void remembersAnEmitterThatLeftBeforeTheUpgradeWasFinalized(String input) {
-    cluster = SequencedCluster.createUnfinalized(4);
+  void remembersAnEmitterThatHasLeft(String input) {
+    cluster = new SequencedCluster(4);
     createBacklog();
     deletePipeline();
     cluster.applyChange(
@@ -60,7 +60,7 @@ final class RedirectOrderTest {
     cluster.appendRecords("p." + input, 5);
     cluster.applyChange(Operation.delete("p.next"));
     cluster.assertDeliveries(2, range(5, 10));
-    cluster.runCommand(new AdminCommand.FinalizeUpgrade());
+
     assertThat(redirectBacklog(2)).contains("out of order", "p.next");
   }
 

@@ -11,8 +11,6 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
-import dev.penstock.protocol.Release;
-import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,16 +119,5 @@ final class SequencedCluster {
             assertThat(valuesByKey.getOrDefault("key" + index, List.of()))
                 .as("destination=%d, key=key%d", destination, index)
                 .isEqualTo(expected));
-  }
-
-  /** Returns a cluster whose servers are upgraded, and that is still at the first feature level. */
-  static SequencedCluster createUnfinalized(long seed) {
-    SimulatedCluster members = SimulatedCluster.createWithDefaultExecution(new Simulation(seed), 9);
-    members.release = new Release("0.2.0", 0, Release.FIRST_FEATURE_LEVEL);
-    SequencedCluster cluster = new SequencedCluster(new ScriptedCluster(members));
-    members.release = Release.CURRENT;
-    cluster.simulation.getServers().forEach(SimulatedServer::restart);
-    cluster.simulation.runFor(Duration.ofSeconds(10));
-    return cluster;
   }
 }

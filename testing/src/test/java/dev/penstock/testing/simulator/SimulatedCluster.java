@@ -20,7 +20,6 @@ import dev.penstock.log.LogConfig;
 import dev.penstock.log.ReplicaManager;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.step.JunctionCompiler;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Network;
 import dev.penstock.simulation.SimulatedProcess;
 import dev.penstock.simulation.SimulatedShard;
@@ -82,9 +81,6 @@ final class SimulatedCluster {
 
   /** Applies to the processes that start afterwards. */
   LogConfig logConfig = LogConfig.createSmall();
-
-  /** The release that the processes that start afterwards register with. */
-  Release release = Release.CURRENT;
 
   private final EngineLimits limits;
   private final Map<String, AgentMessage.Directory> storedTokens = new HashMap<>();
@@ -299,8 +295,7 @@ final class SimulatedCluster {
                 reporter,
                 limits)
             : null;
-    ServerInfo info =
-        new ServerInfo(process.getName(), !hasDataRole, hasDataRole, zone, Map.of(), release);
+    ServerInfo info = new ServerInfo(process.getName(), !hasDataRole, hasDataRole, zone, Map.of());
     agent[0] =
         new ControlAgent(
             process,

@@ -1,0 +1,77 @@
+package dev.penstock.control.upgrade;
+
+import dev.penstock.control.state.Assignment;
+import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.DecisionApplier;
+import dev.penstock.control.state.FlowRecord;
+import dev.penstock.control.state.StoredSnapshot;
+import dev.penstock.control.state.TableUpdate;
+import dev.penstock.graph.NodeKind;
+import java.util.List;
+
+/**
+ * Converts the control state of a release before 0.4.0. The leader commits the result as one
+ * consensus entry, so an interrupted conversion has no effect and runs again.
+ */
+public final class StateConverter {
+  private static final int TARGET_FEATURE_LEVEL = 3;
+
+  /**
+   * Exceeds the restarts that one task can have had since a snapshot. The former releases differ in
+   * which repairs restarted a task, and a generation below the real one would stay fenced.
+   */
+  private static final long GENERATION_MARGIN = 100_000;
+
+  private StateConverter() {}
+
+  public static boolean needsConversion(ControlState state) {
+    return state.getFeatureLevel() < TARGET_FEATURE_LEVEL && !state.getServers().isEmpty();
+  }
+
+  /** Returns a converted copy of {@code stored}. */
+  public static ControlState convertState(ControlState stored, long epochNanos) {
+    ControlState state = StoredSnapshot.copyState(stored);
+    if (state.getFeatureLevel() == 1) {
+      markSegmentsConsumed(state);
+    }
+    raiseTaskGenerations(state);
+    DecisionApplier.applyUpdate(
+        state, new TableUpdate.SetIdentity(TARGET_FEATURE_LEVEL, state.getHistoryId()));
+    return state;
+  }
+
+  /** Feature level 1 marks no segment, so a consumer may have finished any of them. */
+  static void markSegmentsConsumed(ControlState state) {
+    for (FlowRecord flow : List.copyOf(state.getFlows().getAll())) {
+      if (state.getNode(flow.id().nodeKey()).definition().kind() == NodeKind.JUNCTION) {
+        putFlow(
+            state,
+            flow.withSegments(
+                flow.segments().stream().map(FlowRecord.Segment::withConsumed).toList()));
+      }
+    }
+  }
+
+  static void putFlow(ControlState state, FlowRecord flow) {
+    FlowRecord stored = state.getFlows().find(flow.id());
+    DecisionApplier.applyUpdate(
+        state, new TableUpdate.SpliceFlow(0, stored == null ? 0 : stored.segments().size(), flow));
+  }
+
+  private static void raiseTaskGenerations(ControlState state) {
+    for (Assignment task : List.copyOf(state.getAssignments().getAll())) {
+      if (!task.isLog()) {
+        Assignment raised =
+            new Assignment(
+                task.id(),
+                task.version(),
+                task.generation() + GENERATION_MARGIN,
+                task.primary(),
+                task.members(),
+                task.preferred(),
+                task.anchorId());
+        DecisionApplier.applyUpdate(state, new TableUpdate.SetAssignment(task.id(), raised));
+      }
+    }
+  }
+}
