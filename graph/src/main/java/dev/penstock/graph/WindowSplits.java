@@ -1,6 +1,8 @@
 package dev.penstock.graph;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,10 +15,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which junctions' open windows a change splits: those in scope, those that a destination
- * leaves, and those that a destination joins which has had records of the same ingestor.
+ * leaves, and those that a destination joins which has had records of the same ingestor. An edit on
+ * the way to a destination with another path can do either for some keys.
  */
 final class WindowSplits {
   private static final int MAX_FORMER_DESTINATION_COUNT = 1024;
@@ -28,6 +32,7 @@ final class WindowSplits {
 
   private final Graph graph;
   private final Map<Set<Long>, Reach> reachesByIngestors = new HashMap<>();
+  private final Set<Long> keysWithChanges = new HashSet<>();
   private final Set<Long> splitKeys = new HashSet<>();
   private final Map<Long, List<String>> reroutedIdsByKey = new TreeMap<>();
   private final List<GraphNode> amendedNodes = new ArrayList<>();
@@ -60,6 +65,7 @@ final class WindowSplits {
     Set<Long> keysInScope = new HashSet<>();
     for (FlowChange change : flowChanges) {
       ingestorKeys.add(change.ingestorKey());
+      keysWithChanges.add(change.nodeKey());
       if (oldGraph.startsStream(change.nodeKey()) && !hasSameRecords.test(change)) {
         keysInScope.add(change.nodeKey());
       }
@@ -101,15 +107,25 @@ final class WindowSplits {
     Reach reach =
         reachesByIngestors.computeIfAbsent(
             oldGraph.getFlows(old.nodeId()).keySet(), this::findReach);
-    boolean repeatsRecords =
+    boolean movesRecords =
         joining.stream()
             .map(WindowSplits::hashDestination)
             .anyMatch(hash ->
                 reach.oldHashes.contains(hash)
                     || formerHashes.contains(hash)
                     || formerHashes.size() >= MAX_FORMER_DESTINATION_COUNT);
+    if (Stream.concat(before.values().stream(), after.values().stream())
+        .anyMatch(destination -> keysWithChanges.contains(destination.nodeKey()))) {
+      Set<Long> oldBypassed = findBypassed(oldGraph, old, before);
+      oldBypassed.addAll(
+          findBypassed(redirectedGraph, old, findDestinations(redirectedGraph, old)));
+      formerHashes.addAll(oldBypassed);
+      Set<Long> bypassed = Sets.union(formerHashes, findBypassed(graph, node, after));
+      movesRecords |=
+          !bypassed.isEmpty() && !Collections.disjoint(bypassed, findEditedPaths(old, node));
+    }
     long splitCount = state.splitCount();
-    if (!isKept.test(node) && (isInScope || !leaving.isEmpty() || repeatsRecords)) {
+    if (!isKept.test(node) && (isInScope || !leaving.isEmpty() || movesRecords)) {
       splitKeys.add(old.nodeKey());
       formerHashes.clear();
       // The count puts the junction's consumers in scope.
@@ -132,6 +148,55 @@ final class WindowSplits {
     }
   }
 
+  /** Returns the hashes of those {@code destinations} that also have a path around the junction. */
+  private static Set<Long> findBypassed(
+      Graph version, GraphNode junction, Map<String, GraphNode> destinations) {
+    List<String> ingestorIds =
+        version.getFlows(junction.nodeId()).values().stream().map(Flow::getIngestorId).toList();
+    Map<String, GraphNode> reached =
+        Destinations.findReached(
+            version, ingestorIds, node -> node.nodeKey() != junction.nodeKey());
+    reached.keySet().retainAll(destinations.keySet());
+    return hashDestinations(reached);
+  }
+
+  /** Returns the hashes of the destinations whose steps or edges from the junction are edited. */
+  private Set<Long> findEditedPaths(GraphNode old, GraphNode node) {
+    return Sets.union(
+        findEditedPaths(oldGraph, old, graph), findEditedPaths(graph, node, oldGraph));
+  }
+
+  private static Set<Long> findEditedPaths(Graph version, GraphNode junction, Graph other) {
+    List<String> editedIds =
+        Streams.stream(
+                Traverser.<String>forGraph(version::getConsumerIds)
+                    .breadthFirst(Destinations.listHeldConsumers(version, junction)))
+            .filter(id -> {
+              GraphNode node = version.getNode(id);
+              GraphNode counterpart = other.findNodeByKey(node.nodeKey());
+              return counterpart == null
+                  || !describeSelection(version, node)
+                      .equals(describeSelection(other, counterpart));
+            })
+            .toList();
+    return hashDestinations(Destinations.findReached(version, editedIds));
+  }
+
+  /** Returns a value that only an edit of the node's steps, routes or inputs alters. */
+  private static List<Object> describeSelection(Graph version, GraphNode node) {
+    return List.of(
+        node.kind() == NodeKind.JUNCTION ? node.logicJson() : "",
+        node.inputs().stream()
+            .map(edge -> version.getNode(edge.nodeId()).nodeKey() + ":" + edge.route())
+            .collect(Collectors.toSet()));
+  }
+
+  private static Set<Long> hashDestinations(Map<String, GraphNode> destinations) {
+    return destinations.values().stream()
+        .map(WindowSplits::hashDestination)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
   private Reach findReach(Set<Long> ingestorKeys) {
     List<String> ingestorIds =
         ingestorKeys.stream().map(key -> oldGraph.getNodeByKey(key).nodeId()).toList();
@@ -142,10 +207,7 @@ final class WindowSplits {
         .distinct()
         .forEach(key -> endedHashes.add(hashDestination(oldGraph.getNodeByKey(key))));
     return new Reach(
-        Destinations.findReached(oldGraph, ingestorIds).values().stream()
-            .map(WindowSplits::hashDestination)
-            .collect(Collectors.toSet()),
-        endedHashes);
+        hashDestinations(Destinations.findReached(oldGraph, ingestorIds)), endedHashes);
   }
 
   private static boolean endsDestination(FlowChange change) {

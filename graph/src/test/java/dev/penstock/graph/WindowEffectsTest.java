@@ -126,6 +126,17 @@ class WindowEffectsTest {
   }
 
   @Test
+  void splitsWindowsForAnEditOnTheWayToADestinationWithAnotherPath() {
+    graph.commit(putFilter("p.some", 0, "window"), putEmitter("p.out", "old", "some"));
+    assertThat(commit(putFilter("p.some", 1, "window"))).containsExactly("KEEP p.window []");
+    graph.commit(putEmitter("p.raw", "old", "a"));
+    assertThat(commit(putFilter("p.some", 2, "window"))).containsExactly("SPLIT p.window []");
+    graph.commit(Operation.delete("p.raw"));
+    assertThat(commit(putFilter("p.some", 3, "window"))).containsExactly("SPLIT p.window []");
+    assertThat(commit(putFilter("p.some", 4, "window"))).containsExactly("KEEP p.window []");
+  }
+
+  @Test
   void releasesSplitWindowsBeforeTheBarrierOnlyForALaterStatefulStep() {
     assertThat(formatBarriers(graph.commit(putJunction("p.sum", STATE, "window"))))
         .containsExactly("KEEP p.window<-[p.a, p.b]");
