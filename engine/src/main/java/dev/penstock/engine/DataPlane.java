@@ -215,16 +215,11 @@ public final class DataPlane implements SliceConsumer {
 
   private void onLogRequest(String server, LogRequest request) {
     switch (request) {
-      case LogRequest.RequestHeartbeat(long logId, long partitionId) when logId != partitionId ->
-          tasks.requestHeartbeat(logId, partitionId);
-      case LogRequest.RequestHeartbeat _ ->
-          findPartitionWriter(request.logId()).ifPresent(PartitionWriter::appendHeartbeat);
-      case LogRequest.PaceEntries pacing when pacing.logId() != pacing.partitionId() ->
-          tasks.forwardPacing(pacing);
-      case LogRequest.PaceEntries pacing ->
-          findPartitionWriter(request.logId())
-              .ifPresent(writer -> writer.paceEntries(pacing.intervalNanos()));
-      case LogRequest.ReadIngestTime(long logId, long requestId) ->
+      case LogRequest.RequestHeartbeat(long logId, long partitionId) ->
+findPartitionWriter(logId).ifPresentOrElse(PartitionWriter::appendHeartbeat, () -> tasks.requestHeartbeat(logId, partitionId));
+case LogRequest.PaceEntries pacing ->
+findPartitionWriter(pacing.logId()).ifPresentOrElse(writer -> writer.paceEntries(pacing.intervalNanos()), () -> tasks.forwardPacing(pacing));
+case LogRequest.ReadIngestTime(long logId, long requestId) ->
           findPartitionWriter(logId)
               .ifPresentOrElse(
                   writer ->

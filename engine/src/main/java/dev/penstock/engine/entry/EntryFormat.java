@@ -17,6 +17,11 @@ public final class EntryFormat {
 
   private static final byte VERSION = 2;
 
+  /** Its marks add {@link Mark#revisions}. */
+  private static final byte JUNCTION_STREAM_VERSION = 3;
+
+  private static final int REVISION_RANGE_BYTES = 2 * Long.BYTES;
+
   /** Its marks lack {@link Mark#skippedNumberCount}. It is only read. */
   private static final byte DENSE_NUMBERS_VERSION = 1;
 
@@ -39,7 +44,7 @@ public final class EntryFormat {
   /** Encodes an entry that has only state updates. */
   public static byte[] encode(long generation, List<StateUpdate> updates) {
     byte[] updateBytes = encodeUpdates(updates);
-    return allocate(generation, 0, PREFIX_BYTES, updateBytes).put(updateBytes).array();
+    return allocate(VERSION, generation, 0, PREFIX_BYTES, updateBytes).put(updateBytes).array();
   }
 
   /** Encodes a stream entry. */
@@ -51,10 +56,11 @@ public final class EntryFormat {
       List<StateUpdate> updates) {
     byte[] barrierBytes = barrier == null ? NO_BYTES : BARRIERS.encode(barrier);
     byte[] updateBytes = encodeUpdates(updates);
-    int updatesStart = HEADER_BYTES + barrierBytes.length + body.getSizeBytes();
     Mark mark = header.mark();
-    return allocate(generation, header.origin().partitionId(), updatesStart, updateBytes)
-        .putLong(header.origin().firstRecordNumber())
+RevisionRange revisions = mark.revisions();
+int updatesStart = HEADER_BYTES + (revisions == null ? 0 : REVISION_RANGE_BYTES) + barrierBytes.length + body.getSizeBytes();
+byte version = revisions == null ? VERSION : JUNCTION_STREAM_VERSION;
+ByteBuffer output = allocate(version, generation, header.origin().partitionId(), updatesStart, updateBytes).putLong(header.origin().firstRecordNumber())
         .putLong(header.origin().revision())
         .putLong(header.previousPosition())
         .putLong(mark.position())
@@ -62,7 +68,9 @@ public final class EntryFormat {
         .putLong(mark.nextRecordNumber())
         .putLong(mark.byteCount())
         .putLong(mark.ingestTimeNanos())
-        .putLong(mark.skippedNumberCount())
+        .putLong(mark.skippedNumberCount());
+if (revisions != null) { output.putLong(revisions.oldestHeldRevision()).putLong(revisions.barrierRevision()); }
+return output
         .putInt(barrierBytes.length)
         .put(barrierBytes)
         .put(body.prefix())
@@ -93,7 +101,7 @@ public final class EntryFormat {
             input.getLong(),
             input.getLong(),
             input.getLong(),
-            payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong());
+            payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong(), payload[0] == JUNCTION_STREAM_VERSION ? new RevisionRange(input.getLong(), input.getLong()) : null);
     Origin origin =
         new Origin(
             input.getLong(PARTITION_INDEX), firstRecordNumber, revision, mark.ingestTimeNanos());
@@ -136,27 +144,30 @@ public final class EntryFormat {
     return payload[0] != DENSE_NUMBERS_VERSION;
   }
 
-  private static int getBarrierLengthIndex(byte[] payload) {
-    return BARRIER_LENGTH_INDEX - (payload[0] == DENSE_NUMBERS_VERSION ? Long.BYTES : 0);
-  }
+static boolean isInJunctionStream(byte[] payload) { return payload[0] == JUNCTION_STREAM_VERSION; }
+
+private static int getBarrierLengthIndex(byte[] payload) {
+return switch (payload[0]) {
+case DENSE_NUMBERS_VERSION -> BARRIER_LENGTH_INDEX - Long.BYTES;
+case JUNCTION_STREAM_VERSION -> BARRIER_LENGTH_INDEX + REVISION_RANGE_BYTES;
+default -> BARRIER_LENGTH_INDEX; }; }
 
   private static byte[] encodeUpdates(List<StateUpdate> updates) {
     return updates.isEmpty() ? NO_BYTES : UPDATES.encode(new Updates(updates));
   }
 
-  private static ByteBuffer allocate(
-      long generation, long partitionId, int updatesStart, byte[] updateBytes) {
+  private static ByteBuffer allocate(byte version, long generation, long partitionId, int updatesStart, byte[] updateBytes) {
     return ByteBuffer.allocate(updatesStart + updateBytes.length)
-        .put(VERSION)
+        .put(version)
         .putLong(generation)
         .putLong(partitionId)
         .putInt(updatesStart);
   }
 
   private static ByteBuffer wrap(byte[] payload) {
-    if (payload[0] != VERSION && payload[0] != DENSE_NUMBERS_VERSION) {
+    if (payload[0] < DENSE_NUMBERS_VERSION || payload[0] > JUNCTION_STREAM_VERSION) {
       throw new IllegalStateException(
-          "Unknown log entry format: version=" + payload[0] + ", supportedVersion=" + VERSION);
+          "Unknown log entry format: version=" + payload[0] + ", supportedVersion=" + JUNCTION_STREAM_VERSION);
     }
     return ByteBuffer.wrap(payload);
   }

@@ -14,9 +14,7 @@ public sealed interface StateUpdate {
    *
    * @param barrierRevision the latest barrier
    * @param openRevision where the owning node's current segment opened; 0 if it has none
-   * @param requiredRevision the latest revision known to have this stream in scope at the owner and
-   *     to split its windows
-   * @param keptRevision the same for a revision that keeps the windows open
+   * @param requiredRevision the latest revision known to have this stream in scope at the owner
    * @param connectedNanos the ingest time of the barrier that connected the partition to the owner;
    *     0 if it is unknown
    * @param logic that of a stateful junction's last closed segment; null if it is unknown
@@ -27,7 +25,7 @@ public sealed interface StateUpdate {
       long barrierRevision,
       long openRevision,
       long requiredRevision,
-      long keptRevision,
+      
       long connectedNanos,
       @Nullable StreamLogic logic)
       implements StateUpdate {
@@ -38,19 +36,28 @@ public sealed interface StateUpdate {
           barrierRevision,
           openRevision,
           requiredRevision,
-          keptRevision,
+          
           connectedNanos,
           newLogic);
     }
 
-    public StreamState withHead(Mark newHead) {
+    public StreamState withRequiredRevision(long revision) {
+return new StreamState(partitionId, head, barrierRevision, openRevision, revision, connectedNanos, logic); }
+
+/** Returns whether the owner has reached a barrier that this stream has yet to pass. */
+public boolean isLagging() { return (openRevision == 0 ? 0 : barrierRevision) < requiredRevision; }
+
+/** Returns whether rows of a revision before the latest barrier can follow. */
+public boolean holdsOlderRows() { return head.holdsRowsBefore(barrierRevision); }
+
+public StreamState withHead(Mark newHead) {
       return new StreamState(
           partitionId,
           newHead,
           barrierRevision,
           openRevision,
           requiredRevision,
-          keptRevision,
+          
           connectedNanos,
           logic);
     }
@@ -68,11 +75,35 @@ public sealed interface StateUpdate {
   /**
    * An unfinished cursor.
    *
-   * @param end the closing barrier, or null while the segment is open
+   * @param end the segment's last entry, or null if the log does not have it yet
    * @param generation the highest task generation that has used the cursor
+   * @param closeRevision the revision of the closing barrier while {@code end} is null; 0 before it
    */
-  record Cursor(CursorKey key, Mark mark, @Nullable Mark end, long generation)
-      implements StateUpdate {}
+  record Cursor(CursorKey key, Mark mark, @Nullable Mark end, long generation, long closeRevision)
+      implements StateUpdate {
+    public boolean isOpen() { return end == null && closeRevision == 0; }
+
+    public Cursor withProgress(Mark newMark, long newGeneration) {
+      return new Cursor(key, newMark, end, newGeneration, closeRevision);
+    }
+
+    /** Returns the cursor of a segment that {@code revision} closes, in a stream at {@code head}. */
+    public Cursor closeAt(long revision, Mark head) {
+      return new Cursor(key, mark, head.holdsRowsBefore(revision) ? null : head, generation, revision);
+    }
+  }
+
+  /** Moves the head of an input of a junction that appends its outputs to its own stream. */
+  record InputProgress(long partitionId, Mark head) implements StateUpdate {}
+
+  /**
+   * The outputs that have left a junction's state, and that need further entries of its own stream.
+   * A new primary appends those that the stream lacks.
+   */
+  record PendingRuns(List<Run> runs) implements StateUpdate {}
+
+  /** Consecutive outputs of one revision, as the two arrays of an {@link EntryBody}. */
+  record Run(long firstRecordNumber, int rowCount, long revision, long oldestHeldRevision, byte[] prefix, byte[] rows) {}
 
   /** Removes a cursor that has passed its closing barrier. */
   record CursorFinished(CursorKey key) implements StateUpdate {}
@@ -97,7 +128,7 @@ public sealed interface StateUpdate {
   /** Part of a stateful junction's {@code StateStore}. */
   record StoreDelta(byte[] delta) implements StateUpdate {}
 
-  /** The epoch in which a stateful junction opens windows. */
+  /** Stored by releases up to 0.3.0, and ignored. */
   record WindowEpoch(long epoch) implements StateUpdate {}
 
   /**
@@ -251,12 +282,8 @@ public sealed interface StateUpdate {
   /** The barrier of {@code revision} has deleted the partition's ingestor. */
   record Deleted(long revision) implements StateUpdate {}
 
-  /**
-   * The windows beyond a stream's head that the log's owner has already processed. Needs feature
-   * level 2.
-   */
-  record WindowCuts(long partitionId, List<WindowCut> cuts) implements StateUpdate {}
+  /** Stored by release 0.3.0, and ignored. */
+  record WindowCuts() implements StateUpdate {}
 
-  /** The first {@code rowCount} rows of an input log's entry at {@code position}. */
-  record WindowCut(long logKey, long position, int rowCount) {}
+
 }

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
  */
 public final class EntrySlices {
   private final StreamHeader header;
-  private final Records records;
+  private final Junction.Output output;
+private final Records records;
 
   /** The first row of each slice, and then the row count. */
   private final int[] boundaries;
@@ -24,11 +25,11 @@ public final class EntrySlices {
   /** Whether each record has a position, so that a slice can be divided further. */
   private final boolean hasRecordPositions;
 
-  EntrySlices(StreamHeader header, Records records, int sliceBytes, boolean hasRecordPositions) {
+  EntrySlices(StreamHeader header, Junction.Output output, int sliceBytes, boolean hasRecordPositions) { this.output = output; records = output.records();
     this.hasRecordPositions =
         hasRecordPositions && records.getRowCount() < Mark.POSITIONS_PER_ENTRY;
     this.header = header;
-    this.records = records;
+    
     Batch batch = records.batch();
     long totalBytes = batch.getSizeBytes();
     long targetBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, sliceBytes));
@@ -53,7 +54,7 @@ public final class EntrySlices {
     if (records.batch().getSizeBytes() <= sliceBytes) {
       return List.of(records);
     }
-    EntrySlices slices = new EntrySlices(header, records, sliceBytes, false);
+    EntrySlices slices = new EntrySlices(header, new Junction.Output(records, null, List.of()), sliceBytes, false);
     return IntStream.range(0, slices.getCount())
         .mapToObj(index -> slices.selectRecords(index).records())
         .toList();
@@ -75,7 +76,7 @@ public final class EntrySlices {
 
   Junction.Output selectRecords(int index) {
     return RecordMerger.selectRange(
-        new Junction.Output(records, null, List.of()),
+        output,
         boundaries[index],
         boundaries[index + 1],
         boundaries[index]);

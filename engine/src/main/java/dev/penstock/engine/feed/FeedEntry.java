@@ -136,7 +136,7 @@ public final class FeedEntry {
     }
   }
 
-  /** Returns how many of the ingestor's records the entry covers. */
+  /** Returns how many of the stream's records the entry covers. */
   public long getRecordCount() {
     return header.mark().nextRecordNumber() - header.origin().firstRecordNumber();
   }
@@ -174,7 +174,7 @@ public final class FeedEntry {
       }
       slices =
           new EntrySlices(
-              header, decoded.records(), sliceBytes, EntryFormat.hasRecordPositions(payload));
+              header, decoded, sliceBytes, EntryFormat.hasRecordPositions(payload));
     }
     // Readers mostly advance together, so they share the latest slice and its outputs.
     if (latestSlice == null

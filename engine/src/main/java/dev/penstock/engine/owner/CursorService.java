@@ -213,7 +213,7 @@ final class CursorService {
       if (cursor != null && advance.mark().position() > cursor.mark().position()) {
         changed.put(
             cursor.key(),
-            new Cursor(cursor.key(), advance.mark(), cursor.end(), advance.generation()));
+            cursor.withProgress(advance.mark(), advance.generation()));
       }
     }
     fences.forEach((key, generation) -> {
@@ -221,7 +221,7 @@ final class CursorService {
         Cursor cursor = changed.getOrDefault(stored.key(), stored);
         if (cursor.generation() < generation) {
           changed.put(
-              cursor.key(), new Cursor(cursor.key(), cursor.mark(), cursor.end(), generation));
+              cursor.key(), cursor.withProgress(cursor.mark(), generation));
         }
       }
     });

@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
@@ -98,19 +99,33 @@ public final class LogWriter {
     append(EntryFormat.encode(generation, updates), updates, urgent);
   }
 
-  /** Appends the records that derive from the partition's entry at {@code position}. */
-  public void appendRecords(
-      Origin origin,
-      long position,
-      long nextRecordNumber,
-      EntryBody body,
-      List<StateUpdate> updates) {
-    StreamHeader header = createHeader(origin, position, nextRecordNumber, body);
+  /** Appends records to the stream of an ingestor. */
+  public void appendRecords(Origin origin, long position, long nextRecordNumber, EntryBody body, List<StateUpdate> updates) {
+    appendRecords(origin, position, nextRecordNumber, null, body, updates);
+  }
+
+  /**
+   * Appends the records that derive from the partition's entry at {@code position}, and ends the
+   * cursors of the closed segments for which {@code revisions} leaves no further row.
+   */
+  public void appendRecords(Origin origin, long position, long nextRecordNumber, @Nullable RevisionRange revisions, EntryBody body, List<StateUpdate> ownerUpdates) {
+    Mark head = state.getStream(origin.partitionId()).head();
+    StreamHeader header = createHeader(origin, position, nextRecordNumber, revisions, body);
     if (nextRecordNumber > origin.firstRecordNumber()) {
-      idleGaps.addRecords(origin, state.getStream(origin.partitionId()).head());
+      idleGaps.addRecords(origin, head);
+    }
+    List<StateUpdate> updates = ownerUpdates;
+    if (revisions != null && head.holdsRowsBefore(revisions.oldestHeldRevision())) {
+      updates = new ArrayList<>(ownerUpdates);
+      collectEndedCursors(header, updates);
     }
     state.advanceStream(header);
     append(EntryFormat.encode(generation, header, null, body, updates), updates, false);
+  }
+
+  /** Appends a barrier to the stream of an ingestor. */
+  public void appendBarrier(Origin origin, long position, Barrier barrier, List<StateUpdate> ownerUpdates) {
+    appendBarrier(origin, position, null, barrier, ownerUpdates);
   }
 
   /**
@@ -119,12 +134,11 @@ public final class LogWriter {
    * repeated after a declared loss changes no cursor again.
    */
   public void appendBarrier(
-      Origin origin, long position, Barrier barrier, List<StateUpdate> ownerUpdates) {
-    long partitionId = origin.partitionId();
+      Origin origin, long position, @Nullable RevisionRange revisions, Barrier barrier, List<StateUpdate> ownerUpdates) { long partitionId = origin.partitionId();
     long ownerKey = FlowNode.getNodeKey(log.getLogId());
     StreamState stream = state.getStream(partitionId);
     StreamHeader header =
-        createHeader(origin, position, origin.firstRecordNumber(), EntryBody.EMPTY);
+        createHeader(origin, position, origin.firstRecordNumber(), revisions, EntryBody.EMPTY);
     Mark start =
         new Mark(
             stream.head().position(),
@@ -132,18 +146,18 @@ public final class LogWriter {
             origin.firstRecordNumber(),
             stream.head().byteCount(),
             origin.ingestTimeNanos(),
-            header.mark().skippedNumberCount());
-    List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
+            header.mark().skippedNumberCount(), stream.head().revisions()); List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
+if (stream.head().revisions() != null) { collectEndedCursors(header, updates); }
     long openRevision = stream.openRevision();
     boolean isRepeated = barrier.revision() <= stream.barrierRevision();
     for (Barrier.FlowChange change : isRepeated ? List.<Barrier.FlowChange>of() : barrier.flows()) {
       Cursor open = state.getCursors().findOpen(change.nodeKey(), partitionId);
       if (open != null) {
-        updates.add(new Cursor(open.key(), open.mark(), header.mark(), open.generation()));
+        updates.add(open.closeAt(barrier.revision(), header.mark()));
       }
       if (change.signature() != null && change.inputLogKeys().contains(ownerKey)) {
         CursorKey key = new CursorKey(change.nodeKey(), partitionId, barrier.revision());
-        updates.add(new Cursor(key, start, null, open == null ? 0 : open.generation()));
+        updates.add(new Cursor(key, start, null, open == null ? 0 : open.generation(), 0));
       }
       if (change.nodeKey() == ownerKey) {
         openRevision = change.signature() == null ? 0 : barrier.revision();
@@ -156,7 +170,7 @@ public final class LogWriter {
             Math.max(barrier.revision(), stream.barrierRevision()),
             openRevision,
             stream.requiredRevision(),
-            stream.keptRevision(),
+            
             stream.openRevision() == 0 ? origin.ingestTimeNanos() : stream.connectedNanos(),
             stream.logic()));
     state.advanceStream(header);
@@ -193,8 +207,12 @@ public final class LogWriter {
     return appendedBytes;
   }
 
-  private StreamHeader createHeader(
-      Origin origin, long position, long nextRecordNumber, EntryBody body) {
+  private void collectEndedCursors(StreamHeader header, List<StateUpdate> updates) {
+for (Cursor cursor : state.getCursors().listPartitionCursors(header.origin().partitionId())) {
+if (cursor.end() == null && !cursor.isOpen() && !header.mark().holdsRowsBefore(cursor.closeRevision())) {
+updates.add(cursor.closeAt(cursor.closeRevision(), header.mark())); } } }
+
+private StreamHeader createHeader(Origin origin, long position, long nextRecordNumber, @Nullable RevisionRange revisions, EntryBody body) {
     Mark head = state.getStream(origin.partitionId()).head();
     if (position <= head.position()) {
       throw new IllegalStateException(
@@ -209,8 +227,7 @@ public final class LogWriter {
             nextRecordNumber,
             byteCount,
             origin.ingestTimeNanos(),
-            head.skippedNumberCount()
-                + Math.max(0, origin.firstRecordNumber() - head.nextRecordNumber()));
+            head.countSkippedNumbers(origin.firstRecordNumber()), revisions);
     return new StreamHeader(origin, head.position(), mark);
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.engine.program;
 
+import dev.penstock.operator.Holder;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
@@ -87,7 +88,10 @@ public final class Program {
     return logic;
   }
 
-  public @Nullable Junction getJunction() {
+  /** Returns null unless the node has a window or a sort. */
+public @Nullable Holder getHolder() { return junction == null ? null : junction.getHolder(); }
+
+public @Nullable Junction getJunction() {
     return junction;
   }
 

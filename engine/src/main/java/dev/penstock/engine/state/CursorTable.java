@@ -38,7 +38,7 @@ public final class CursorTable {
         last != null
             && last.getKey().nodeKey() == nodeKey
             && last.getKey().partitionId() == partitionId
-            && last.getValue().end() == null;
+            && last.getValue().isOpen();
     return isOpen ? last.getValue() : null;
   }
 
@@ -91,7 +91,7 @@ public final class CursorTable {
         cursor.end() == null ? Long.MAX_VALUE : coordinate.applyAsLong(cursor.end()));
   }
 
-  private Collection<Cursor> listPartitionCursors(long partitionId) {
+  public Collection<Cursor> listPartitionCursors(long partitionId) {
     return cursors
         .subMap(new CursorKey(0, partitionId, 0), new CursorKey(0, partitionId + 1, 0))
         .values();

@@ -30,7 +30,7 @@ public final class LogState {
   private static final int CHECKPOINT_STEP_ITEM_COUNT = 128;
 
   private final Map<Long, StreamState> streams = new HashMap<>();
-  private final Map<Long, StateUpdate.WindowCuts> windowCuts = new HashMap<>();
+
   private final CursorTable cursors = new CursorTable();
   private final ProducerTable producers = new ProducerTable();
   private final UnsentRequests unsentRequests = new UnsentRequests();
@@ -41,7 +41,7 @@ public final class LogState {
   private Barrier.@Nullable IngestorLogic logic;
   private @Nullable StateStore store;
   private boolean ignoresStoreDeltas;
-  private long windowEpoch;
+  private List<StateUpdate.Run> pendingRuns = List.of();
   private long drainingRevision;
   private long deletedRevision;
   private long ingestTimeNanos;
@@ -98,9 +98,9 @@ public final class LogState {
               appended.receipt(),
               appended.lastUseNanos() == 0 ? ingestTimeNanos : appended.lastUseNanos());
       case StateUpdate.ProducerWindow window -> producers.putWindow(window);
-      case StateUpdate.WindowCuts cuts -> windowCuts.put(cuts.partitionId(), cuts);
-      case StateUpdate.WindowEpoch epoch -> windowEpoch = epoch.epoch();
-      case StateUpdate.UnsentFailures unsent ->
+      case StateUpdate.InputProgress(long partitionId, Mark head) -> streams.put(partitionId, getStream(partitionId).withHead(head));
+case StateUpdate.PendingRuns pending -> pendingRuns = pending.runs();
+case StateUpdate.UnsentFailures unsent ->
           unsentFailures.compute(
               unsent.offset(), (_, _) -> unsent.failures().isEmpty() ? null : unsent);
       case StateUpdate.UnsentRows unsent -> unsentFailures.put(unsent.offset(), unsent);
@@ -117,13 +117,13 @@ public final class LogState {
       case StateUpdate.UnsentRequest request -> unsentRequests.putRequest(request);
       case StateUpdate.UnsentShare share -> unsentRequests.putShare(share);
       case StateUpdate.Draining draining -> drainingRevision = draining.revision();
-      case StateUpdate.StoreDelta _, StateUpdate.Letters _ -> {}
+      case StateUpdate.StoreDelta _, StateUpdate.Letters _, StateUpdate.WindowCuts _, StateUpdate.WindowEpoch _ -> {}
     }
   }
 
   public StreamState getStream(long partitionId) {
     StreamState stream = streams.get(partitionId);
-    return stream == null ? new StreamState(partitionId, Mark.START, 0, 0, 0, 0, 0, null) : stream;
+    return stream == null ? new StreamState(partitionId, Mark.START, 0, 0, 0, 0, null) : stream;
   }
 
   public Collection<StreamState> getStreams() {
@@ -194,14 +194,9 @@ public final class LogState {
     return store == null ? List.of() : store.getTableUsages();
   }
 
-  public List<StateUpdate.WindowCut> getWindowCuts(long partitionId) {
-    StateUpdate.WindowCuts latest = windowCuts.get(partitionId);
-    return latest == null ? List.of() : latest.cuts();
-  }
 
-  public long getWindowEpoch() {
-    return windowEpoch;
-  }
+
+public List<StateUpdate.Run> getPendingRuns() { return pendingRuns; }
 
   /** Returns each {@code UnsentFailures} and {@code UnsentRows}, by offset. */
   public Collection<StateUpdate> getUnsentFailures() {
@@ -323,7 +318,7 @@ public final class LogState {
   private List<StateUpdate> captureSmallState() {
     List<StateUpdate> updates = new ArrayList<>(streams.values());
     updates.addAll(cursors.getAll());
-    updates.addAll(windowCuts.values());
+    
     deadLetters.captureWriters(updates);
     producers.captureContexts(updates);
     source.capturePositions(updates);
@@ -332,7 +327,7 @@ public final class LogState {
     if (deletedRevision > 0) {
       updates.add(new StateUpdate.Deleted(deletedRevision));
     }
-    updates.add(new StateUpdate.WindowEpoch(windowEpoch));
+    if (!pendingRuns.isEmpty()) { updates.add(new StateUpdate.PendingRuns(pendingRuns)); }
     return updates;
   }
 }

@@ -36,10 +36,10 @@ final class BarrierAlignment {
    * What one or more lanes wait for.
    *
    * @param revision the other partitions must have passed their barriers up to this one
-   * @param exemptIngestorKey an ingestor whose partitions are not awaited, or 0
+   
    */
   private record WaitingSegment(
-      Program program, long revision, long inputLogRevision, long exemptIngestorKey) {}
+      Program program, long revision, long inputLogRevision) {}
 
   private final EventLoop loop;
   private final Programs programs;
@@ -71,25 +71,9 @@ final class BarrierAlignment {
   boolean admitsSegment(Program program, long partitionId, long openRevision) {
     StreamState stream = state.getStream(partitionId);
     StreamLogic logic = resolveLogic(stream, program, openRevision);
-    boolean hasWindow = Objects.requireNonNull(program.getJunction()).hasWindow();
-    return admitsLane(
-        new WaitingSegment(
-            program, hasWindow ? openRevision : logic.revision(), logic.inputLogRevision(), 0));
-  }
+    return admitsLane(new WaitingSegment(program, logic.revision(), logic.inputLogRevision())); }
 
-  /**
-   * As {@link #admitsSegment}, for a partition that may have passed a change downstream of the
-   * junction's windows. A lagging ingestor could emit its records under an earlier revision.
-   */
-  boolean admitsRecords(Program program, long partitionId) {
-    StreamState stream = state.getStream(partitionId);
-    long revision = Math.min(stream.keptRevision(), stream.barrierRevision());
-    return revision <= stream.openRevision()
-        || admitsLane(
-            new WaitingSegment(program, revision, revision, FlowNode.getNodeKey(partitionId)));
-  }
-
-  /** Returns the logic of the segment that follows the last closed one of {@code stream}. */
+/** Returns the logic of the segment that follows the last closed one of {@code stream}. */
   static StreamLogic resolveLogic(StreamState stream, Program program, long openRevision) {
     StreamLogic previous = stream.logic();
     long hash = program.getStateLogicHash();
@@ -177,7 +161,7 @@ final class BarrierAlignment {
     for (Map.Entry<Lane, NavigableSet<Long>> entry : pendingRevisions.entrySet()) {
       Long revision = entry.getValue().floor(segment.revision());
       if (revision != null
-          && FlowNode.getNodeKey(entry.getKey().getPartitionId()) != segment.exemptIngestorKey()
+          
           && (revision == segment.revision() || !isIndependent(entry.getKey(), segment))) {
         return entry.getKey();
       }
@@ -187,12 +171,9 @@ final class BarrierAlignment {
 
   /**
    * Returns whether the backlog of a lane outside the change's scope has no earlier version of any
-   * node of {@code segment}. Windows are never independent, because the lane's barrier splits them.
-   */
-  private boolean isIndependent(Lane lane, WaitingSegment segment) {
-    if (Objects.requireNonNull(segment.program().getJunction()).hasWindow()) {
-      return false;
-    }
+   * node of {@code segment}. 
+*/
+private boolean isIndependent(Lane lane, WaitingSegment segment) {
     List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
     for (SliceItem.Segment known : segments) {
       if (known.omittedRevision() != 0) {
@@ -232,13 +213,6 @@ final class BarrierAlignment {
             .noneMatch(known -> known.closed() && known.openRevision() == stream.openRevision())) {
       // Another partition's barrier can arrive before the slice.
       revisions = LongStream.concat(revisions, LongStream.of(stream.requiredRevision()));
-    }
-    if (lane.hasInput()
-        && stream.openRevision() > 0
-        && stream.keptRevision() > lane.getForcedRevision()
-        && segments.stream().noneMatch(known -> known.closed() && known.alignedRevision() == 0)) {
-      // A change downstream closes no segment, so the slice never has its revision.
-      revisions = LongStream.concat(revisions, LongStream.of(stream.keptRevision()));
     }
     return revisions.filter(revision -> revision > stream.barrierRevision());
   }

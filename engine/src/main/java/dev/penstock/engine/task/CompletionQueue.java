@@ -34,7 +34,7 @@ final class CompletionQueue {
   /**
    * Adds a processed step.
    *
-   * @param marks the input marks after the step; null if it closes the segment
+   * @param marks the input marks after the step; null if it ends the segment, and empty if the cursors must stay
    * @param isPending false if the step's callback will not run
    */
   void add(Completion completion, Mark @Nullable [] marks, boolean isPending) {
@@ -44,7 +44,7 @@ final class CompletionQueue {
     if (completion.isComplete && last == null) {
       completion.cursors.commit(marks);
     } else if (completion.isComplete && last != null && last.cursors.equals(completion.cursors)) {
-      last.marks = marks;
+      last.marks = marks != null && marks.length == 0 ? last.marks : marks;
     } else {
       inFlight.add(completion);
     }

@@ -10,6 +10,9 @@ final class Counters {
   long failureCount;
   long inputCountSinceOutput;
 
+/** The records that a sort has passed on after a newer one of their key. */
+long reorderedCount;
+
   /** The batches that an emitter has passed to its sinks. */
   long deliveryCount;
 
@@ -22,20 +25,13 @@ final class Counters {
     return baseline;
   }
 
-  void add(int inputRowCount, Junction.Output output) {
-    if (output.records().origin().revision() > revision) {
-      revision = output.records().origin().revision();
-      inputCountBeforeRevision = inputCount;
-      outputCountBeforeRevision = outputCount;
-    }
-    inputCount += inputRowCount;
-    outputCount += output.records().getRowCount();
-    inputCountSinceOutput =
-        output.records().getRowCount() > 0 ? 0 : inputCountSinceOutput + inputRowCount;
-    failureCount += output.failures().size();
-    if (output.records().getRowCount() > 0) {
-      baseline =
-          new Inspector.Baseline(inputCountBeforeRevision, outputCountBeforeRevision, failureCount);
-    }
-  }
+void add(int inputRowCount, Junction.Output output) {
+add(output.records().origin().revision(), inputRowCount, output.records().getRowCount(), output.failures().size()); }
+
+void add(long outputRevision, int inputRowCount, int outputRowCount, int failedRowCount) {
+if (outputRevision > revision) { revision = outputRevision; inputCountBeforeRevision = inputCount; outputCountBeforeRevision = outputCount; }
+inputCount += inputRowCount; outputCount += outputRowCount;
+inputCountSinceOutput = outputRowCount > 0 ? 0 : inputCountSinceOutput + inputRowCount;
+failureCount += failedRowCount;
+if (outputRowCount > 0) { baseline = new Inspector.Baseline(inputCountBeforeRevision, outputCountBeforeRevision, failureCount); } }
 }

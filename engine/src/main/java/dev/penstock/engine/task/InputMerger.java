@@ -8,6 +8,7 @@ import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
@@ -32,25 +33,25 @@ final class InputMerger {
   private final FeedBudget.Borrower borrower;
   private final long partitionId;
   private final Runnable wakeLane;
-  private final WindowCutter cutter;
+
   private List<Long> logKeys = List.of();
   private List<@Nullable FeedReader> readers = List.of();
 
-  /** Every entry up to this position has been processed, here or by an earlier generation. */
-  private long position = -1;
+  /**
+   * Everything up to this point has been processed, here or by an earlier generation. It can be
+   * inside an entry.
+   */
+  private Mark passed = Mark.START;
 
-  /** The record number that follows {@link #position}, which can be inside an entry. */
-  private long nextRecordNumber;
-
-  private boolean hasSkipped;
+private boolean hasSkipped;
 
   InputMerger(
       TaskContext context,
       FeedBudget.Borrower borrower,
       long partitionId,
-      TaskOutput output,
+      
       Runnable wakeLane) {
-    cutter = new WindowCutter(output, partitionId);
+    
     this.borrower = borrower;
     this.context = context;
     this.partitionId = partitionId;
@@ -62,14 +63,14 @@ final class InputMerger {
     List<@Nullable FeedReader> newReaders = new ArrayList<>();
     List<RemoteCursor> cursors = new ArrayList<>();
     // After a declared loss, a barrier has different positions in different logs.
-    position = -1;
+    passed = Mark.START;
     for (long logKey : newLogKeys) {
       int index = logKeys.indexOf(logKey);
       FeedReader reader = index < 0 ? null : readers.set(index, null);
       LogLink link = context.links().getLink(getLogId(logKey));
       newReaders.add(reader);
-      if (reader != null && reader.getMark().position() > position) {
-        setPosition(reader.getMark());
+      if (reader != null && reader.getMark().position() > passed.position()) {
+        passed = reader.getMark();
       }
       cursors.add(
           reader == null
@@ -93,24 +94,28 @@ final class InputMerger {
             context
                 .feeds()
                 .openReader(getLogId(logKeys.get(i)), partitionId, mark, borrower, wakeLane));
-        if (mark.position() > position) {
-          setPosition(mark);
+        if (mark.position() > passed.position()) {
+          passed = mark;
         }
       }
     }
     return !readers.contains(null);
   }
 
-  /** Returns the next step, or null until every log has an entry beyond the last step. */
-  @Nullable Step peekStep(CursorKey key) {
+  /**
+ * Returns the next step, or null until every log has an entry beyond the last step.
+ *
+ * @param key the segment, unless its closing barrier has been passed
+ */
+  @Nullable Step peekStep(@Nullable CursorKey key) {
     @Nullable FeedEntry[] entries = new FeedEntry[readers.size()];
     boolean isComplete = true;
     for (int i = 0; i < entries.length; i++) {
       FeedReader reader = getReader(i);
       FeedEntry entry = reader.peek();
       while (entry != null
-          && entry.getPosition() <= position
-          && entry.findClosingChange(key) == null) {
+          && entry.getPosition() <= passed.position()
+          && (key == null || entry.findClosingChange(key) == null)) {
         reader.advance(entry);
         entry = reader.peek();
         hasSkipped = true;
@@ -125,10 +130,6 @@ final class InputMerger {
     if (first == null) {
       return null;
     }
-    WindowCutter.Selection selection = cutter.selectRows(logKeys, entries, first);
-    if (selection != null) {
-      return new Step(logKeys, entries, first, position, selection);
-    }
     long endNumber = first.getHeader().mark().nextRecordNumber();
     for (int i = 0; i < entries.length; i++) {
       // A later entry has records of this step if another log has divided them.
@@ -142,14 +143,12 @@ final class InputMerger {
     }
     boolean isStarted =
         first.isDivisible()
-            && nextRecordNumber > first.getHeader().origin().firstRecordNumber()
-            && first.getPosition() - position == endNumber - nextRecordNumber;
+            && passed.nextRecordNumber() > first.getHeader().origin().firstRecordNumber()
+            && first.getPosition() - passed.position() == endNumber - passed.nextRecordNumber();
     return new Step(
         logKeys,
         entries,
-        isStarted ? first.getPart(nextRecordNumber, endNumber) : first,
-        position,
-        null);
+        isStarted ? first.getPart(passed.nextRecordNumber(), endNumber) : first);
   }
 
   /**
@@ -164,7 +163,7 @@ final class InputMerger {
     }
     for (int i = 0; i < entries.length; i++) {
       // A reader below the position may only have to skip its entry, which needs no other log.
-      if (entries[i] == null && (isStepAnnounced || getReader(i).getMark().position() < position)) {
+      if (entries[i] == null && (isStepAnnounced || getReader(i).getMark().position() < passed.position())) {
         getReader(i).requestLargeEntry();
       }
     }
@@ -175,11 +174,11 @@ final class InputMerger {
     if (step.isPartial()) {
       return takeMarks();
     }
-    cutter.setPassedCuts(step.getWindowCuts());
-    setPosition(step.getEntry().getHeader().mark());
+    
+    passed = step.getEntry().getHeader().mark();
     for (int i = 0; i < readers.size(); i++) {
       FeedEntry entry = step.findEntry(i);
-      if (entry != null && entry.getPosition() == position) {
+      if (entry != null && entry.getPosition() == passed.position()) {
         getReader(i).advance(entry);
       }
     }
@@ -200,13 +199,11 @@ final class InputMerger {
 
   /** Returns a position at or below that of the next step. */
   long getNextPosition() {
-    return position + 1;
+    return passed.position() + 1;
   }
 
-  /** Returns a record number at or below that of the next step's first record. */
-  long getNextRecordNumber() {
-    return position < 0 ? 0 : nextRecordNumber;
-  }
+/** Returns the point after the last step. Its offset and byte count are those of any log. */
+Mark getPassedMark() { return passed; }
 
   long getActiveRevision() {
     long revision = 0;
@@ -226,11 +223,7 @@ final class InputMerger {
     context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId));
   }
 
-  void requestPacing(long intervalNanos) {
-
-    LogLink link = context.links().getLink(getLogId(logKeys.getFirst()));
-    link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos));
-  }
+void requestPacing(long intervalNanos) { LogLink link = context.links().getLink(getLogId(logKeys.getFirst())); link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos)); }
 
   void markBlocked() {
     for (FeedReader reader : readers) {
@@ -257,16 +250,12 @@ final class InputMerger {
     return false;
   }
 
-  long getLogId(long logKey) {
-    return logKey == FlowNode.getNodeKey(partitionId) ? partitionId : logKey;
-  }
+private long getLogId(long logKey) { return getLogId(logKey, partitionId); }
 
-  /** Closes the readers and forgets the position. */
-  void reset() {
-    close();
-    cutter.setPassedCuts(List.of());
-    position = -1;
-  }
+/** Returns the log of the node {@code logKey} that has the stream {@code partitionId}. */
+static long getLogId(long logKey, long partitionId) { return logKey == FlowNode.getNodeKey(partitionId) ? partitionId : logKey; }
+
+
 
   void close() {
     for (FeedReader reader : readers) {
@@ -288,16 +277,11 @@ final class InputMerger {
     return first;
   }
 
-  /** Ranks a barrier above the records of earlier revisions, and below those of its own. */
-  private static long getRevisionRank(FeedEntry entry) {
-    Barrier barrier = entry.getBarrier();
-    return barrier == null ? 2 * entry.getHeader().origin().revision() + 1 : 2 * barrier.revision();
-  }
+/** Ranks a barrier above the records that precede it, and below those that follow it. */
+private static long getRevisionRank(FeedEntry entry) { Barrier barrier = entry.getBarrier();
+return barrier == null ? 2 * entry.getHeader().getStreamRevision() + 1 : 2 * barrier.revision(); }
 
-  private void setPosition(Mark mark) {
-    position = mark.position();
-    nextRecordNumber = mark.nextRecordNumber();
-  }
+
 
   private FeedReader getReader(int inputIndex) {
     return Objects.requireNonNull(readers.get(inputIndex));

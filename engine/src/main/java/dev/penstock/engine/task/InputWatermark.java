@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.operator.Holder;
+import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.link.LogLinks;
@@ -8,6 +10,7 @@ import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
+import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -71,6 +74,10 @@ final class InputWatermark {
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
   private long lastConnectedNanos;
+private long lowWatermarkNanos;
+
+/** The partition at {@link #lowWatermarkNanos}, or 0 if it is unknown. */
+private long slowestPartitionId;
 
   // The progress of the slowest ingestor, and of the slowest of the others.
   private long slowestIngestorKey;
@@ -212,18 +219,24 @@ final class InputWatermark {
 
   /** Notes that {@code next} is its partition's first unprocessed entry, and has to wait. */
   void onWaiting(Origin next) {
-    waitingTimes.put(next.partitionId(), next.ingestTimeNanos());
-  }
+    waitingTimes.put(next.partitionId(), next.ingestTimeNanos()); slowestPartitionId = 0; }
 
   void onFlowsChanged(Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
-    successors.setFlows(flows, predecessors);
-    isStale = true;
+    successors.setFlows(flows, predecessors); onLanesChanged();
   }
 
   /** Call it when a lane reaches or passes a barrier. */
-  void onLanesChanged() {
-    isStale = true;
-  }
+  void onLanesChanged() { isStale = true; slowestPartitionId = 0; }
+
+/** Returns the ingest time that every input has reached, after an entry of {@code partitionId}. */
+long getLowWatermarkNanos(long partitionId) {
+if (slowestPartitionId == 0 || slowestPartitionId == partitionId) {
+slowestPartitionId = 0;
+for (Lane lane : lanes) {
+long progressNanos = getProgressNanos(state.getStream(lane.getPartitionId()));
+if (lane.hasInput() && (slowestPartitionId == 0 || progressNanos < lowWatermarkNanos)) {
+slowestPartitionId = lane.getPartitionId(); lowWatermarkNanos = progressNanos; } } }
+return lowWatermarkNanos; }
 
   /** Starts to request heartbeats if {@code program} has state that depends on time. */
   void startHeartbeats(Program program) {
@@ -260,7 +273,7 @@ final class InputWatermark {
     }
   }
 
-  private Set<Long> listInputPartitionIds() {
+  Set<Long> listInputPartitionIds() {
     return lanes.stream()
         .filter(Lane::hasInput)
         .map(Lane::getPartitionId)
@@ -273,9 +286,15 @@ final class InputWatermark {
     boolean comparesTimes =
         junction != null
             && junction.hasWindow()
+            
             && partitionIds.stream().map(FlowNode::getNodeKey).distinct().count() > 1;
-    clocks.requestReadings(comparesTimes ? partitionIds : Set.of());
-  }
+    clocks.requestReadings(comparesTimes ? Sets.filter(partitionIds, id -> !isJunctionStream(id)) : Set.of()); }
+
+/** Such a stream has no clock. Its time is that of the junction's slowest input. */
+private boolean isJunctionStream(long partitionId) { return state.getStream(partitionId).head().revisions() != null; }
+
+private boolean holdsRecords(Junction current) { Holder holder = current.getHolder();
+return holder != null && holder.holdsRecords(new Junction.StateContext(state.getStore(), stateId, 0)); }
 
   private boolean awaitsClock(Lane lane) {
     long partitionId = lane.getPartitionId();
@@ -310,7 +329,7 @@ final class InputWatermark {
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
         oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));
       }
-      if (lane.hasInput() && WindowEpochs.isLagging(stream)) {
+      if (lane.hasInput() && stream.isLagging()) {
         oldestLaggingRevision = Math.min(oldestLaggingRevision, stream.openRevision());
       }
     }
@@ -422,12 +441,11 @@ final class InputWatermark {
         || (recordNumbers.equals(previous)
             && !account.isLarge()
             && !state.getStoreTasks().isLent()
-            && !junction.hasOpenWindows(new Junction.StateContext(state.getStore(), stateId, 0)))) {
+            && !holdsRecords(junction))) {
       return;
     }
     for (Lane lane : lanes) {
-      if (Objects.equals(
-          recordNumbers.get(lane.getPartitionId()), previous.get(lane.getPartitionId()))) {
+      if (isJunctionStream(lane.getPartitionId()) || Objects.equals(recordNumbers.get(lane.getPartitionId()), previous.get(lane.getPartitionId()))) {
         lane.requestHeartbeat();
       }
     }

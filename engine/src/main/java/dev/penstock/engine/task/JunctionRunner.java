@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.operator.Holder;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
@@ -37,16 +39,20 @@ final class JunctionRunner {
   /** Leaves room for the entry's header, and for the failures that are not staged. */
   private static final long MAX_RESULT_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES - (4 << 20);
 
-  /** What a call has produced, ready to append. */
-  record Result(Junction.@Nullable Output output, EntryBody body, List<StateUpdate> updates) {
-    int getRowCount() {
-      return output == null ? 0 : output.records().getRowCount();
-    }
-  }
+/**
+ * What a call has produced, ready to append.
+ *
+ * @param emission has one run unless the junction is a {@link Holder}
+ * @param bodies the encoded runs
+ */
+record Result(Holder.@Nullable Emission emission, List<EntryBody> bodies, List<StateUpdate> updates) {
+int getRowCount() { return emission == null ? 0 : emission.getRowCount(); }
+
+List<RecordFailure> getFailures() { return emission == null ? List.of() : emission.failures(); } }
 
   /** Calls a method of the junction, on any thread. */
   interface Invocation {
-    Junction.@Nullable Output invokeJunction(Junction.StateContext state, int rowCount);
+    Holder.@Nullable Emission invokeJunction(Junction.StateContext state, int rowCount);
   }
 
   /** Creates the context of a call. A snapshot may be used on another thread. */
@@ -60,8 +66,6 @@ final class JunctionRunner {
     NONE,
     /** The lane takes fewer records. */
     RECORDS,
-    /** The lane takes fewer of the windows that a junction upstream has emitted together. */
-    INPUT_WINDOWS,
     /** The call is repeated with a lower row count, and leaves windows to later calls. */
     WINDOWS
   }
@@ -124,21 +128,17 @@ final class JunctionRunner {
     evaluators = context.evaluators();
   }
 
-  /** Encodes {@code output} with the store's changes. The caller must have the store. */
-  Result encodeResult(Junction.@Nullable Output output) {
-    List<StateUpdate> updates = new ArrayList<>(2);
-    byte[] delta = store.drainDelta();
-    if (delta.length > 0) {
-      updates.add(new StateUpdate.StoreDelta(delta));
-    }
-    EntryBody body = EntryBody.encode(output);
-    long failureBytes =
-        output == null || output.failures().isEmpty() || output.failures() instanceof FailedRecords
-            ? 0
-            : FailedRecords.estimateSizeBytes(output.failures());
-    checkResultSize(failureBytes + delta.length + body.getSizeBytes());
-    return new Result(output, body, updates);
-  }
+/** Encodes {@code emission} with the store's changes. The caller must have the store. */
+Result encodeResult(Holder.@Nullable Emission emission) {
+List<StateUpdate> updates = new ArrayList<>(2); byte[] delta = store.drainDelta();
+if (delta.length > 0) { updates.add(new StateUpdate.StoreDelta(delta)); }
+long sizeBytes = delta.length;
+List<EntryBody> bodies = new ArrayList<>(1);
+if (emission != null) {
+for (Junction.Output run : emission.runs()) { bodies.add(EntryBody.encode(run)); sizeBytes += bodies.getLast().getSizeBytes(); }
+if (!emission.failures().isEmpty() && !(emission.failures() instanceof FailedRecords)) { sizeBytes += FailedRecords.estimateSizeBytes(emission.failures()); } }
+checkResultSize(sizeBytes);
+return new Result(emission, bodies, updates); }
 
   /** A log that refuses an entry halts the server, so the call fails while it can be undone. */
   private static void checkResultSize(long sizeBytes) {
@@ -309,7 +309,7 @@ final class JunctionRunner {
           switch (call.division) {
             case NONE -> null;
             case RECORDS -> evaluators.getBatchLimit();
-            case INPUT_WINDOWS -> BatchLimit.DEFAULT;
+            
             case WINDOWS -> rowCount > 1 ? BatchLimit.DEFAULT : null;
           };
       try {

@@ -1,87 +1,43 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.api.Inspector;
-import dev.penstock.engine.execution.Scheduler;
-import dev.penstock.engine.execution.StepFailedException;
-import dev.penstock.engine.feed.FeedBudget;
-import dev.penstock.engine.feed.FeedEntry;
-import dev.penstock.engine.link.RemoteCursor;
-import dev.penstock.engine.link.SendLease;
-import dev.penstock.engine.program.Program;
-import dev.penstock.graph.FlowNode;
-import dev.penstock.slice.Barrier;
-import dev.penstock.slice.CursorKey;
-import dev.penstock.slice.Report;
-import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import dev.penstock.slice.Barrier;
+import dev.penstock.engine.api.Inspector;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Objects;
+import java.util.function.Predicate;
+import dev.penstock.engine.link.RemoteCursor;
+import dev.penstock.slice.Report;
+import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.link.SendLease;
+import java.util.Set;
+import dev.penstock.slice.SliceItem;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import dev.penstock.engine.task.SegmentReader.State;
 
 /**
- * One task's progress on one partition towards one destination. It works through the flow's
- * segments with that destination in barrier order; for each it compiles the program, opens the
- * cursors, waits at the gate, and processes steps up to the closing barrier. All of that is derived
- * from the logs and the slice, so a successor resumes at any point. Only a {@link Gate} makes a
- * lane wait for another one.
+ * One task's progress on one partition towards one destination. It starts a {@link SegmentReader}
+ * for each of the flow's segments with that destination, keeps those that overlap in stream order,
+ * and finishes them oldest first. All of that is derived from the logs and the slice, so a successor
+ * resumes at any point.
  */
 final class Lane implements Scheduler.Pollable {
-  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
   private static final long GAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private static final long NEW_LANE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The segment that the lane is in. */
-  private static final class Segment {
-    final CursorKey key;
-    final String signature;
-    final Gate gate;
-    @Nullable Program program;
-    @Nullable SegmentCursors cursors;
-    boolean hasReaders;
-    boolean awaitsPredecessors;
-    long closedNanos;
-
-    /** Whether a stateless node leaves the rest of its reprocessed segment to its consumers. */
-    boolean isDelegated;
-
-    /** Why the flow is suspended. Its backlog stays in the log. */
-    @Nullable String error;
-
-    Segment(CursorKey key, String signature, Gate gate) {
-      this.key = key;
-      this.signature = signature;
-      this.gate = gate;
-    }
-  }
-
-  private final TaskContext context;
-  private final SliceItem.Task task;
-  private final long partitionId;
-
-  /** Null unless the task is an emitter. */
-  private final @Nullable String destination;
-
-  private final TaskOutput output;
+  private final TaskContext server;
+  private final LaneContext context;
   private final long createdNanos;
-  private final Runnable wake = this::wake;
-  private final Scheduler.Share share;
   private final CongestionMonitor.PartitionLanes partitionLanes;
-  private final InputMerger inputs;
-  private final StepEvaluator evaluator;
-  private final SinkSharing sharing;
-  private final CompletionQueue completions = new CompletionQueue();
+
+  /** Oldest first. There are several only while a junction upstream holds rows of an older one. */
+  private final List<SegmentReader> readers = new ArrayList<>(1);
+
   private final List<SegmentCursors> finishingCursors = new ArrayList<>();
-  private List<SliceItem.Segment> sliceSegments = List.of();
+  private FlowSegments segments;
   private long forcedRevision;
-  private @Nullable Segment segment;
   private long lastOpenRevision;
 
   /** The opening revision of the last segment that was reported as finished. */
@@ -93,10 +49,6 @@ final class Lane implements Scheduler.Pollable {
   /** Covers an emitter's deliveries since the last restart. */
   private @Nullable SendLease lease;
 
-  /** The record number that follows the last step of which an emitter did not get every record. */
-  private long droppedNumber;
-
-  private long reportedOvertakenNumber;
   private long activeRevision;
 
   /** Whether an operator has paused a junction that the lane evaluates. */
@@ -107,60 +59,43 @@ final class Lane implements Scheduler.Pollable {
   private boolean isHeartbeatDeferred;
   private boolean isClosed;
 
-  Lane(
-      TaskContext context,
-      SliceItem.Task task,
-      long partitionId,
-      @Nullable String destination,
-      TaskOutput output,
-      Scheduler.Share share) {
-    this.share = share;
-    this.context = context;
-    this.task = task;
-    this.partitionId = partitionId;
-    this.destination = destination;
-    this.output = output;
-    createdNanos = context.loop().getMonotonicNanos();
-    inputs =
-        new InputMerger(
-            context,
-            new FeedBudget.Borrower(task.taskId(), destination),
-            partitionId,
-            output,
-            wake);
-    sharing = new SinkSharing(context, task, partitionId, destination, wake);
-    evaluator = new StepEvaluator(context.evaluators(), share.getAccount(), output, wake);
-    partitionLanes = context.congestion().addLane(partitionId, this);
+  Lane(TaskContext server, SliceItem.Task task, long partitionId, @Nullable String destination, TaskOutput output, Scheduler.Share share) {
+    this.server = server;
+    Runnable wake = this::wake;
+    SinkSharing sharing = new SinkSharing(server, task, partitionId, destination, wake);
+    context = new LaneContext(server, task, partitionId, destination, output, share, new CompletionQueue(), sharing, wake);
+    segments = new FlowSegments(List.of(), destination);
+    createdNanos = server.loop().getMonotonicNanos();
+    partitionLanes = server.congestion().addLane(partitionId, this);
   }
 
   /** Sets the flow's unretired segments, including those with another destination. */
   void setFlow(SliceItem.Flow flow) {
-    sharing.setFlow(flow);
-    List<SliceItem.Segment> segments = flow.segments();
-    if (sliceSegments.isEmpty() && !segments.isEmpty()) {
-      inheritedRevision = segments.getLast().openRevision();
+    context.sharing().setFlow(flow);
+    if (segments.all().isEmpty() && !flow.segments().isEmpty()) {
+      inheritedRevision = flow.segments().getLast().openRevision();
     }
-    sliceSegments = segments;
+    segments = new FlowSegments(flow.segments(), context.destination());
     forcedRevision = flow.forcedRevision();
     boolean wasPaused = isPaused;
-    isPaused = segments.stream().anyMatch(SliceItem.Segment::paused);
-    if (isPaused) {
-      evaluator.cancelJob();
-    } else if (wasPaused && segment != null) {
-      segment.error = null;
+    isPaused = flow.segments().stream().anyMatch(SliceItem.Segment::paused);
+    if (isPaused || wasPaused) {
+      readers.forEach(isPaused ? SegmentReader::pause : SegmentReader::resume);
     }
-    long firstRevision = streamOwnRevisions().findFirst().orElse(0);
+    long firstRevision = segments.streamOwnRevisions().findFirst().orElse(0);
     // A retired segment's logs may be deleted, and then its cursors would never answer.
     dropCursors(cursors -> cursors.getKey().openRevision() < firstRevision);
-    if (segment != null && segment.key.openRevision() < firstRevision) {
+    if (!readers.isEmpty() && readers.getFirst().getOpenRevision() < firstRevision) {
       restart();
-    } else if (segment != null
-        && segment.cursors == null
-        && isOmitted(segment.key.openRevision())) {
-      // The program never arrives if the segment had another destination and has retired.
-      lastOpenRevision = segment.key.openRevision() - 1;
-      segment = null;
-      inputs.close();
+    }
+    for (SegmentReader reader : List.copyOf(readers)) {
+      long openRevision = reader.getOpenRevision();
+      if (reader.getState() == State.COMPILING && segments.isOmitted(openRevision)) {
+        // The program never arrives if the segment had another destination and has retired.
+        lastOpenRevision -= lastOpenRevision == openRevision ? 1 : 0;
+        reader.close();
+        readers.remove(reader);
+      }
     }
     wake();
   }
@@ -170,7 +105,7 @@ final class Lane implements Scheduler.Pollable {
     if (!isScheduled && !isClosed) {
       isScheduled = true;
       partitionLanes.addReadyLanes(1);
-      share.addLane(this);
+      context.share().addLane(this);
     }
   }
 
@@ -178,121 +113,73 @@ final class Lane implements Scheduler.Pollable {
   public boolean poll() {
     isWoken = false;
     if (!isClosed) {
-      sharing.runSender(completions, isPaused || output.isPaused());
-      advance();
-      sharing.reportProgress(
-          segment == null ? lastOpenRevision : segment.key.openRevision() - 1,
-          inputs.getNextRecordNumber());
+      context.sharing().runSender(context.completions(), isPaused || context.output().isPaused());
+      advanceReaders();
+      if (context.sharing().findSender() != null) { reportSharedProgress(); }
     }
     isScheduled = isWoken;
-    if (!isScheduled) {
-      partitionLanes.addReadyLanes(-1);
-    }
+    if (!isScheduled) { partitionLanes.addReadyLanes(-1); }
     return isScheduled;
-  }
-
-  private void advance() {
-    reportFinishedSegments();
-    Segment current = segment != null ? segment : startSliceSegment();
-    if (current != null && current.error == null && prepareSegment(current)) {
-      try {
-        processStep(
-            current,
-            Objects.requireNonNull(current.program),
-            Objects.requireNonNull(current.cursors));
-      } catch (TaskOutput.RewindException _) {
-        restart();
-        wake();
-      } catch (StepFailedException e) {
-        if (output instanceof StatelessOutput && task.repair().isSegmentReprocessed(current.key)) {
-          // No consumer has passed this record under the earlier logic either.
-          current.isDelegated = true;
-          evaluator.reset();
-          wake();
-          return;
-        }
-        LOG.error("Suspending a flow: nodeId={}, partitionId={}", task.nodeId(), partitionId, e);
-        current.error =
-            "Suspended until it is resumed, reprocessed or discarded: " + e.getMessage();
-        evaluator.forgetOutcome();
-      }
-    }
   }
 
   /** A new lane has a live lane's priority, because a failover lasts until it has caught up. */
   @Override
-  public boolean isNew(long nowNanos) {
-    return nowNanos - createdNanos < NEW_LANE_NANOS;
-  }
+  public boolean isNew(long nowNanos) { return nowNanos - createdNanos < NEW_LANE_NANOS; }
 
   /** Thread-safe. */
-  String getNodeId() {
-    return task.nodeId();
-  }
+  String getNodeId() { return context.task().nodeId(); }
 
-  long getPartitionId() {
-    return partitionId;
-  }
+  long getPartitionId() { return context.partitionId(); }
+
+  FlowSegments getSegments() { return segments; }
+
+  long getForcedRevision() { return forcedRevision; }
+
+  long getActiveRevision() { return activeRevision; }
+
+  boolean isPaused() { return isPaused; }
 
   /** Returns whether the lane has a segment to finish, so that further records may follow. */
   boolean hasInput() {
-    return segment != null
-        || (!sliceSegments.isEmpty() && sliceSegments.getLast().openRevision() > lastOpenRevision);
-  }
-
-  long getForcedRevision() {
-    return forcedRevision;
+    return !readers.isEmpty() || (!segments.all().isEmpty() && segments.all().getLast().openRevision() > lastOpenRevision);
   }
 
   boolean isInSegment(long openRevision) {
-    return segment != null && segment.key.openRevision() == openRevision;
+    return readers.stream().anyMatch(reader -> reader.getOpenRevision() == openRevision);
   }
 
   /** Returns the slice's segments from the current one on. */
   List<SliceItem.Segment> listUnfinishedSegments() {
-    return sliceSegments.stream()
-        .filter(
-            known -> known.openRevision() > lastOpenRevision || isInSegment(known.openRevision()))
-        .toList();
+    long firstRevision = getPassedRevision() + 1;
+    return segments.all().stream().filter(known -> known.openRevision() >= firstRevision).toList();
   }
+
+  boolean hasReaders() { return !readers.isEmpty() && readers.getFirst().getState() == State.READING; }
 
   /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
   void requestHeartbeat() {
-    isHeartbeatDeferred = !hasReaders() || !inputs.isCaughtUp();
-    if (!isHeartbeatDeferred) {
-      inputs.requestHeartbeat();
-    }
-  }
-
-  boolean hasReaders() {
-    return segment != null && segment.hasReaders;
+    isHeartbeatDeferred = !hasReaders() || !readers.getFirst().getInputs().isCaughtUp();
+    if (!isHeartbeatDeferred) { readers.getFirst().getInputs().requestHeartbeat(); }
   }
 
   /** Asks the partition to leave {@code intervalNanos} between its next entries. */
   void requestPacing(long intervalNanos) {
-    if (hasReaders()) {
-      inputs.requestPacing(intervalNanos);
-    }
+    if (hasReaders()) { readers.getFirst().getInputs().requestPacing(intervalNanos); }
   }
 
   void collectReports(List<Report> reports) {
-    if (destination != null && reportedOvertakenNumber > 0) {
-      reports.add(createPartialReport(destination));
-    }
-    streamOwnRevisions()
+    segments.streamOwnRevisions()
         .map(revision -> Math.min(revision, finishedRevision))
-        .filter(revision -> revision >= sliceSegments.getFirst().openRevision())
+        .filter(revision -> revision >= segments.all().getFirst().openRevision())
         .distinct()
-        .forEach(revision ->
-            reports.add(new Report.SegmentFinished(createKey(revision), task.generation())));
+        .forEach(revision -> reports.add(createFinishReport(revision)));
   }
 
   void collectInputLogIds(Set<Long> logIds) {
-    for (SliceItem.Segment sliceSegment : sliceSegments) {
-      context
-          .programs()
-          .getInputLogKeys(sliceSegment.signature())
-          .forEach(logKey -> logIds.add(inputs.getLogId(logKey)));
+    for (SliceItem.Segment segment : segments.all()) {
+      for (long logKey : server.programs().getInputLogKeys(segment.signature())) {
+        logIds.add(InputMerger.getLogId(logKey, getPartitionId()));
+      }
     }
   }
 
@@ -300,320 +187,158 @@ final class Lane implements Scheduler.Pollable {
     if (isPaused) {
       return "An operator has paused this junction or one that it evaluates, or is repairing a backlog";
     }
-    if (segment == null) {
-      return sharing.getError();
+    for (SegmentReader reader : readers) {
+      String error = reader.getError();
+      if (error != null) { return error; }
     }
-    String error =
-        segment.error != null ? segment.error : context.programs().findError(segment.signature);
-    return error != null ? error : sharing.getError();
-  }
-
-  boolean isPaused() {
-    return isPaused;
+    return context.sharing().getError();
   }
 
   Inspector.LaneProgress getProgress() {
-    return new Inspector.LaneProgress(
-        createKey(lastOpenRevision),
-        destination,
-        segment == null || !segment.hasReaders
-            ? Long.MAX_VALUE
-            : Math.max(
-                inputs.getNextRecordNumber(),
-                output.getProcessedMark(partitionId).nextRecordNumber()),
-        lease == null ? 0 : Math.min(droppedNumber, lease.getArrivalBound()));
+    long readNumber = readers.stream()
+        .filter(reader -> reader.getState() != State.EXHAUSTED)
+        .mapToLong(reader -> reader.getState() == State.READING ? getNextRecordNumber(reader) : Long.MAX_VALUE)
+        .max().orElse(Long.MAX_VALUE);
+    return new Inspector.LaneProgress(context.createKey(lastOpenRevision), context.destination(),
+        Math.max(readNumber, context.output().getProcessedMark(getPartitionId()).nextRecordNumber()), 0);
   }
 
   void close() {
     isClosed = true;
     partitionLanes.removeLane(this);
-    share.getWriteWindow().removeWaiter(wake);
+    context.share().getWriteWindow().removeWaiter(context.wake());
     restart();
   }
 
-  private @Nullable Segment startSliceSegment() {
-    for (SliceItem.Segment next : sliceSegments) {
-      if (next.openRevision() > lastOpenRevision
-          && Objects.equals(next.destination(), destination)) {
-        return next.omittedRevision() > lastOpenRevision
-            ? null
-            : startSegment(next.openRevision(), next.signature());
-      }
+  /** Starts the slice's segments that have opened by {@code barrierRevision}. */
+  void startSliceSegments(long barrierRevision) {
+    SliceItem.Segment next;
+    while ((next = segments.findNextSegment(lastOpenRevision)) != null && next.openRevision() <= barrierRevision) {
+      startReader(next.openRevision(), next.signature());
     }
-    return null;
   }
 
-  private Segment startSegment(long openRevision, String signature) {
-    CursorKey key = createKey(openRevision);
-    lastOpenRevision = openRevision;
+  /** Starts the segment that a barrier opens. Returns null if it has started, or must not start. */
+  @Nullable SegmentReader startBarrierSegment(long revision, Barrier.FlowChange change) {
+    String signature = change.signature();
+    if (signature == null || revision <= lastOpenRevision || segments.isOmitted(revision) || segments.isRetiredSuccessor(revision)) {
+      return null;
+    }
     // A redirect or a reprocess replaces, in the slice, the version that the barrier names.
-    SliceItem.Segment known = findSliceSegment(openRevision);
-    segment =
-        new Segment(
-            key,
-            known == null ? signature : known.signature(),
-            new Gate(context, task.nodeId(), key, wake));
-    return segment;
+    SliceItem.Segment known = segments.findSegment(revision);
+    return startReader(revision, known == null ? signature : known.signature());
   }
 
-  /** Returns whether the segment has its program, cursors and readers. */
-  private boolean prepareSegment(Segment current) {
-    if (current.hasReaders) {
-      return true;
+  /** Returns whether no other reader has an earlier step than {@code reader}. */
+  boolean isNext(SegmentReader reader) {
+    for (int i = 0; i < readers.size(); i++) {
+      SegmentReader other = readers.get(i);
+      if (other.getOpenRevision() > reader.getOpenRevision() && mayOvertake(other)) { break; }
+      if (other.getPendingRank() < reader.getPendingRank()) { return false; }
     }
-    if (current.cursors == null) {
-      current.program = context.programs().find(current.signature, wake);
-      if (current.program == null) {
-        return false;
-      }
-      if (!Objects.equals(current.program.getNode().destination(), destination)) {
-        // The barrier has moved the emitter, so another lane takes the segment.
-        segment = null;
-        inputs.close();
-        wake();
-        return false;
-      }
-      current.cursors =
-          inputs.openSegment(current.key, task.generation(), current.program.getInputLogKeys());
-    }
-    if (current.cursors.isAnyFinished()) {
-      completions.add(completions.create(current.cursors), null, false);
-      endSegment(current, current.cursors);
-      inputs.close();
-      wake();
-      return false;
-    }
-    current.hasReaders = inputs.openReaders(current.cursors);
-    return current.hasReaders;
+    return true;
   }
 
-  private void processStep(Segment current, Program program, SegmentCursors cursors) {
-    if (inputs.getActiveRevision() > activeRevision) {
-      activeRevision = inputs.getActiveRevision();
-      output.onActive(partitionId, activeRevision);
-    }
-    if (!output.isAvailable(partitionId, wake)) {
-      return;
-    }
-    long openRevision = current.key.openRevision();
-    // A repeated segment appends nothing. The output's waits belong to a later segment, which may
-    // depend on this one through the gate of another lane.
-    boolean isRepeated = output.hasClosedSegment(partitionId, openRevision);
-    boolean isAdmitted =
-        current.gate.isOpen()
-            || isRepeated
-            || output.admitsSegment(program, partitionId, openRevision);
-    boolean isOpen =
-        current.gate.isOpen()
-            || (isAdmitted && current.gate.tryOpen(findSliceSegment(openRevision), activeRevision));
-    // A blocked lane borrows no feed budget, which the lanes that it waits for may need.
-    // A new flow first passes its opening barrier, because eviction needs its time.
-    boolean isBlocked =
-        (!isAdmitted && output.hasPassedBarrier(partitionId, openRevision))
-            || (!isOpen && current.awaitsPredecessors)
-            || (isOpen
-                && ((isPaused && output.hasPassedBarrier(partitionId, openRevision))
-                    || (!isRepeated && !output.hasCapacity(program, partitionId))
-                    || !sharing.admitsRecords(output.isPaused())));
-    if (isBlocked && !isDiscarded(current, inputs.getNextPosition())) {
-      inputs.markBlocked();
-      if (output.isWaitingAtFlush(partitionId)) {
-        // The awaited lanes may need the task's loan to read their own barriers.
-        inputs.releaseLoans();
-      }
-      return;
-    }
-    Step step = inputs.peekStep(current.key);
-    if (inputs.hasSkipped()) {
-      completions.add(completions.create(cursors), inputs.takeMarks(), false);
-    }
-    if (step == null) {
-      if (isHeartbeatDeferred) {
-        requestHeartbeat();
-      }
-      if (inputs.hasGap()) {
-        restart();
-        context.loop().schedule(GAP_RETRY_NANOS, wake);
-      }
-      return;
-    }
-    FeedEntry entry = step.getEntry();
-    Barrier barrier = entry.getBarrier();
-    if (barrier != null) {
-      sharing.readBarrier(barrier);
-    }
-    boolean opensSegment = barrier != null && barrier.revision() == current.key.openRevision();
-    if (!output.prepareEntry(entry, opensSegment)) {
-      return;
-    }
-    boolean isDiscarded = isDiscarded(current, entry.getPosition());
-    if (!isDiscarded && (isBlocked || (!isOpen && !opensSegment))) {
-      // Until the change is active, the lane needs its subscription to hear of that.
-      if (!isOpen && current.gate.isActive(findSliceSegment(openRevision), activeRevision)) {
-        current.awaitsPredecessors = true;
-        inputs.markBlocked();
-      }
-      return;
-    }
-    if (!isDiscarded && barrier == null && !admitsRecords(program, step)) {
-      return;
-    }
-    Barrier.FlowChange change = entry.findClosingChange(current.key);
-    if (barrier == null) {
-      boolean isDelegated =
-          current.isDelegated
-              || task.repair().isDelegated(entry.getHeader().origin(), entry.getRecordCount());
-      passRecords(current, program, cursors, step, isDiscarded || isDelegated);
-    } else if (change != null) {
-      closeSegment(current, program, cursors, step, barrier.revision(), change);
-    } else if (opensSegment || output.drain(program, entry, wake)) {
-      if (opensSegment) {
-        current.gate.setTimes(context.loop().getEpochNanos(), context.loop().getEpochNanos());
-      }
-      CompletionQueue.Completion completion = completions.create(cursors);
-      boolean isPending = output.processBarrier(entry, completion);
-      completions.add(completion, inputs.advance(step), isPending);
-      wake();
+  boolean hasOlderReader(SegmentReader reader) { return !readers.getFirst().equals(reader); }
+
+  /** Returns whether the slice has the end of the segment of {@code reader}, and all later readers. */
+  boolean isClosedInSlice(SegmentReader reader) {
+    SliceItem.Segment known = segments.findSegment(reader.getOpenRevision());
+    return known != null && known.closed() && segments.findSegment(readers.getLast().getOpenRevision()) != null;
+  }
+
+  /** Returns whether an earlier generation can have delivered the segment of {@code openRevision}. */
+boolean isInheritedDelivery(long openRevision) { return context.destination() != null && openRevision <= inheritedRevision; }
+
+void wakeOtherReaders() {
+    if (readers.size() > 1) { wake(); }
+  }
+
+  void observeActiveRevision(long revision) {
+    if (revision > activeRevision) {
+      activeRevision = revision;
+      context.output().onActive(getPartitionId(), revision);
+      wakeOtherReaders();
     }
   }
 
-  private boolean isDiscarded(Segment current, long position) {
-    return task.repair().isDiscarded(current.key, position)
-        || selectProgram(current, position) == null;
-  }
-
-  /**
-   * Returns the program without the junctions that discard the position, or null if none remains.
-   */
-  private @Nullable Program selectProgram(Segment current, long position) {
-    return Objects.requireNonNull(current.program)
-        .omitNodes(task.repair().findDiscardingJunctions(current.key, position));
-  }
-
-  private boolean admitsRecords(Program program, Step step) {
-    return output.admitsStep(program, step)
-        && (!output.usesWriteWindow() || !step.hasRows() || share.getWriteWindow().tryAdmit(wake));
-  }
-
-  private void passRecords(
-      Segment current, Program program, SegmentCursors cursors, Step whole, boolean isDiscarded) {
-    FeedEntry entry = whole.getEntry();
-    Step step =
-        isDiscarded
-            ? whole
-            : evaluator.evaluateStep(
-                Objects.requireNonNull(selectProgram(current, entry.getPosition())),
-                whole,
-                task.repair().isReprocessed(entry.getHeader().origin()));
-    if (step != null) {
-      if (destination != null) {
-        step.setLease(useLease());
-        step.setSender(sharing.findSender());
-        if (!isDiscarded && step.changesRowCount()) {
-          droppedNumber = step.getHeader().mark().nextRecordNumber();
-        }
-      }
-      CompletionQueue.Completion completion = completions.create(cursors);
-      boolean isPending =
-          isDiscarded
-              ? output.skipRecords(step, !isDiscarded(current, entry.getPosition() + 1), completion)
-              : output.processRecords(program, step, completion);
-      completions.add(completion, inputs.advance(step), isPending);
-      wake();
+  /** Takes note that a reader has no next entry, which a log has released if {@code hasGap}. */
+  void onInputMissing(boolean hasGap) {
+    if (isHeartbeatDeferred) { requestHeartbeat(); }
+    if (hasGap) {
+      restart();
+      server.loop().schedule(GAP_RETRY_NANOS, context.wake());
     }
   }
 
-  private SendLease useLease() {
+  SendLease useLease() {
     if (lease == null) {
-      lease =
-          context
-              .leases()
-              .createLease(
-                  this::findEarliestOpenCursor,
-                  () -> {
-                    restart();
-                    wake();
-                  },
-                  this::reportPartialDelivery);
+      lease = server.leases().createLease(this::findEarliestOpenCursor, this::rewind, () -> {});
     }
     lease.markUsed();
     return lease;
   }
 
-  /** Tells the leader what a reprocess must know, in case another task continues the lane. */
-  private void reportPartialDelivery() {
-    long number = lease == null ? 0 : Math.min(droppedNumber, lease.getAcknowledgedNumber());
-    if (destination != null && number > reportedOvertakenNumber) {
-      reportedOvertakenNumber = number;
-      context.reports().accept(createPartialReport(destination));
+  private void advanceReaders() {
+    reportFinishedSegments();
+    SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
+    if (next != null) { startReader(next.openRevision(), next.signature()); }
+    try {
+      // A reader can start others, which wait for the next poll, or restart the lane.
+      int readerCount = readers.size();
+      for (int i = 0; i < readerCount && !readers.isEmpty(); i++) { readers.get(i).advance(); }
+    } catch (TaskOutput.RewindException _) {
+      rewind();
+    }
+    readers.removeIf(reader -> reader.getState() == State.OTHER_DESTINATION);
+    while (!readers.isEmpty() && readers.getFirst().getState() == State.EXHAUSTED) {
+      SegmentCursors cursors = Objects.requireNonNull(readers.removeFirst().getCursors());
+      context.completions().add(context.completions().create(cursors), null, false);
+      finishingCursors.add(cursors);
     }
   }
 
-  private Report createPartialReport(String ownDestination) {
-    return new Report.PartlyDelivered(
-        FlowNode.getNodeKey(task.taskId()), partitionId, ownDestination, reportedOvertakenNumber);
+  private SegmentReader startReader(long openRevision, String signature) {
+    lastOpenRevision = openRevision;
+    readers.add(new SegmentReader(this, context, openRevision, signature));
+    wakeOtherReaders();
+    return readers.getLast();
+  }
+
+  /** The predecessors of a segment can be older segments of this lane, or can wait for those. */
+  private boolean mayOvertake(SegmentReader later) {
+    return later.awaitsPredecessors() && !context.output().isLog();
+  }
+
+  private void reportSharedProgress() {
+    long nextNumber = readers.isEmpty() ? 0 : getNextRecordNumber(readers.getFirst());
+    for (int i = 1; i < readers.size() && !mayOvertake(readers.get(i)); i++) {
+      if (readers.get(i).getState() != State.EXHAUSTED) {
+        nextNumber = Math.min(nextNumber, getNextRecordNumber(readers.get(i)));
+      }
+    }
+    context.sharing().reportProgress(getPassedRevision(), nextNumber);
+  }
+
+  /** Returns the revision by which only segments have opened that the lane has read to their end. */
+  private long getPassedRevision() {
+    return readers.isEmpty() ? lastOpenRevision : readers.getFirst().getOpenRevision() - 1;
+  }
+
+  private static long getNextRecordNumber(SegmentReader reader) {
+    return reader.getInputs().getPassedMark().nextRecordNumber();
   }
 
   private @Nullable RemoteCursor findEarliestOpenCursor() {
-    return Stream.concat(
-            finishingCursors.stream(), Stream.ofNullable(segment == null ? null : segment.cursors))
+    return Stream.concat(finishingCursors.stream(), streamReaderCursors())
         .map(cursors -> cursors.getCursor(0))
         .filter(RemoteCursor::isOpen)
         .findFirst()
         .orElse(null);
   }
 
-  private void closeSegment(
-      Segment current,
-      Program program,
-      SegmentCursors cursors,
-      Step step,
-      long revision,
-      Barrier.FlowChange change) {
-    if (current.closedNanos == 0) {
-      current.closedNanos = context.loop().getEpochNanos();
-    }
-    if (!output.drain(program, step.getEntry(), wake)) {
-      return;
-    }
-    wake();
-    CompletionQueue.Completion completion = completions.create(cursors);
-    boolean isPending = output.processBarrier(step.getEntry(), completion);
-    inputs.advance(step);
-    completions.add(completion, null, isPending);
-    endSegment(current, cursors);
-    long drainedNanos = context.loop().getEpochNanos();
-    if (change.signature() == null) {
-      inputs.close();
-      context
-          .reports()
-          .accept(
-              new Report.GatePassed(
-                  revision,
-                  task.nodeId(),
-                  partitionId,
-                  current.closedNanos,
-                  drainedNanos,
-                  drainedNanos));
-    } else if (isOmitted(revision) || isLastClosedSegment(current)) {
-      inputs.close();
-    } else {
-      Segment next = startSegment(revision, change.signature());
-      next.gate.setTimes(current.closedNanos, drainedNanos);
-      next.gate.continueFrom(current.gate, change);
-      if (!next.signature.equals(change.signature())
-          || (destination != null && revision <= inheritedRevision)) {
-        // Before a repair, another lane may have advanced or finished the
-        // cursors. Adopting them would resend records for which no successor waits.
-        inputs.close();
-      }
-    }
-  }
-
-  private void endSegment(Segment current, SegmentCursors cursors) {
-    current.gate.close();
-    finishingCursors.add(cursors);
-    segment = null;
+  private Stream<SegmentCursors> streamReaderCursors() {
+    return readers.stream().flatMap(reader -> Stream.ofNullable(reader.getCursors()));
   }
 
   private void reportFinishedSegments() {
@@ -621,66 +346,36 @@ final class Lane implements Scheduler.Pollable {
       SegmentCursors cursors = finishingCursors.removeFirst();
       cursors.close();
       finishedRevision = cursors.getKey().openRevision();
-      context.reports().accept(new Report.SegmentFinished(cursors.getKey(), task.generation()));
+      server.reports().accept(createFinishReport(finishedRevision));
     }
+  }
+
+  private Report createFinishReport(long openRevision) {
+    return new Report.SegmentFinished(context.createKey(openRevision), context.task().generation());
+  }
+
+  private void rewind() {
+    restart();
+    wake();
   }
 
   /** Forgets all progress, so that the next poll starts from the committed cursors. */
   private void restart() {
-    if (segment != null) {
-      segment.gate.close();
-      if (segment.cursors != null) {
-        segment.cursors.close();
-      }
-    }
+    streamReaderCursors().forEach(SegmentCursors::close);
     if (lease != null) {
       lease.cancel();
       lease = null;
     }
     dropCursors(_ -> true);
-    completions.clear();
-    sharing.reset();
-    inputs.reset();
-    evaluator.reset();
-    segment = null;
+    context.completions().clear();
+    context.sharing().reset();
+    readers.forEach(SegmentReader::close);
+    readers.clear();
     lastOpenRevision = finishedRevision;
   }
 
   private void dropCursors(Predicate<SegmentCursors> shouldDrop) {
     finishingCursors.stream().filter(shouldDrop).forEach(SegmentCursors::close);
     finishingCursors.removeIf(shouldDrop);
-  }
-
-  private SliceItem.@Nullable Segment findSliceSegment(long openRevision) {
-    return sliceSegments.stream()
-        .filter(candidate -> candidate.openRevision() == openRevision)
-        .findAny()
-        .orElse(null);
-  }
-
-  /**
-   * Returns whether the slice has a later segment but not this one, which has retired or is beyond
-   * the leader's window. A repair may have replaced the version that its barrier names.
-   */
-  private boolean isOmitted(long openRevision) {
-    return openRevision < sliceSegments.getLast().openRevision()
-        && findSliceSegment(openRevision) == null;
-  }
-
-  /** Returns whether every segment after {@code current} has retired. */
-  private boolean isLastClosedSegment(Segment current) {
-    SliceItem.Segment last = sliceSegments.getLast();
-    return last.closed() && last.openRevision() == current.key.openRevision();
-  }
-
-  /** Returns the opening revisions of the slice's segments that have this lane's destination. */
-  private LongStream streamOwnRevisions() {
-    return sliceSegments.stream()
-        .filter(candidate -> Objects.equals(candidate.destination(), destination))
-        .mapToLong(SliceItem.Segment::openRevision);
-  }
-
-  private CursorKey createKey(long openRevision) {
-    return new CursorKey(FlowNode.getNodeKey(task.taskId()), partitionId, openRevision);
   }
 }

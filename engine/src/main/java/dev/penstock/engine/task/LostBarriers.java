@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import org.jspecify.annotations.Nullable;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
@@ -32,17 +34,15 @@ final class LostBarriers {
    */
   static boolean restoreBefore(ServingLog log, FeedEntry entry, boolean opensSegment) {
     LogRecovery recovery = log.getItem().recovery();
-    Origin origin = entry.getHeader().origin();
+    Origin first = entry.getHeader().origin();
+long revision = entry.getBarrier() == null ? entry.getHeader().getStreamRevision() : first.revision();
+Origin origin = new Origin(first.partitionId(), first.firstRecordNumber(), revision, first.ingestTimeNanos());
     if (recovery == null) {
       return opensSegment
           || log.getWriter().getState().getStream(origin.partitionId()).barrierRevision() > 0;
     }
-    appendBarriers(log, recovery, origin);
-    Barrier barrier = entry.getBarrier();
-    if (opensSegment && barrier != null) {
-      startWindowEpoch(log, origin.partitionId(), barrier);
-    }
-    return true;
+    RevisionRange revisions = entry.getHeader().mark().revisions();
+appendBarriers(log, recovery, origin, revisions == null ? null : revisions.includeRevision(first.revision()));return true;
   }
 
   /** Appends the missing barriers of the ingestors that have no flow in {@code flows}. */
@@ -53,18 +53,18 @@ final class LostBarriers {
     }
     for (long partitionId : recovery.partitionIds()) {
       long ingestorKey = FlowNode.getNodeKey(partitionId);
-      if (flows.stream().noneMatch(flow -> flow.ingestorKey() == ingestorKey)) {
+      if (partitionId != log.getLogId() && flows.stream().noneMatch(flow -> flow.ingestorKey() == ingestorKey)) {
         Mark head = log.getWriter().getState().getStream(partitionId).head();
         Origin next =
             new Origin(
                 partitionId, head.nextRecordNumber(), recovery.revision(), head.ingestTimeNanos());
-        appendBarriers(log, recovery, next);
+        appendBarriers(log, recovery, next, null);
       }
     }
   }
 
   /** Appends the missing barriers up to the revision of {@code next}. */
-  private static void appendBarriers(ServingLog log, LogRecovery recovery, Origin next) {
+  private static void appendBarriers(ServingLog log, LogRecovery recovery, Origin next, @Nullable RevisionRange revisions) {
     LogState state = log.getWriter().getState();
     long partitionId = next.partitionId();
     if (next.revision() <= state.getStream(partitionId).barrierRevision()) {
@@ -75,7 +75,7 @@ final class LostBarriers {
       if (barrier.ingestorKey() == FlowNode.getNodeKey(partitionId)
           && barrier.revision() > stream.barrierRevision()
           && barrier.revision() <= next.revision()) {
-        startWindowEpoch(log, partitionId, barrier);
+        
         Mark head = stream.head();
         log.getWriter()
             .appendBarrier(
@@ -84,24 +84,12 @@ final class LostBarriers {
                     head.nextRecordNumber(),
                     stream.barrierRevision(),
                     head.equals(Mark.START) ? next.ingestTimeNanos() : head.ingestTimeNanos()),
-                head.getNextEntryPosition(),
+                head.getNextEntryPosition(), revisions == null ? null : new RevisionRange(Math.min(revisions.oldestHeldRevision(), barrier.revision()), barrier.revision()),
                 barrier,
                 List.of());
       }
     }
   }
 
-  /** Keeps later records out of the windows that {@code barrier} had flushed before the loss. */
-  private static void startWindowEpoch(ServingLog log, long partitionId, Barrier barrier) {
-    for (Barrier.FlowChange change : barrier.flows()) {
-      if (change.nodeKey() == log.getLogId()) {
-        List<StateUpdate> updates =
-            WindowEpochs.createDrainUpdates(
-                log.getWriter().getState(), partitionId, barrier.revision(), change);
-        if (!updates.isEmpty()) {
-          log.getWriter().appendUpdates(updates, false);
-        }
-      }
-    }
-  }
+
 }

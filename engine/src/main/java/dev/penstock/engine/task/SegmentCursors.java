@@ -38,8 +38,7 @@ final class SegmentCursors {
     for (int i = 0; i < cursors.size(); i++) {
       if (marks == null) {
         cursors.get(i).finish();
-      } else {
-        cursors.get(i).advance(marks[i]);
+      } else if (i < marks.length) { cursors.get(i).advance(marks[i]);
       }
     }
   }

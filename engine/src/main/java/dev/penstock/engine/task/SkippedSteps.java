@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Appends one empty entry for each run of discarded steps. A consumer that merges this log with
+ * Appends one empty entry for each run of skipped steps. A consumer that merges this log with
  * another one waits for an entry at each position or a later one, and its cursor meanwhile keeps
  * the other log at {@code maxBacklog}, so the end of the discarded range may never arrive. A step
  * completes only when its entry has committed, so a failover cannot omit the entry.
@@ -56,7 +56,7 @@ final class SkippedSteps {
       writer.appendRecords(
           last.origin(),
           last.mark().position(),
-          last.mark().nextRecordNumber(),
+          last.mark().nextRecordNumber(), last.mark().revisions(),
           EntryBody.EMPTY,
           List.of());
     }

@@ -64,10 +64,7 @@ final class StateEvictor {
             program.getNode().stateId(),
             0,
             nowNanos,
-            null,
-            Set.of(),
-            Long.MAX_VALUE,
-            false);
+            _ -> false, Set.of(), Long.MAX_VALUE, log.getLogId());
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

@@ -35,10 +35,7 @@ final class StatelessOutput implements TaskOutput {
     return true;
   }
 
-  @Override
-  public boolean cutsWindows() {
-    return false;
-  }
+
 
   @Override
   public boolean hasCapacity(Program program, long partitionId) {

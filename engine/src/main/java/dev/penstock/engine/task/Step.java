@@ -36,13 +36,6 @@ final class Step {
   private final List<Long> logKeys;
   private final @Nullable FeedEntry[] entries;
   private final FeedEntry entry;
-  private final long previousPosition;
-  private final StreamHeader header;
-
-  /** Set if the step has only the windows in {@code (previousPosition, header position]}. */
-  private final @Nullable WindowRows windowRows;
-
-  private final WindowCutter.@Nullable Selection selection;
 
   private @Nullable Result result;
   private boolean isPartial;
@@ -57,78 +50,20 @@ final class Step {
    * @param entries parallel to {@code logKeys}: the log's next entry, which can have more records
    *     than the step, or null if it has none of them
    * @param entry an entry with exactly the step's position and records
-   * @param previousPosition the position of the lane's previous step
-   * @param selection set if the step has only some rows of {@code entries}
+   
    */
-  Step(
-      List<Long> logKeys,
-      @Nullable FeedEntry[] entries,
-      FeedEntry entry,
-      long previousPosition,
-      WindowCutter.@Nullable Selection selection) {
-    this(
-        logKeys,
-        entries,
-        entry,
-        Math.max(previousPosition, WindowPositions.getBasePosition(entry.getPosition())),
-        entry.getHeader(),
-        null,
-        selection);
-  }
+Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry) {
+this.logKeys = logKeys; this.entries = entries; this.entry = entry;  }
 
-  private Step(
-      List<Long> logKeys,
-      @Nullable FeedEntry[] entries,
-      FeedEntry entry,
-      long previousPosition,
-      StreamHeader header,
-      @Nullable WindowRows windowRows,
-      WindowCutter.@Nullable Selection selection) {
-    this.selection = selection;
-    this.logKeys = logKeys;
-    this.entries = entries;
-    this.entry = entry;
-    this.previousPosition = previousPosition;
-    this.header = header;
-    this.windowRows = windowRows;
-  }
+StreamHeader getHeader() { return entry.getHeader(); }
 
-  /** Returns the header of {@link #getEntry}, with a lower position for a part of its windows. */
-  StreamHeader getHeader() {
-    return header;
-  }
 
-  /** Returns the position after which no input log has an entry before this step. */
-  long getPreviousPosition() {
-    return previousPosition;
-  }
 
-  /** Returns the step with only the {@code rows} at the positions {@code (from, to]}. */
-  Step selectWindows(WindowRows rows, long from, long to) {
-    long number = header.mark().nextRecordNumber();
-    return new Step(
-        logKeys,
-        entries,
-        entry,
-        from,
-        header.selectRange(number, number, from, to),
-        rows,
-        selection);
-  }
 
-  /** Returns whether {@link #selectWindows} has returned this step and can return a smaller one. */
-  boolean hasDivisibleWindows() {
-    return windowRows != null
-        && windowRows.findPartEnd(previousPosition, 1) < header.mark().position();
-  }
 
-  /** Returns whether the step has other windows than those of {@link #getEntry}. */
-  boolean omitsWindows() {
-    return selection != null
-        || (windowRows != null
-            && (previousPosition > windowRows.startPosition()
-                || header.mark().position() < windowRows.endPosition()));
-  }
+
+
+
 
   /** Returns an entry with the step's position, origin and barrier. */
   FeedEntry getEntry() {
@@ -139,10 +74,7 @@ final class Step {
     return entries[inputIndex];
   }
 
-  /** Returns the entries that remain partly read after the step's last part. */
-  List<StateUpdate.WindowCut> getWindowCuts() {
-    return selection == null ? List.of() : selection.cuts();
-  }
+
 
   List<Long> getLogKeys() {
     return logKeys;
@@ -150,9 +82,6 @@ final class Step {
 
   /** Returns whether any input log has rows here, which is false for a plain heartbeat. */
   boolean hasRows() {
-    if (selection != null) {
-      return !Arrays.equals(selection.startRows(), selection.endRows());
-    }
     return Arrays.stream(entries).anyMatch(source -> source != null && source.getRecords() != null);
   }
 
@@ -167,9 +96,7 @@ final class Step {
         return new Step(
             logKeys,
             entries,
-            source.getPart(firstNumber, firstNumber + recordCount),
-            previousPosition,
-            null);
+            source.getPart(firstNumber, firstNumber + recordCount));
       }
     }
     throw new IllegalStateException("No input log has position=" + entry.getPosition());
@@ -184,26 +111,9 @@ final class Step {
       if (source != null && source.isDivisible()) {
         source = source.getPart(firstNumber, firstNumber + entry.getRecordCount());
       }
-      if (selection == null) {
-        records[i] = source == null ? null : source.getRecords();
-      } else if (source != null && selection.startRows()[i] < selection.endRows()[i]) {
-        records[i] =
-            RecordMerger.selectRange(
-                Objects.requireNonNull(source.getRecords()),
-                selection.startRows()[i],
-                selection.endRows()[i],
-                0);
-      }
-    }
-    return windowRows != null && omitsWindows()
-        ? RowRanges.selectRows(
-            records,
-            windowRows.countRowsUntil(previousPosition),
-            windowRows.countRowsUntil(header.mark().position()))
-        : records;
-  }
+      records[i] = source == null ? null : source.getRecords(); } return records; }
 
-  /**
+/**
    * Completes the step for its output.
    *
    * @param hasMoreRows whether later steps have further rows at the same position
@@ -231,15 +141,10 @@ final class Step {
     return input == null ? List.of() : input.failures();
   }
 
-  /** Returns whether the stateless nodes have changed the number of rows. */
-  boolean changesRowCount() {
-    Records records = getInputRecords();
-    int rowCount = records == null ? 0 : records.getRowCount();
-    return rowCount != entry.getRecordCount() && rowCount != RowRanges.countRows(readLogRecords());
-  }
+
 
   boolean isPartial() {
-    return isPartial || header.mark().position() < entry.getPosition();
+    return isPartial;
   }
 
   /** Returns the position by which the dead-letter log recognizes a repetition, or -1. */

@@ -11,9 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides the records at one position while their evaluation exceeds the {@link BatchLimit}. It
  * first takes fewer records: such a part has its own position, and is an entry in the logs
- * downstream. If one record has several rows in the input logs, such as windows, it then takes
- * fewer rows: those parts share a position. A node that owns a log divides the windows of a sweep
- * or a flush like records, at the positions of {@link WindowRows}.
+ * downstream. If one record has several rows in the input logs, it then takes fewer rows: those
+ * parts share a position.
  */
 final class StepDivider {
   private final long position;
@@ -21,33 +20,16 @@ final class StepDivider {
   private @Nullable RowRanges rows;
   private boolean isRepeatable = true;
 
-  private final boolean dividesWindows;
+  
+StepDivider(long position) { this.position = position; }
 
-  /** The end of the last part that is passed, and of the selected one. */
-  private long passedPosition;
-
-  private long selectedPosition;
-
-  StepDivider(Step whole, boolean dividesWindows) {
-    this.dividesWindows = dividesWindows;
-    position = whole.getEntry().getPosition();
-    passedPosition = whole.getPreviousPosition();
-  }
-
-  long getPosition() {
+long getPosition() {
     return position;
   }
 
   /** Returns the next records of {@code whole}. They end at {@code processed} if that is inside. */
   Step selectRecords(Step whole, Mark processed) {
     FeedEntry entry = whole.getEntry();
-    boolean isStarted = processed.position() > whole.getPreviousPosition();
-    if ((dividesWindows || isStarted)
-        && processed.position() < position
-        && entry.getRecordCount() == 0
-        && whole.hasRows()) {
-      return selectWindows(whole, processed);
-    }
     if (processed.position() >= position || !entry.isDivisible()) {
       return whole;
     }
@@ -55,16 +37,7 @@ final class StepDivider {
     return whole.selectRecords(processedCount > 0 ? processedCount : recordCount.getMaxCount());
   }
 
-  private Step selectWindows(Step whole, Mark processed) {
-    WindowRows windows =
-        new WindowRows(
-            whole.getPreviousPosition(), position, RowRanges.countRows(whole.readLogRecords()));
-    selectedPosition =
-        processed.position() > passedPosition
-            ? processed.position()
-            : windows.findPartEnd(passedPosition, recordCount.getMaxCount());
-    return whole.selectWindows(windows, passedPosition, selectedPosition);
-  }
+
 
   /** Returns the rows of {@code part} to evaluate next, for each input log. */
   Junction.@Nullable Output[] selectRows(Step part) {
@@ -93,9 +66,6 @@ final class StepDivider {
   void shrinkPart(Step part) {
     if (part.getEntry().isDivisible()) {
       recordCount.shrinkFrom(part.getEntry().getRecordCount());
-    } else if (part.hasDivisibleWindows()) {
-      recordCount.shrinkFrom(
-          Math.min(recordCount.getMaxCount(), RowRanges.countRows(part.readLogRecords())));
     } else if (rows == null) {
       rows = new RowRanges(part.readLogRecords());
     } else {
@@ -109,7 +79,7 @@ final class StepDivider {
       rows.passRange();
     } else {
       rows = null;
-      passedPosition = selectedPosition;
+      
       recordCount.countSuccess();
     }
   }

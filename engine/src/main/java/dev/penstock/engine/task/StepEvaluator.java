@@ -66,7 +66,7 @@ final class StepEvaluator {
     FeedEntry entry = whole.getEntry();
     if (divider == null || divider.getPosition() != entry.getPosition()) {
       reset();
-      divider = new StepDivider(whole, output.usesWindowPositions());
+      divider = new StepDivider(entry.getPosition());
     }
     StepDivider parts = divider;
     Mark processed = output.getProcessedMark(entry.getHeader().origin().partitionId());
@@ -219,7 +219,7 @@ final class StepEvaluator {
     }
 
     private boolean hasWholeEntry() {
-      return !parts.dividesRows() && !part.omitsWindows();
+      return !parts.dividesRows() ;
     }
 
     /** Runs on the shard or on a worker. */

@@ -27,13 +27,10 @@ interface TaskOutput {
   /** Returns whether a lane may pass one more step of {@code program} on the partition. */
   boolean hasCapacity(Program program, long partitionId);
 
-  /** Notes that a consumer of the task's log needs the ingest time of the partition. */
-  default void onHeartbeatRequested(long partitionId) {}
 
-  /** Returns whether the partition waits at a barrier until the task's other lanes reach theirs. */
-  default boolean isWaitingAtFlush(long partitionId) {
-    return false;
-  }
+
+/** Returns whether the output is a log, which needs every step of a partition in stream order. */
+default boolean isLog() { return false; }
 
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
   default boolean admitsSegment(Program program, long partitionId, long openRevision) {
@@ -83,20 +80,11 @@ interface TaskOutput {
     return true;
   }
 
-  /** Returns whether the output may append entries at {@link WindowPositions}. */
-  default boolean usesWindowPositions() {
-    return false;
-  }
 
-  /** Returns whether the output needs the order that a {@link WindowCutter} keeps. */
-  default boolean cutsWindows() {
-    return true;
-  }
 
-  /** Returns the rows beyond {@link #getProcessedMark} that are processed too. */
-  default List<StateUpdate.WindowCut> getWindowCuts(long partitionId) {
-    return List.of();
-  }
+
+
+
 
   /** Returns the point up to which the partition's steps need no evaluation. */
   default Mark getProcessedMark(long partitionId) {
@@ -112,7 +100,7 @@ interface TaskOutput {
     return true;
   }
 
-  /** Passes a discarded step. The result is that of {@link #processRecords}. */
+  /** Passes a step that is discarded or belongs to no segment. The result is that of {@link #processRecords}. */
   default boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
     return false;
   }
@@ -123,13 +111,11 @@ interface TaskOutput {
    */
   boolean processRecords(Program program, Step step, Runnable onDone);
 
-  /**
-   * Emits part of what must precede a barrier that affects windows or closes {@code program}'s
-   * segment. Returns whether it is complete. Otherwise {@code wakeLane} runs when to continue.
-   */
-  default boolean drain(Program program, FeedEntry barrier, Runnable wakeLane) {
-    return true;
-  }
+/**
+ * Does what must precede {@code barrier}, which a segment of {@code program} has reached. Returns
+ * whether {@link #processBarrier} may follow. Otherwise the lanes are woken when to ask again.
+ */
+default boolean prepareBarrier(Program program, FeedEntry barrier) { return true; }
 
   /** Passes a barrier on, in scope or not. The result is that of {@link #processRecords}. */
   default boolean processBarrier(FeedEntry barrier, Runnable onDone) {

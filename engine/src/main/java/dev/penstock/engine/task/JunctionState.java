@@ -1,0 +1,137 @@
+package dev.penstock.engine.task;
+
+import java.util.ArrayList;
+import dev.penstock.slice.Barrier;
+import java.util.Collection;
+import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.graph.FlowNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.penstock.operator.Junction;
+import java.util.List;
+import dev.penstock.engine.state.LogState;
+import java.util.function.LongPredicate;
+import java.util.Map;
+import java.util.Objects;
+import dev.penstock.core.data.Origin;
+import dev.penstock.engine.program.Program;
+import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.owner.ServingLog;
+import java.util.Set;
+import dev.penstock.slice.SliceItem;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.entry.StateUpdate.StreamState;
+import java.util.TreeSet;
+
+/** Gives a stateful junction's calls their context, and maintains its store across changes. */
+final class JunctionState {
+  private final Programs programs;
+  private final ServingLog log;
+  private final LogState state;
+  private final InputWatermark watermark;
+  private final Runnable onProgramReady;
+
+  /** Usable only in a store task, or while there is none. */
+  private final StateStore store;
+
+  private Collection<SliceItem.Flow> flows = List.of();
+  private boolean isClosed;
+
+  JunctionState(TaskContext context, ServingLog log, InputWatermark watermark) {
+    this.log = log;
+    this.watermark = watermark;
+    programs = context.programs();
+    state = log.getWriter().getState();
+    store = state.getStore();
+    onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
+  }
+
+  /** Returns the contexts of a call for the entry {@code input}. */
+  JunctionRunner.ContextFactory createContexts(Program program, Origin input) {
+    return isSnapshot -> new Junction.StateContext(store, program.getNode().stateId(),
+        state.getStream(log.getLogId()).barrierRevision(), watermark.getOldestPendingNanos(input),
+        createEndTest(isSnapshot), watermark.getInputPartitionIds(), watermark.getOtherIngestorsNanos(input), log.getLogId());
+  }
+
+  /** Returns the context of a call that no entry causes, and in which no time passes. */
+  Junction.StateContext createContext(Program program, long streamRevision) {
+    return new Junction.StateContext(store, program.getNode().stateId(), streamRevision, 0, createEndTest(true), watermark.listInputPartitionIds(), Long.MAX_VALUE, log.getLogId());
+  }
+
+  /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */
+  void closeSegment(Program program, FeedEntry barrier, Barrier.FlowChange change) {
+    Origin origin = barrier.getHeader().origin();
+    long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
+    StreamState own = state.getStream(origin.partitionId());
+    Objects.requireNonNull(program.getJunction()).finalizeExpiry(
+        new Junction.StateContext(store, program.getNode().stateId(), 0), own.openRevision(), origin.ingestTimeNanos());
+    List<StateUpdate> updates = drainUpdates();
+    for (StreamState stream : state.getStreams()) {
+      if (stream.partitionId() == own.partitionId()) {
+        updates.add(own.withRequiredRevision(Math.max(own.requiredRevision(), revision))
+            .withLogic(change.signature() == null ? null : BarrierAlignment.resolveLogic(own, program, own.openRevision())));
+      } else if (change.ingestorKeysInScope().contains(FlowNode.getNodeKey(stream.partitionId()))
+          && stream.openRevision() > 0 && Math.max(stream.openRevision(), stream.requiredRevision()) < revision) {
+        updates.add(stream.withRequiredRevision(revision));
+      }
+    }
+    log.getWriter().appendUpdates(updates, false);
+  }
+
+  /** Returns the changes that the event loop has made to the store. */
+  List<StateUpdate> drainUpdates() {
+    byte[] delta = store.drainDelta();
+    return new ArrayList<>(delta.length == 0 ? List.of() : List.of(new StateUpdate.StoreDelta(delta)));
+  }
+
+  /** Appends {@link #drainUpdates}. */
+  void appendUpdates() {
+    List<StateUpdate> updates = drainUpdates();
+    if (!updates.isEmpty()) {
+      log.getWriter().appendUpdates(updates, false);
+      log.getStateAccount().updateUsage();
+    }
+  }
+
+  long getEarliestDueNanos() { return store.getEarliestDueNanos(); }
+
+void setFlows(Collection<SliceItem.Flow> newFlows) {
+    flows = newFlows;
+    dropUnusedTables();
+  }
+
+  /** Drops the state of steps that no unretired segment has, unless it may hold older rows. */
+  void dropUnusedTables() {
+    if (isClosed || state.getStream(log.getLogId()).holdsOlderRows() || state.getStoreTasks().waitIfLent(onProgramReady)) { return; }
+    Set<String> tableNames = new TreeSet<>();
+    Map<Long, Long> latestRevisions = new HashMap<>();
+    for (SliceItem.Flow flow : flows) {
+      for (SliceItem.Segment segment : flow.segments()) {
+        Program program = programs.find(segment.signature(), onProgramReady);
+        if (program == null || program.getJunction() == null || segment.omittedRevision() != 0) { return; }
+        tableNames.addAll(program.getJunction().getStateTableNames(program.getNode().stateId()));
+        latestRevisions.put(flow.ingestorKey(), segment.openRevision());
+      }
+    }
+    for (StreamState stream : state.getStreams()) {
+      if (stream.openRevision() > latestRevisions.getOrDefault(FlowNode.getNodeKey(stream.partitionId()), 0L)) {
+        // The log is ahead of the slice, so it may hold tables of a segment that is unknown here.
+        return;
+      }
+    }
+    state.getStore().retainTables(tableNames);
+    appendUpdates();
+  }
+
+  void close() { isClosed = true; }
+
+  private LongPredicate createEndTest(boolean isSnapshot) {
+    if (!isSnapshot) { return partitionId -> state.getStream(partitionId).openRevision() == 0; }
+    Set<Long> connectedIds = new HashSet<>();
+    for (StreamState stream : state.getStreams()) {
+      if (stream.openRevision() > 0) { connectedIds.add(stream.partitionId()); }
+    }
+    return partitionId -> !connectedIds.contains(partitionId);
+  }
+}

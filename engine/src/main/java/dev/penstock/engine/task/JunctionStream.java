@@ -1,0 +1,259 @@
+package dev.penstock.engine.task;
+
+import java.util.Collection;
+import dev.penstock.engine.task.JunctionRunner.Division;
+import dev.penstock.graph.FlowNode;
+import java.util.HashMap;
+import dev.penstock.operator.Holder;
+import dev.penstock.operator.Junction;
+import java.util.List;
+import dev.penstock.engine.state.LogState;
+import java.util.Map;
+import dev.penstock.engine.entry.Mark;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import dev.penstock.engine.program.Program;
+import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.slice.SliceItem;
+import dev.penstock.engine.execution.StepFailedException;
+import java.util.stream.Stream;
+import dev.penstock.graph.StreamChange;
+import java.util.TreeMap;
+
+/**
+ * Appends what no input entry causes to the stream of a junction with a window or a sort: its
+ * barriers, the rows that a change drains before one, and the old parts that follow a split.
+ */
+final class JunctionStream implements Scheduler.Pollable {
+  private static final int MAX_STEP_ROW_COUNT = 4096;
+
+  private final Programs programs;
+  private final ServingLog log;
+  private final LogState state;
+  private final Scheduler.Share share;
+  private final JunctionServices services;
+  private final StreamAlignment alignment;
+  private final Runnable wakeLanes;
+  private final Runnable wakeTask;
+
+  /** The input keys of each barrier that is not known to be active, by revision. */
+  private final NavigableMap<Long, List<Long>> inactiveBarriers = new TreeMap<>();
+
+  private final Map<Long, Long> activeRevisionsByInputKey = new HashMap<>();
+
+  /** By input key, the latest barrier that has changed its flow. The slice can lack it. */
+  private final Map<Long, Long> flowRevisionsByInputKey = new HashMap<>();
+
+  private Collection<SliceItem.Flow> flows = List.of();
+
+  /** By input key, the unretired segments that a forced barrier closes. */
+  private final Map<Long, List<SliceItem.Segment>> forcedSegmentsByInputKey = new HashMap<>();
+
+  private boolean isDraining;
+  private long drainedRevision;
+
+  /** The stream revision under which no old part is left. */
+  private long sweptRevision;
+
+  private @Nullable String error;
+  private boolean isScheduled;
+  private boolean isWoken;
+  private boolean isClosed;
+
+  JunctionStream(TaskContext context, ServingLog log, Scheduler.Share share, JunctionServices services, Collection<Lane> lanes, Runnable wakeLanes) {
+    this.log = log;
+    this.share = share;
+    this.services = services;
+    this.wakeLanes = wakeLanes;
+    programs = context.programs();
+    state = log.getWriter().getState();
+    alignment = new StreamAlignment(context.loop(), log, lanes);
+    wakeTask = () -> { wake(); wakeLanes.run(); };
+  }
+
+  void wake() {
+    isWoken = true;
+    if (!isScheduled && !isClosed) {
+      isScheduled = true;
+      share.addLane(this);
+    }
+  }
+
+  @Override
+  public boolean poll() {
+    isWoken = false;
+    if (!isClosed && error == null && !state.getStoreTasks().waitIfLent(wakeTask)) {
+      try {
+        StreamBarrier due = alignment.findDueBarrier();
+        if (due != null) {
+          advanceToBarrier(due);
+        } else {
+          stopDraining();
+          sweepOldParts();
+        }
+      } catch (StepFailedException e) {
+        error = "Cannot emit the held rows: " + e.getMessage();
+      }
+    }
+    isScheduled = isWoken;
+    return isScheduled;
+  }
+
+  @Override
+  public boolean isNew(long nowNanos) { return false; }
+
+  void setFlows(Collection<SliceItem.Flow> newFlows) {
+    flows = newFlows;
+    forcedSegmentsByInputKey.clear();
+    for (SliceItem.Flow flow : flows) {
+      List<SliceItem.Segment> forced = flow.segments().stream().filter(StreamAlignment::isForced).toList();
+      if (!forced.isEmpty()) { forcedSegmentsByInputKey.put(flow.ingestorKey(), forced); }
+    }
+    error = null;
+    wake();
+  }
+
+  /** Returns whether the partition may pass its barrier. Otherwise the lanes are woken once it may. */
+  boolean admitsBarrier(StreamAlignment.Arrival arrival) {
+    if (arrival.getRevision() <= getRevision()) {
+      recordInputChange(List.of(arrival));
+      services.state().appendUpdates();
+      return true;
+    }
+    if (alignment.addArrival(arrival)) { wake(); }
+    return false;
+  }
+
+  /** Returns whether the stream has the barriers that precede the partition's next records. */
+  boolean admitsRecords(long partitionId) {
+    return !isDraining
+        && getRevision() >= Math.max(1, state.getStream(partitionId).openRevision())
+        && !alignment.lacksPassedBarrier(partitionId);
+  }
+
+  /**
+   * Returns the program whose junction gets the partition's records, or null until it is compiled.
+   * That is the current one if the stream has passed a forced barrier without the partition.
+   */
+  @Nullable Program selectProgram(Program own, long partitionId) {
+    List<SliceItem.Segment> forced = forcedSegmentsByInputKey.isEmpty() ? null : forcedSegmentsByInputKey.get(FlowNode.getNodeKey(partitionId));
+    if (forced == null) { return own; }
+    long passedRevision = state.getStream(partitionId).barrierRevision();
+    boolean isLate = forced.stream().anyMatch(segment -> passedRevision < segment.closeRevision() && segment.closeRevision() <= getRevision());
+    String signature = isLate ? findCurrentSignature() : null;
+    return signature == null ? own : programs.find(signature, wakeTask);
+  }
+
+  boolean hasWaitingPartition() { return alignment.hasWaitingPartition(); }
+
+  /** Takes note that {@code revision} is active on an input, and so are its earlier barriers. */
+  void onInputActive(long partitionId, long revision) {
+    activeRevisionsByInputKey.merge(FlowNode.getNodeKey(partitionId), revision, Math::max);
+    publishActiveRevision();
+  }
+
+  @Nullable String getError() { return error != null ? error : alignment.getError(); }
+
+  void close() { isClosed = true; }
+
+  private long getRevision() { return services.results().getOwnStream().barrierRevision(); }
+
+  private void advanceToBarrier(StreamBarrier due) {
+    long revision = due.barrier().revision();
+    List<StreamAlignment.Arrival> arrivals = alignment.listArrivals(revision);
+    Program previous = arrivals.stream().flatMap(arrival -> Stream.ofNullable(arrival.program())).findFirst().orElse(null);
+    String signature = previous == null ? findCurrentSignature() : null;
+    if (signature != null && (previous = programs.find(signature, wakeTask)) == null) { return; }
+    state.getStoreTasks().finishAll();
+    Holder holder = previous == null || getRevision() == 0 ? null : previous.getHolder();
+    long oldestHeldRevision = revision;
+    if (previous != null && holder != null) {
+      if (due.release() == StreamChange.Release.DRAIN && drainedRevision < revision) {
+        isDraining = true;
+        emitRows(previous, holder::drain, () -> drainedRevision = revision);
+        return;
+      }
+      holder.passBarrier(services.state().createContext(previous, getRevision()), revision, due.release() != StreamChange.Release.KEEP);
+      if (due.release() != StreamChange.Release.DRAIN) {
+        oldestHeldRevision = holder.getOldestHeldRevision(services.state().createContext(previous, revision));
+      }
+    }
+    recordInputChange(arrivals);
+    services.results().appendOwnBarrier(due.barrier(), oldestHeldRevision, services.watermark().getLowWatermarkNanos(0),
+        arrivals.stream().anyMatch(StreamAlignment.Arrival::followsRecords), services.state().drainUpdates());
+    arrivals.stream().filter(StreamAlignment.Arrival::changesFlow)
+        .forEach(arrival -> flowRevisionsByInputKey.put(FlowNode.getNodeKey(arrival.header().origin().partitionId()), revision));
+    alignment.removeArrivals(revision);
+    inactiveBarriers.put(revision, due.inputKeys());
+    publishActiveRevision();
+    isDraining = false;
+    wakeTask.run();
+  }
+
+  /** A barrier stops being due if a forced partition becomes aligned again. */
+  private void stopDraining() {
+    if (isDraining) {
+      isDraining = false;
+      drainedRevision = 0;
+      wakeLanes.run();
+    }
+  }
+
+  private void recordInputChange(List<StreamAlignment.Arrival> arrivals) {
+    if (arrivals.stream().anyMatch(StreamAlignment.Arrival::mayMoveKeys)) {
+      long timeNanos = arrivals.stream().mapToLong(arrival -> arrival.header().origin().ingestTimeNanos()).max().orElseThrow();
+      Holder.recordInputChange(state.getStore(), arrivals.getFirst().getRevision(), timeNanos);
+    }
+  }
+
+  private void sweepOldParts() {
+    long revision = getRevision();
+    if (sweptRevision == revision) { return; }
+    if (!services.results().getOwnStream().holdsOlderRows()) {
+      sweptRevision = revision;
+      services.state().dropUnusedTables();
+      return;
+    }
+    String signature = findCurrentSignature();
+    Program program = signature == null ? null : programs.find(signature, wakeTask);
+    Holder holder = program == null ? null : program.getHolder();
+    if (program != null && holder != null) {
+      emitRows(program, holder::emitOldParts, () -> sweptRevision = revision);
+    }
+  }
+
+  /** {@link Holder#drain} or {@link Holder#emitOldParts}. */
+  private interface RowSource {
+    Holder.@Nullable Emission emitRows(Junction.StateContext state, long nowNanos, int maxRowCount);
+  }
+
+  /** Appends one step of {@code source}, or runs {@code onEmpty}. The stream is then polled again. */
+  private void emitRows(Program program, RowSource source, Runnable onEmpty) {
+    if (!services.capacity().admitsRows(log.getLogId()) || !share.getWriteWindow().tryAdmit(wakeTask)) { return; }
+    long nowNanos = state.getStreams().stream().mapToLong(stream -> stream.head().ingestTimeNanos()).max().orElseThrow();
+    var _ = services.runner().runSweep(
+        new JunctionRunner.Call(log.getLogId(), Mark.START, MAX_STEP_ROW_COUNT, Division.WINDOWS,
+            _ -> services.state().createContext(program, getRevision()),
+            (context, rowCount) -> source.emitRows(context, nowNanos, rowCount),
+            result -> {
+              services.results().appendToOwnStream(0, result, 0, false);
+              services.requestDueTime();
+              if (result.emission() == null) { onEmpty.run(); }
+              wake();
+            }),
+        wakeTask);
+  }
+
+  private void publishActiveRevision() {
+    for (Map.Entry<Long, List<Long>> barrier : inactiveBarriers.descendingMap().entrySet()) {
+      long revision = barrier.getKey();
+      if (barrier.getValue().stream().anyMatch(key -> activeRevisionsByInputKey.getOrDefault(key, 0L) >= revision)) {
+        log.publishActiveRevision(log.getLogId(), revision);
+        inactiveBarriers.headMap(revision, true).clear();
+        return;
+      }
+    }
+  }
+}

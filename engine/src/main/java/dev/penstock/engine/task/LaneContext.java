@@ -1,0 +1,24 @@
+package dev.penstock.engine.task;
+
+import dev.penstock.slice.CursorKey;
+import dev.penstock.engine.feed.FeedBudget;
+import dev.penstock.graph.FlowNode;
+import org.jspecify.annotations.Nullable;
+import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.slice.SliceItem;
+
+/**
+ * What the segments of one lane share.
+ *
+ * @param destination null unless the task is an emitter
+ * @param wake schedules the lane
+ */
+record LaneContext(TaskContext server, SliceItem.Task task, long partitionId, @Nullable String destination, TaskOutput output, Scheduler.Share share, CompletionQueue completions, SinkSharing sharing, Runnable wake) {
+  CursorKey createKey(long openRevision) {
+    return new CursorKey(FlowNode.getNodeKey(task.taskId()), partitionId, openRevision);
+  }
+
+  InputMerger createMerger() {
+    return new InputMerger(server, new FeedBudget.Borrower(task.taskId(), destination), partitionId, wake);
+  }
+}

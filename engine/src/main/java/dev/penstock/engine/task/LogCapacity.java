@@ -1,0 +1,67 @@
+package dev.penstock.engine.task;
+
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.engine.link.FailureOutbox;
+import org.jspecify.annotations.Nullable;
+import dev.penstock.engine.owner.ServingLog;
+import java.util.concurrent.TimeUnit;
+
+/** Tells whether a task's log has space, and wakes the task periodically while it lacks a resource. */
+final class LogCapacity {
+  private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SHORTAGE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final String DISK_SHORTAGE =
+      "The log has used its share of the disk; end its consumers' backlog or add disk space";
+
+  private final EventLoop loop;
+  private final ServingLog log;
+  private final FailureOutbox failures;
+  private final Runnable wakeTask;
+  private boolean isRetryScheduled;
+
+  /** Why the task last had to wait, and when. */
+  private @Nullable String shortage;
+
+  private long shortageNanos;
+
+  LogCapacity(EventLoop loop, ServingLog log, FailureOutbox failures, Runnable wakeTask) {
+    this.loop = loop;
+    this.log = log;
+    this.failures = failures;
+    this.wakeTask = wakeTask;
+  }
+
+  /** Returns whether the task may append rows to the stream {@code partitionId}. */
+  boolean admitsRows(long partitionId) {
+    if (log.isLogFull() && !log.mayUseDiskReserve(partitionId)) {
+      scheduleRetry(FULL_RETRY_NANOS);
+      if (log.getWriter().getLog().isOutOfSpace()) { reportShortage(DISK_SHORTAGE); }
+      return false;
+    }
+    // The backlog can belong to a segment that waits for the rows which are still held.
+    if (log.isBacklogFull(partitionId) && !log.getWriter().getState().getStream(partitionId).holdsOlderRows()) {
+      scheduleRetry(RETRY_NANOS);
+      return false;
+    }
+    return !failures.isFull();
+  }
+
+  /** Makes {@code reason} the task's error, and arranges for a retry. */
+  void reportShortage(String reason) {
+    shortage = reason;
+    shortageNanos = loop.getMonotonicNanos();
+    scheduleRetry(RETRY_NANOS);
+  }
+
+  @Nullable String getError() {
+    return shortage != null && loop.getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS ? shortage : failures.getError();
+  }
+
+  private void scheduleRetry(long delayNanos) {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.schedule(delayNanos, () -> { isRetryScheduled = false; wakeTask.run(); });
+    }
+  }
+}
