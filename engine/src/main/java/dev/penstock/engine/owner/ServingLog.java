@@ -84,14 +84,8 @@ public final class ServingLog {
     return item;
   }
 
-  /**
-   * Reports a log that has restarted empty. At feature level 1, the declaration recorded nothing.
-   */
-  public void requestRecovery(int featureLevel, Consumer<Report> reports) {
-    if (featureLevel >= Release.SECOND_FEATURE_LEVEL && getItem().recovery() == null) {
-      reports.accept(new Report.LogEmptied(getLogId(), writer.getGeneration()));
-    }
-  }
+/** Reports a log that has restarted empty. */
+public void requestRecovery(Consumer<Report> reports) { if (getItem().recovery() == null) { reports.accept(new Report.LogEmptied(getLogId(), writer.getGeneration())); } }
 
   public LogWriter getWriter() {
     return writer;

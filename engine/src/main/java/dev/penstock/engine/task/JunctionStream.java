@@ -246,7 +246,16 @@ final class JunctionStream implements Scheduler.Pollable {
         wakeTask);
   }
 
-  private void publishActiveRevision() {
+  /** Returns the junction's version at the stream's revision, or null if the slice has none. */
+private @Nullable String findCurrentSignature() {
+long revision = getRevision();
+for (SliceItem.Flow flow : flows) {
+for (SliceItem.Segment segment : flow.segments()) {
+if (segment.openRevision() >= flowRevisionsByInputKey.getOrDefault(flow.ingestorKey(), 0L)
+ && segment.openRevision() <= revision && (!segment.closed() || revision < segment.closeRevision())) { return segment.signature(); } } }
+return null; }
+
+private void publishActiveRevision() {
     for (Map.Entry<Long, List<Long>> barrier : inactiveBarriers.descendingMap().entrySet()) {
       long revision = barrier.getKey();
       if (barrier.getValue().stream().anyMatch(key -> activeRevisionsByInputKey.getOrDefault(key, 0L) >= revision)) {
