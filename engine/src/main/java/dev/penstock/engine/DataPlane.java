@@ -84,8 +84,7 @@ public final class DataPlane implements SliceConsumer {
             responses,
             new LogListener(),
             limits.stateBytes(),
-            storeWorker,
-            links::getFeatureLevel);
+            storeWorker);
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);

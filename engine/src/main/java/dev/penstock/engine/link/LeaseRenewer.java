@@ -34,15 +34,10 @@ public final class LeaseRenewer {
    *
    * @param cursorSource gives an open cursor of the earliest segment that can have deliveries
    * @param onRefused runs if that cursor is fenced or finished, and must cancel the lease
-   * @param onInterrupted runs, from feature level 2, while the sink is stalled and when pending
-   *     deliveries are abandoned
    */
-  public SendLease createLease(
-      Supplier<@Nullable RemoteCursor> cursorSource, Runnable onRefused, Runnable onInterrupted) {
-    return new SendLease(loop, this, cursorSource, onRefused, onInterrupted);
-  }
+public SendLease createLease(Supplier<@Nullable RemoteCursor> cursorSource, Runnable onRefused) { return new SendLease(loop, this, cursorSource, onRefused); }
 
-  void requestRenewal(SendLease lease) {
+void requestRenewal(SendLease lease) {
     if (urgentLeases.isEmpty()) {
       loop.execute(() -> renewLeases(urgentLeases));
     }

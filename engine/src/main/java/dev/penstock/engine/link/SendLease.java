@@ -24,19 +24,17 @@ public final class SendLease implements SinkConnection.Permit {
     void onCancelled(long pendingBytes);
   }
 
-  /** A sink is stalled once it has acknowledged nothing for this long. */
-  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Above the first record number of each delivery of which the sink has acknowledged a row. */
-  private final AtomicLong acknowledgedNumber = new AtomicLong();
+
+
 
   private final EventLoop loop;
   private final LeaseRenewer renewer;
   private final Supplier<@Nullable RemoteCursor> cursorSource;
   private final Runnable onRefused;
-  private final Runnable onInterrupted;
+
   private volatile long expiryNanos;
-  private volatile long progressNanos;
+
   private volatile boolean isCancelled;
   private @Nullable Listener listener;
   private long pendingBytes;
@@ -47,13 +45,12 @@ public final class SendLease implements SinkConnection.Permit {
       EventLoop loop,
       LeaseRenewer renewer,
       Supplier<@Nullable RemoteCursor> cursorSource,
-      Runnable onRefused,
-      Runnable onInterrupted) {
+      Runnable onRefused) {
     this.loop = loop;
     this.renewer = renewer;
     this.cursorSource = cursorSource;
     this.onRefused = onRefused;
-    this.onInterrupted = onInterrupted;
+    
     expiryNanos = loop.getMonotonicNanos();
   }
 
@@ -68,28 +65,13 @@ public final class SendLease implements SinkConnection.Permit {
     return isCancelled;
   }
 
-  @Override
-  public void onAcknowledged(Records records) {
-    acknowledgedNumber.accumulateAndGet(records.origin().firstRecordNumber() + 1, Math::max);
-    progressNanos = loop.getMonotonicNanos();
-  }
 
-  /**
-   * Returns a record number at and above which no delivery has started to arrive. Unless the sink
-   * is stalled, any pending one may arrive at any moment.
-   */
-  public long getArrivalBound() {
-    return pendingBytes > 0 && !isStalled() ? Long.MAX_VALUE : getAcknowledgedNumber();
-  }
 
-  /** Returns a record number at and above which the sink has acknowledged no part of a delivery. */
-  public long getAcknowledgedNumber() {
-    return acknowledgedNumber.get();
-  }
 
-  private boolean isStalled() {
-    return pendingBytes > 0 && loop.getMonotonicNanos() - progressNanos >= STALL_NANOS;
-  }
+
+
+
+
 
   /** Has the lease renewed until it has been unused for its duration. */
   public void markUsed() {
@@ -103,9 +85,7 @@ public final class SendLease implements SinkConnection.Permit {
   /** Keeps the lease in use until {@link #removeDelivery}. */
   public void addDelivery(Listener queue, long sizeBytes) {
     listener = queue;
-    if (pendingBytes == 0) {
-      progressNanos = loop.getMonotonicNanos();
-    }
+    
     pendingBytes += sizeBytes;
   }
 
@@ -117,16 +97,14 @@ public final class SendLease implements SinkConnection.Permit {
   public void cancel() {
     isCancelled = true;
     if (listener != null && pendingBytes > 0) {
-      onInterrupted.run();
+      
       listener.onCancelled(pendingBytes);
     }
   }
 
   /** Returns the cursor to claim, or null after ending the renewals until the next use. */
   @Nullable RemoteCursor startRenewal() {
-    if (!isCancelled && isStalled()) {
-      onInterrupted.run();
-    }
+    
     boolean isUsed =
         pendingBytes > 0
             || loop.getMonotonicNanos() - lastUseNanos < LogRequest.RenewLeases.DURATION_NANOS;

@@ -40,7 +40,7 @@ final class Checkpointer {
 
   private final EventLoop loop;
   private final LogWriter writer;
-  private final BooleanSupplier canReleaseRanges;
+  
   private EventLoop.@Nullable Timer timer;
   private boolean isRunning;
   private boolean isClosed;
@@ -53,8 +53,8 @@ final class Checkpointer {
   /** The appended bytes that a new checkpoint could not release. Negative before the first. */
   private long unreleasableBytes = Long.MIN_VALUE / 2;
 
-  Checkpointer(EventLoop loop, LogWriter writer, BooleanSupplier canReleaseRanges) {
-    this.canReleaseRanges = canReleaseRanges;
+  Checkpointer(EventLoop loop, LogWriter writer) {
+    
     this.loop = loop;
     this.writer = writer;
     checkpointOffset = writer.getLog().getReplayOffset();
@@ -201,10 +201,5 @@ final class Checkpointer {
     }
   }
 
-  private OffsetRanges findReleasableOffsets() {
-    OffsetRanges unneeded = writer.getState().getNeededOffsets().getComplement();
-    return canReleaseRanges.getAsBoolean()
-        ? unneeded
-        : OffsetRanges.of(0, unneeded.findNextAbsent(0));
-  }
+private OffsetRanges findReleasableOffsets() { return writer.getState().getNeededOffsets().getComplement(); }
 }

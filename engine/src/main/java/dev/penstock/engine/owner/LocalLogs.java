@@ -45,7 +45,7 @@ public final class LocalLogs implements LogService.Listener {
   private final LargeEntryPacer pacer;
   private final StateBudget stateBudget;
   private final StoreWorker storeWorker;
-  private final IntSupplier featureLevel;
+  
   private final Map<Long, SliceItem.Log> items = new HashMap<>();
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
@@ -64,9 +64,8 @@ public final class LocalLogs implements LogService.Listener {
       Network.Endpoint<LogResponse> responses,
       Listener listener,
       long maxStateBytes,
-      StoreWorker storeWorker,
-      IntSupplier featureLevel) {
-    this.featureLevel = featureLevel;
+      StoreWorker storeWorker) {
+    
     this.storeWorker = storeWorker;
     this.loop = loop;
     stateBudget = new StateBudget(maxStateBytes);
@@ -198,7 +197,7 @@ public final class LocalLogs implements LogService.Listener {
       SliceItem.Log item = Objects.requireNonNull(items.get(logId));
       ServingLog serving =
           new ServingLog(
-              loop, localName, responses, item, log, state, pacer, standby, featureLevel);
+              loop, localName, responses, item, log, state, pacer, standby);
       servingLogs.put(logId, serving);
       listener.onServing(serving);
       releaseWaitingServers(logId);

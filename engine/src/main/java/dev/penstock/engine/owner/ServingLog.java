@@ -37,7 +37,7 @@ public final class ServingLog {
   private final DeadLetterStore deadLetters;
   private final UsageMeter usage;
   private final StateAccount stateAccount;
-  private final IntSupplier featureLevel;
+  
   private final Set<String> clientServers = new LinkedHashSet<>();
   private SliceItem.Log item;
 
@@ -49,9 +49,8 @@ public final class ServingLog {
       ReplicatedLog log,
       LogState state,
       LargeEntryPacer pacer,
-      StateAccount stateAccount,
-      IntSupplier featureLevel) {
-    this.featureLevel = featureLevel;
+      StateAccount stateAccount) {
+    
     this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
@@ -64,7 +63,7 @@ public final class ServingLog {
               state.observeIngestTime(loop.getMonotonicNanos());
               onAppend(updates);
             });
-    checkpointer = new Checkpointer(loop, writer, this::canReleaseRanges);
+    checkpointer = new Checkpointer(loop, writer);
     cursors = new CursorService(loop, writer, responses);
     leases = new LeaseService(loop, log, cursors, responses);
     order = new OrderService(loop, log.getLogId(), responses);
@@ -72,7 +71,7 @@ public final class ServingLog {
     publisher =
         new Publisher(loop, writer, pacer, () -> this.item.maxBacklogBytes(), localName, responses);
     deadLetters = new DeadLetterStore(loop, writer);
-    usage = new UsageMeter(loop, writer, this::getBacklogBytes);
+    usage = new UsageMeter(loop, writer);
     writer.finishRetiredCursors();
   }
 
@@ -135,7 +134,7 @@ public void requestRecovery(Consumer<Report> reports) { if (getItem().recovery()
   public boolean mayUseDiskReserve(long partitionId) {
     LogState state = writer.getState();
     long reserveBytes = writer.getLog().getDiskReserveBytes(state.getSizeBytes());
-    return getBacklogBytes(partitionId) * state.getStreams().size() < reserveBytes
+    return state.getUnreadBytes(partitionId) * state.getStreams().size() < reserveBytes
         && (!checkpointer.isCheckpointOverdue(reserveBytes) || isBehindOldestBacklog(partitionId));
   }
 
@@ -148,7 +147,7 @@ public void requestRecovery(Consumer<Report> reports) { if (getItem().recovery()
   private boolean isBehindOldestBacklog(long partitionId) {
     LogState state = writer.getState();
     return state.getCursors().getAll().stream()
-        .filter(cursor -> getBacklogBytes(cursor.key().partitionId()) > 0)
+        .filter(cursor -> state.getUnreadBytes(cursor.key().partitionId()) > 0)
         .min(Comparator.comparingLong(cursor -> cursor.mark().nextOffset()))
         .map(cursor -> cursor.key().partitionId())
         .filter(
@@ -165,18 +164,12 @@ public void requestRecovery(Consumer<Report> reports) { if (getItem().recovery()
 
   /** Returns whether the partition's records have reached {@code maxBacklog} in this log. */
   public boolean isBacklogFull(long partitionId) {
-    return getBacklogBytes(partitionId) >= item.maxBacklogBytes();
+    return writer.getState().getUnreadBytes(partitionId) >= item.maxBacklogBytes();
   }
 
-  /** Returns the bytes of the partition's stream that its cursors keep from being released. */
-  private long getBacklogBytes(long partitionId) {
-    LogState state = writer.getState();
-    return canReleaseRanges() ? state.getUnreadBytes(partitionId) : state.getLagBytes(partitionId);
-  }
 
-  private boolean canReleaseRanges() {
-    return featureLevel.getAsInt() >= Release.SECOND_FEATURE_LEVEL;
-  }
+
+
 
   public StateAccount getStateAccount() {
     return stateAccount;

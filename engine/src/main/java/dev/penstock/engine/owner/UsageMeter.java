@@ -29,7 +29,7 @@ final class UsageMeter {
 
   private final EventLoop loop;
   private final LogWriter writer;
-  private final LongUnaryOperator backlogBytesByPartition;
+  
   private final BacklogAges ages;
   private Sample older;
   private Sample newer;
@@ -37,8 +37,8 @@ final class UsageMeter {
   private long entryCount;
   private long chargedBytes;
 
-  UsageMeter(EventLoop loop, LogWriter writer, LongUnaryOperator backlogBytesByPartition) {
-    this.backlogBytesByPartition = backlogBytesByPartition;
+  UsageMeter(EventLoop loop, LogWriter writer) {
+    
     this.loop = loop;
     this.writer = writer;
     older = new Sample(loop.getMonotonicNanos(), 0);
@@ -92,7 +92,7 @@ final class UsageMeter {
     for (StateUpdate.StreamState stream : state.getStreams()) {
       recordCount += stream.head().getRecordCount();
       backlogBytes =
-          Math.max(backlogBytes, backlogBytesByPartition.applyAsLong(stream.partitionId()));
+          Math.max(backlogBytes, state.getUnreadBytes(stream.partitionId()));
     }
     double seconds = Math.max(loop.getMonotonicNanos() - older.timeNanos(), 1) / 1e9;
     long bytesPerSecond = (long) ((writer.getAppendedBytes() - older.appendedBytes()) / seconds);
@@ -115,7 +115,7 @@ final class UsageMeter {
     LogState state = writer.getState();
     long totalBytes =
         state.getStreams().stream()
-            .mapToLong(stream -> backlogBytesByPartition.applyAsLong(stream.partitionId()))
+            .mapToLong(stream -> state.getUnreadBytes(stream.partitionId()))
             .sum();
     double share = totalBytes == 0 ? 1 : backlogBytes / (double) totalBytes;
     return writer.getLog().isOutOfSpace()

@@ -212,13 +212,7 @@ public List<StateUpdate.Run> getPendingRuns() { return pendingRuns; }
     return cursors.countUnreadBytes(partitionId, getStream(partitionId).head());
   }
 
-  /** Returns the bytes of one stream that follow its slowest cursor. */
-  public long getLagBytes(long partitionId) {
-    Optional<Mark> slowest = cursors.getSlowestMark(partitionId);
-    return slowest.isEmpty()
-        ? 0
-        : getStream(partitionId).head().byteCount() - slowest.get().byteCount();
-  }
+
 
   /** Returns the offsets that a cursor or a dead-letter query may read. */
   public OffsetRanges getNeededOffsets() {

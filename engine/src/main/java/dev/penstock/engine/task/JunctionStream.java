@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import dev.penstock.engine.task.JunctionRunner.Division;
 import dev.penstock.graph.FlowNode;

@@ -273,7 +273,7 @@ void wakeOtherReaders() {
 
   SendLease useLease() {
     if (lease == null) {
-      lease = server.leases().createLease(this::findEarliestOpenCursor, this::rewind, () -> {});
+      lease = server.leases().createLease(this::findEarliestOpenCursor, this::rewind);
     }
     lease.markUsed();
     return lease;

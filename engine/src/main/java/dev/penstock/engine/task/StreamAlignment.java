@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.slice.StreamBarrier;
 import dev.penstock.slice.Barrier;
 import java.util.Collection;
 import java.util.Comparator;

@@ -36,7 +36,7 @@ class StandbyTest {
 
     log.releaseBefore(PartlyReadableLog.UNREADABLE_OFFSET + 1);
     simulation.runUntil(() -> !states.isEmpty(), Duration.ofSeconds(1));
-    assertThat(states.getFirst().getWindowEpoch()).isEqualTo(log.getEndOffset() - 1);
+    assertThat(states.getFirst().getDrainingRevision()).isEqualTo(log.getEndOffset() - 1);
   }
 
   @Test
@@ -59,7 +59,7 @@ class StandbyTest {
     assertThat(log.replayingReports).startsWith(false).endsWith(true, false);
   }
 
-  /** Keeps its released entries. Each entry sets the window epoch to its own offset. */
+  /** Keeps its released entries. Each entry sets the window revision to its own offset. */
   private static final class PartlyReadableLog implements ReplicatedLog {
     static final long UNREADABLE_OFFSET = 2;
 
@@ -77,7 +77,7 @@ class StandbyTest {
       callback.accept(
           offset == UNREADABLE_OFFSET
               ? List.of()
-              : List.of(EntryFormat.encode(1, List.of(new StateUpdate.WindowEpoch(offset)))));
+              : List.of(EntryFormat.encode(1, List.of(new StateUpdate.Draining(offset)))));
     }
 
     @Override
