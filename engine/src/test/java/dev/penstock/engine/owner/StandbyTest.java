@@ -59,7 +59,7 @@ class StandbyTest {
     assertThat(log.replayingReports).startsWith(false).endsWith(true, false);
   }
 
-  /** Keeps its released entries. Each entry sets the window revision to its own offset. */
+  /** Keeps its released entries. Each entry sets the draining revision to its own offset. */
   private static final class PartlyReadableLog implements ReplicatedLog {
     static final long UNREADABLE_OFFSET = 2;
 
