@@ -215,10 +215,16 @@ public final class DataPlane implements SliceConsumer {
   private void onLogRequest(String server, LogRequest request) {
     switch (request) {
       case LogRequest.RequestHeartbeat(long logId, long partitionId) ->
-findPartitionWriter(logId).ifPresentOrElse(PartitionWriter::appendHeartbeat, () -> tasks.requestHeartbeat(logId, partitionId));
-case LogRequest.PaceEntries pacing ->
-findPartitionWriter(pacing.logId()).ifPresentOrElse(writer -> writer.paceEntries(pacing.intervalNanos()), () -> tasks.forwardPacing(pacing));
-case LogRequest.ReadIngestTime(long logId, long requestId) ->
+          findPartitionWriter(logId)
+              .ifPresentOrElse(
+                  PartitionWriter::appendHeartbeat,
+                  () -> tasks.requestHeartbeat(logId, partitionId));
+      case LogRequest.PaceEntries pacing ->
+          findPartitionWriter(pacing.logId())
+              .ifPresentOrElse(
+                  writer -> writer.paceEntries(pacing.intervalNanos()),
+                  () -> tasks.forwardPacing(pacing));
+      case LogRequest.ReadIngestTime(long logId, long requestId) ->
           findPartitionWriter(logId)
               .ifPresentOrElse(
                   writer ->

@@ -27,6 +27,10 @@ public record Barrier(
     this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
   }
 
+  public @Nullable StreamBarrier findStream(long k) {
+    return null;
+  }
+
   public @Nullable FlowChange findWindowChange(long nodeKey) {
     return windowChanges.stream()
         .filter(change -> change.nodeKey == nodeKey)

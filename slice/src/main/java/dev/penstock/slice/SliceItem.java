@@ -146,7 +146,11 @@ public sealed interface SliceItem {
       boolean paused,
       long omittedRevision,
       long alignedRevision,
-      long committedNanos) {}
+      long committedNanos) {
+    public long closeRevision() {
+      return alignedRevision;
+    }
+  }
 
   /**
    * The unretired segments of one ingestor that have closed by {@code revision}, and from which

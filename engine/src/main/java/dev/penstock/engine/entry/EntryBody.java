@@ -76,8 +76,11 @@ public record EntryBody(byte[] prefix, byte[] rows) {
         byte[] rows = new byte[body.remaining()];
         body.get(rows);
         Records records = BatchCodec.decodeRecords(rows);
-// A junction encodes the rows of its own stream before they have their record numbers.
-return new Junction.Output(EntryFormat.isInJunctionStream(payload) ? records.withOrigin(origin) : records, content.length == 0 ? null : content, List.of());
+        // A junction encodes the rows of its own stream before they have their record numbers.
+        return new Junction.Output(
+            EntryFormat.isInJunctionStream(payload) ? records.withOrigin(origin) : records,
+            content.length == 0 ? null : content,
+            List.of());
       }
       if (logic == null || !Arrays.equals(content, logicBytes)) {
         logic = LOGIC.decode(content);

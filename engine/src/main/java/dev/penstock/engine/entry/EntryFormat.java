@@ -57,20 +57,28 @@ public final class EntryFormat {
     byte[] barrierBytes = barrier == null ? NO_BYTES : BARRIERS.encode(barrier);
     byte[] updateBytes = encodeUpdates(updates);
     Mark mark = header.mark();
-RevisionRange revisions = mark.revisions();
-int updatesStart = HEADER_BYTES + (revisions == null ? 0 : REVISION_RANGE_BYTES) + barrierBytes.length + body.getSizeBytes();
-byte version = revisions == null ? VERSION : JUNCTION_STREAM_VERSION;
-ByteBuffer output = allocate(version, generation, header.origin().partitionId(), updatesStart, updateBytes).putLong(header.origin().firstRecordNumber())
-        .putLong(header.origin().revision())
-        .putLong(header.previousPosition())
-        .putLong(mark.position())
-        .putLong(mark.nextOffset())
-        .putLong(mark.nextRecordNumber())
-        .putLong(mark.byteCount())
-        .putLong(mark.ingestTimeNanos())
-        .putLong(mark.skippedNumberCount());
-if (revisions != null) { output.putLong(revisions.oldestHeldRevision()).putLong(revisions.barrierRevision()); }
-return output
+    RevisionRange revisions = mark.revisions();
+    int updatesStart =
+        HEADER_BYTES
+            + (revisions == null ? 0 : REVISION_RANGE_BYTES)
+            + barrierBytes.length
+            + body.getSizeBytes();
+    byte version = revisions == null ? VERSION : JUNCTION_STREAM_VERSION;
+    ByteBuffer output =
+        allocate(version, generation, header.origin().partitionId(), updatesStart, updateBytes)
+            .putLong(header.origin().firstRecordNumber())
+            .putLong(header.origin().revision())
+            .putLong(header.previousPosition())
+            .putLong(mark.position())
+            .putLong(mark.nextOffset())
+            .putLong(mark.nextRecordNumber())
+            .putLong(mark.byteCount())
+            .putLong(mark.ingestTimeNanos())
+            .putLong(mark.skippedNumberCount());
+    if (revisions != null) {
+      output.putLong(revisions.oldestHeldRevision()).putLong(revisions.barrierRevision());
+    }
+    return output
         .putInt(barrierBytes.length)
         .put(barrierBytes)
         .put(body.prefix())
@@ -101,7 +109,10 @@ return output
             input.getLong(),
             input.getLong(),
             input.getLong(),
-            payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong(), payload[0] == JUNCTION_STREAM_VERSION ? new RevisionRange(input.getLong(), input.getLong()) : null);
+            payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong(),
+            payload[0] == JUNCTION_STREAM_VERSION
+                ? new RevisionRange(input.getLong(), input.getLong())
+                : null);
     Origin origin =
         new Origin(
             input.getLong(PARTITION_INDEX), firstRecordNumber, revision, mark.ingestTimeNanos());
@@ -144,19 +155,24 @@ return output
     return payload[0] != DENSE_NUMBERS_VERSION;
   }
 
-static boolean isInJunctionStream(byte[] payload) { return payload[0] == JUNCTION_STREAM_VERSION; }
+  static boolean isInJunctionStream(byte[] payload) {
+    return payload[0] == JUNCTION_STREAM_VERSION;
+  }
 
-private static int getBarrierLengthIndex(byte[] payload) {
-return switch (payload[0]) {
-case DENSE_NUMBERS_VERSION -> BARRIER_LENGTH_INDEX - Long.BYTES;
-case JUNCTION_STREAM_VERSION -> BARRIER_LENGTH_INDEX + REVISION_RANGE_BYTES;
-default -> BARRIER_LENGTH_INDEX; }; }
+  private static int getBarrierLengthIndex(byte[] payload) {
+    return switch (payload[0]) {
+      case DENSE_NUMBERS_VERSION -> BARRIER_LENGTH_INDEX - Long.BYTES;
+      case JUNCTION_STREAM_VERSION -> BARRIER_LENGTH_INDEX + REVISION_RANGE_BYTES;
+      default -> BARRIER_LENGTH_INDEX;
+    };
+  }
 
   private static byte[] encodeUpdates(List<StateUpdate> updates) {
     return updates.isEmpty() ? NO_BYTES : UPDATES.encode(new Updates(updates));
   }
 
-  private static ByteBuffer allocate(byte version, long generation, long partitionId, int updatesStart, byte[] updateBytes) {
+  private static ByteBuffer allocate(
+      byte version, long generation, long partitionId, int updatesStart, byte[] updateBytes) {
     return ByteBuffer.allocate(updatesStart + updateBytes.length)
         .put(version)
         .putLong(generation)
@@ -167,7 +183,10 @@ default -> BARRIER_LENGTH_INDEX; }; }
   private static ByteBuffer wrap(byte[] payload) {
     if (payload[0] < DENSE_NUMBERS_VERSION || payload[0] > JUNCTION_STREAM_VERSION) {
       throw new IllegalStateException(
-          "Unknown log entry format: version=" + payload[0] + ", supportedVersion=" + JUNCTION_STREAM_VERSION);
+          "Unknown log entry format: version="
+              + payload[0]
+              + ", supportedVersion="
+              + JUNCTION_STREAM_VERSION);
     }
     return ByteBuffer.wrap(payload);
   }

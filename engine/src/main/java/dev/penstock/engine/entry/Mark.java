@@ -19,7 +19,8 @@ public record Mark(
     long nextRecordNumber,
     long byteCount,
     long ingestTimeNanos,
-    long skippedNumberCount, @Nullable RevisionRange revisions) {
+    long skippedNumberCount,
+    @Nullable RevisionRange revisions) {
   /** The point before a stream's first entry. */
   public static final Mark START = new Mark(-1, 0, 0, 0, 0, 0);
 
@@ -27,8 +28,21 @@ public record Mark(
   public static final int POSITIONS_PER_ENTRY = 1 << 20;
 
   /** Creates a mark in the stream of an ingestor. */
-  public Mark(long position, long nextOffset, long nextRecordNumber, long byteCount, long ingestTimeNanos, long skippedNumberCount) {
-    this(position, nextOffset, nextRecordNumber, byteCount, ingestTimeNanos, skippedNumberCount, null);
+  public Mark(
+      long position,
+      long nextOffset,
+      long nextRecordNumber,
+      long byteCount,
+      long ingestTimeNanos,
+      long skippedNumberCount) {
+    this(
+        position,
+        nextOffset,
+        nextRecordNumber,
+        byteCount,
+        ingestTimeNanos,
+        skippedNumberCount,
+        null);
   }
 
   /** Returns the unique offset of the partition entry that {@code position} belongs to. */
@@ -51,10 +65,14 @@ public record Mark(
     return getPosition((position + 1) / POSITIONS_PER_ENTRY);
   }
 
-  /** Returns {@link #skippedNumberCount} after an entry that starts at {@code firstRecordNumber}. */
-public long countSkippedNumbers(long firstRecordNumber) { return skippedNumberCount + Math.max(0, firstRecordNumber - nextRecordNumber); }
+  /**
+   * Returns {@link #skippedNumberCount} after an entry that starts at {@code firstRecordNumber}.
+   */
+  public long countSkippedNumbers(long firstRecordNumber) {
+    return skippedNumberCount + Math.max(0, firstRecordNumber - nextRecordNumber);
+  }
 
-/** Returns the number of records that the stream has covered up to here. */
+  /** Returns the number of records that the stream has covered up to here. */
   public long getRecordCount() {
     return nextRecordNumber - skippedNumberCount;
   }

@@ -25,7 +25,6 @@ public sealed interface StateUpdate {
       long barrierRevision,
       long openRevision,
       long requiredRevision,
-      
       long connectedNanos,
       @Nullable StreamLogic logic)
       implements StateUpdate {
@@ -36,28 +35,32 @@ public sealed interface StateUpdate {
           barrierRevision,
           openRevision,
           requiredRevision,
-          
           connectedNanos,
           newLogic);
     }
 
     public StreamState withRequiredRevision(long revision) {
-return new StreamState(partitionId, head, barrierRevision, openRevision, revision, connectedNanos, logic); }
+      return new StreamState(
+          partitionId, head, barrierRevision, openRevision, revision, connectedNanos, logic);
+    }
 
-/** Returns whether the owner has reached a barrier that this stream has yet to pass. */
-public boolean isLagging() { return (openRevision == 0 ? 0 : barrierRevision) < requiredRevision; }
+    /** Returns whether the owner has reached a barrier that this stream has yet to pass. */
+    public boolean isLagging() {
+      return (openRevision == 0 ? 0 : barrierRevision) < requiredRevision;
+    }
 
-/** Returns whether rows of a revision before the latest barrier can follow. */
-public boolean holdsOlderRows() { return head.holdsRowsBefore(barrierRevision); }
+    /** Returns whether rows of a revision before the latest barrier can follow. */
+    public boolean holdsOlderRows() {
+      return head.holdsRowsBefore(barrierRevision);
+    }
 
-public StreamState withHead(Mark newHead) {
+    public StreamState withHead(Mark newHead) {
       return new StreamState(
           partitionId,
           newHead,
           barrierRevision,
           openRevision,
           requiredRevision,
-          
           connectedNanos,
           logic);
     }
@@ -81,15 +84,20 @@ public StreamState withHead(Mark newHead) {
    */
   record Cursor(CursorKey key, Mark mark, @Nullable Mark end, long generation, long closeRevision)
       implements StateUpdate {
-    public boolean isOpen() { return end == null && closeRevision == 0; }
+    public boolean isOpen() {
+      return end == null && closeRevision == 0;
+    }
 
     public Cursor withProgress(Mark newMark, long newGeneration) {
       return new Cursor(key, newMark, end, newGeneration, closeRevision);
     }
 
-    /** Returns the cursor of a segment that {@code revision} closes, in a stream at {@code head}. */
+    /**
+     * Returns the cursor of a segment that {@code revision} closes, in a stream at {@code head}.
+     */
     public Cursor closeAt(long revision, Mark head) {
-      return new Cursor(key, mark, head.holdsRowsBefore(revision) ? null : head, generation, revision);
+      return new Cursor(
+          key, mark, head.holdsRowsBefore(revision) ? null : head, generation, revision);
     }
   }
 
@@ -103,7 +111,13 @@ public StreamState withHead(Mark newHead) {
   record PendingRuns(List<Run> runs) implements StateUpdate {}
 
   /** Consecutive outputs of one revision, as the two arrays of an {@link EntryBody}. */
-  record Run(long firstRecordNumber, int rowCount, long revision, long oldestHeldRevision, byte[] prefix, byte[] rows) {}
+  record Run(
+      long firstRecordNumber,
+      int rowCount,
+      long revision,
+      long oldestHeldRevision,
+      byte[] prefix,
+      byte[] rows) {}
 
   /** Removes a cursor that has passed its closing barrier. */
   record CursorFinished(CursorKey key) implements StateUpdate {}
@@ -284,6 +298,4 @@ public StreamState withHead(Mark newHead) {
 
   /** Stored by release 0.3.0, and ignored. */
   record WindowCuts() implements StateUpdate {}
-
-
 }

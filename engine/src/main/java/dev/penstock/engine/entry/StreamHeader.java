@@ -9,10 +9,11 @@ import dev.penstock.core.data.Origin;
  * @param previousPosition the position of the stream's previous entry in this log
  */
 public record StreamHeader(Origin origin, long previousPosition, Mark mark) {
-/** Returns the revision of the last barrier before this entry, which must not be a barrier. */
-public long getStreamRevision() { RevisionRange revisions = mark.revisions();
-return revisions == null ? origin.revision() : revisions.barrierRevision(); }
-
+  /** Returns the revision of the last barrier before this entry, which must not be a barrier. */
+  public long getStreamRevision() {
+    RevisionRange revisions = mark.revisions();
+    return revisions == null ? origin.revision() : revisions.barrierRevision();
+  }
 
   /**
    * Returns the header of the records {@code [firstNumber, endNumber)}. Its mark is not valid for a
@@ -21,7 +22,7 @@ return revisions == null ? origin.revision() : revisions.barrierRevision(); }
   public StreamHeader selectRange(
       long firstNumber, long endNumber, long newPreviousPosition, long position) {
     RevisionRange revisions = mark.revisions();
-return new StreamHeader(
+    return new StreamHeader(
         new Origin(origin.partitionId(), firstNumber, origin.revision(), origin.ingestTimeNanos()),
         newPreviousPosition,
         new Mark(
@@ -30,6 +31,9 @@ return new StreamHeader(
             endNumber,
             mark.byteCount(),
             mark.ingestTimeNanos(),
-            mark.skippedNumberCount(), revisions == null || position == mark.position() ? revisions : revisions.includeRevision(origin.revision())));
+            mark.skippedNumberCount(),
+            revisions == null || position == mark.position()
+                ? revisions
+                : revisions.includeRevision(origin.revision())));
   }
 }

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 public final class EntrySlices {
   private final StreamHeader header;
   private final Junction.Output output;
-private final Records records;
+  private final Records records;
 
   /** The first row of each slice, and then the row count. */
   private final int[] boundaries;
@@ -25,11 +25,14 @@ private final Records records;
   /** Whether each record has a position, so that a slice can be divided further. */
   private final boolean hasRecordPositions;
 
-  EntrySlices(StreamHeader header, Junction.Output output, int sliceBytes, boolean hasRecordPositions) { this.output = output; records = output.records();
+  EntrySlices(
+      StreamHeader header, Junction.Output output, int sliceBytes, boolean hasRecordPositions) {
+    this.output = output;
+    records = output.records();
     this.hasRecordPositions =
         hasRecordPositions && records.getRowCount() < Mark.POSITIONS_PER_ENTRY;
     this.header = header;
-    
+
     Batch batch = records.batch();
     long totalBytes = batch.getSizeBytes();
     long targetBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, sliceBytes));
@@ -54,7 +57,8 @@ private final Records records;
     if (records.batch().getSizeBytes() <= sliceBytes) {
       return List.of(records);
     }
-    EntrySlices slices = new EntrySlices(header, new Junction.Output(records, null, List.of()), sliceBytes, false);
+    EntrySlices slices =
+        new EntrySlices(header, new Junction.Output(records, null, List.of()), sliceBytes, false);
     return IntStream.range(0, slices.getCount())
         .mapToObj(index -> slices.selectRecords(index).records())
         .toList();
@@ -76,10 +80,7 @@ private final Records records;
 
   Junction.Output selectRecords(int index) {
     return RecordMerger.selectRange(
-        output,
-        boundaries[index],
-        boundaries[index + 1],
-        boundaries[index]);
+        output, boundaries[index], boundaries[index + 1], boundaries[index]);
   }
 
   /**

@@ -173,8 +173,7 @@ public final class FeedEntry {
         return this;
       }
       slices =
-          new EntrySlices(
-              header, decoded, sliceBytes, EntryFormat.hasRecordPositions(payload));
+          new EntrySlices(header, decoded, sliceBytes, EntryFormat.hasRecordPositions(payload));
     }
     // Readers mostly advance together, so they share the latest slice and its outputs.
     if (latestSlice == null

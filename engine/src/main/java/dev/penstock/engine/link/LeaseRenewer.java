@@ -35,9 +35,11 @@ public final class LeaseRenewer {
    * @param cursorSource gives an open cursor of the earliest segment that can have deliveries
    * @param onRefused runs if that cursor is fenced or finished, and must cancel the lease
    */
-public SendLease createLease(Supplier<@Nullable RemoteCursor> cursorSource, Runnable onRefused) { return new SendLease(loop, this, cursorSource, onRefused); }
+  public SendLease createLease(Supplier<@Nullable RemoteCursor> cursorSource, Runnable onRefused) {
+    return new SendLease(loop, this, cursorSource, onRefused);
+  }
 
-void requestRenewal(SendLease lease) {
+  void requestRenewal(SendLease lease) {
     if (urgentLeases.isEmpty()) {
       loop.execute(() -> renewLeases(urgentLeases));
     }

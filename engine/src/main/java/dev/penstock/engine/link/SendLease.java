@@ -1,11 +1,8 @@
 package dev.penstock.engine.link;
 
 import dev.penstock.core.connector.SinkConnection;
-import dev.penstock.core.data.Records;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.runtime.EventLoop;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +20,6 @@ public final class SendLease implements SinkConnection.Permit {
     /** The deliveries that are still pending will never complete. */
     void onCancelled(long pendingBytes);
   }
-
-
-
-
 
   private final EventLoop loop;
   private final LeaseRenewer renewer;
@@ -50,7 +43,7 @@ public final class SendLease implements SinkConnection.Permit {
     this.renewer = renewer;
     this.cursorSource = cursorSource;
     this.onRefused = onRefused;
-    
+
     expiryNanos = loop.getMonotonicNanos();
   }
 
@@ -65,14 +58,6 @@ public final class SendLease implements SinkConnection.Permit {
     return isCancelled;
   }
 
-
-
-
-
-
-
-
-
   /** Has the lease renewed until it has been unused for its duration. */
   public void markUsed() {
     lastUseNanos = loop.getMonotonicNanos();
@@ -85,7 +70,7 @@ public final class SendLease implements SinkConnection.Permit {
   /** Keeps the lease in use until {@link #removeDelivery}. */
   public void addDelivery(Listener queue, long sizeBytes) {
     listener = queue;
-    
+
     pendingBytes += sizeBytes;
   }
 
@@ -97,14 +82,14 @@ public final class SendLease implements SinkConnection.Permit {
   public void cancel() {
     isCancelled = true;
     if (listener != null && pendingBytes > 0) {
-      
+
       listener.onCancelled(pendingBytes);
     }
   }
 
   /** Returns the cursor to claim, or null after ending the renewals until the next use. */
   @Nullable RemoteCursor startRenewal() {
-    
+
     boolean isUsed =
         pendingBytes > 0
             || loop.getMonotonicNanos() - lastUseNanos < LogRequest.RenewLeases.DURATION_NANOS;

@@ -6,7 +6,6 @@ import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,7 @@ final class Checkpointer {
 
   private final EventLoop loop;
   private final LogWriter writer;
-  
+
   private EventLoop.@Nullable Timer timer;
   private boolean isRunning;
   private boolean isClosed;
@@ -54,7 +53,7 @@ final class Checkpointer {
   private long unreleasableBytes = Long.MIN_VALUE / 2;
 
   Checkpointer(EventLoop loop, LogWriter writer) {
-    
+
     this.loop = loop;
     this.writer = writer;
     checkpointOffset = writer.getLog().getReplayOffset();
@@ -201,5 +200,7 @@ final class Checkpointer {
     }
   }
 
-private OffsetRanges findReleasableOffsets() { return writer.getState().getNeededOffsets().getComplement(); }
+  private OffsetRanges findReleasableOffsets() {
+    return writer.getState().getNeededOffsets().getComplement();
+  }
 }

@@ -211,17 +211,14 @@ final class CursorService {
     for (LogRequest.Advance advance : advances.values()) {
       Cursor cursor = table.find(advance.key());
       if (cursor != null && advance.mark().position() > cursor.mark().position()) {
-        changed.put(
-            cursor.key(),
-            cursor.withProgress(advance.mark(), advance.generation()));
+        changed.put(cursor.key(), cursor.withProgress(advance.mark(), advance.generation()));
       }
     }
     fences.forEach((key, generation) -> {
       for (Cursor stored : table.listNodeCursors(key.nodeKey(), key.partitionId())) {
         Cursor cursor = changed.getOrDefault(stored.key(), stored);
         if (cursor.generation() < generation) {
-          changed.put(
-              cursor.key(), cursor.withProgress(cursor.mark(), generation));
+          changed.put(cursor.key(), cursor.withProgress(cursor.mark(), generation));
         }
       }
     });

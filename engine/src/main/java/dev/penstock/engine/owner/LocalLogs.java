@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The logs that have a replica on this server: a standby for each, and services for primaries. */
@@ -45,7 +44,7 @@ public final class LocalLogs implements LogService.Listener {
   private final LargeEntryPacer pacer;
   private final StateBudget stateBudget;
   private final StoreWorker storeWorker;
-  
+
   private final Map<Long, SliceItem.Log> items = new HashMap<>();
   private final Map<Long, Standby> standbys = new HashMap<>();
   private final Map<Long, ServingLog> servingLogs = new HashMap<>();
@@ -65,7 +64,7 @@ public final class LocalLogs implements LogService.Listener {
       Listener listener,
       long maxStateBytes,
       StoreWorker storeWorker) {
-    
+
     this.storeWorker = storeWorker;
     this.loop = loop;
     stateBudget = new StateBudget(maxStateBytes);
@@ -196,8 +195,7 @@ public final class LocalLogs implements LogService.Listener {
     standby.takeState(state -> {
       SliceItem.Log item = Objects.requireNonNull(items.get(logId));
       ServingLog serving =
-          new ServingLog(
-              loop, localName, responses, item, log, state, pacer, standby);
+          new ServingLog(loop, localName, responses, item, log, state, pacer, standby);
       servingLogs.put(logId, serving);
       listener.onServing(serving);
       releaseWaitingServers(logId);

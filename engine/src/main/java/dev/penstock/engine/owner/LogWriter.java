@@ -1,10 +1,10 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.Cursor;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
@@ -100,7 +100,12 @@ public final class LogWriter {
   }
 
   /** Appends records to the stream of an ingestor. */
-  public void appendRecords(Origin origin, long position, long nextRecordNumber, EntryBody body, List<StateUpdate> updates) {
+  public void appendRecords(
+      Origin origin,
+      long position,
+      long nextRecordNumber,
+      EntryBody body,
+      List<StateUpdate> updates) {
     appendRecords(origin, position, nextRecordNumber, null, body, updates);
   }
 
@@ -108,7 +113,13 @@ public final class LogWriter {
    * Appends the records that derive from the partition's entry at {@code position}, and ends the
    * cursors of the closed segments for which {@code revisions} leaves no further row.
    */
-  public void appendRecords(Origin origin, long position, long nextRecordNumber, @Nullable RevisionRange revisions, EntryBody body, List<StateUpdate> ownerUpdates) {
+  public void appendRecords(
+      Origin origin,
+      long position,
+      long nextRecordNumber,
+      @Nullable RevisionRange revisions,
+      EntryBody body,
+      List<StateUpdate> ownerUpdates) {
     Mark head = state.getStream(origin.partitionId()).head();
     StreamHeader header = createHeader(origin, position, nextRecordNumber, revisions, body);
     if (nextRecordNumber > origin.firstRecordNumber()) {
@@ -124,7 +135,8 @@ public final class LogWriter {
   }
 
   /** Appends a barrier to the stream of an ingestor. */
-  public void appendBarrier(Origin origin, long position, Barrier barrier, List<StateUpdate> ownerUpdates) {
+  public void appendBarrier(
+      Origin origin, long position, Barrier barrier, List<StateUpdate> ownerUpdates) {
     appendBarrier(origin, position, null, barrier, ownerUpdates);
   }
 
@@ -134,7 +146,12 @@ public final class LogWriter {
    * repeated after a declared loss changes no cursor again.
    */
   public void appendBarrier(
-      Origin origin, long position, @Nullable RevisionRange revisions, Barrier barrier, List<StateUpdate> ownerUpdates) { long partitionId = origin.partitionId();
+      Origin origin,
+      long position,
+      @Nullable RevisionRange revisions,
+      Barrier barrier,
+      List<StateUpdate> ownerUpdates) {
+    long partitionId = origin.partitionId();
     long ownerKey = FlowNode.getNodeKey(log.getLogId());
     StreamState stream = state.getStream(partitionId);
     StreamHeader header =
@@ -146,8 +163,12 @@ public final class LogWriter {
             origin.firstRecordNumber(),
             stream.head().byteCount(),
             origin.ingestTimeNanos(),
-            header.mark().skippedNumberCount(), stream.head().revisions()); List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
-if (stream.head().revisions() != null) { collectEndedCursors(header, updates); }
+            header.mark().skippedNumberCount(),
+            stream.head().revisions());
+    List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
+    if (stream.head().revisions() != null) {
+      collectEndedCursors(header, updates);
+    }
     long openRevision = stream.openRevision();
     boolean isRepeated = barrier.revision() <= stream.barrierRevision();
     for (Barrier.FlowChange change : isRepeated ? List.<Barrier.FlowChange>of() : barrier.flows()) {
@@ -170,7 +191,6 @@ if (stream.head().revisions() != null) { collectEndedCursors(header, updates); }
             Math.max(barrier.revision(), stream.barrierRevision()),
             openRevision,
             stream.requiredRevision(),
-            
             stream.openRevision() == 0 ? origin.ingestTimeNanos() : stream.connectedNanos(),
             stream.logic()));
     state.advanceStream(header);
@@ -208,11 +228,21 @@ if (stream.head().revisions() != null) { collectEndedCursors(header, updates); }
   }
 
   private void collectEndedCursors(StreamHeader header, List<StateUpdate> updates) {
-for (Cursor cursor : state.getCursors().listPartitionCursors(header.origin().partitionId())) {
-if (cursor.end() == null && !cursor.isOpen() && !header.mark().holdsRowsBefore(cursor.closeRevision())) {
-updates.add(cursor.closeAt(cursor.closeRevision(), header.mark())); } } }
+    for (Cursor cursor : state.getCursors().listPartitionCursors(header.origin().partitionId())) {
+      if (cursor.end() == null
+          && !cursor.isOpen()
+          && !header.mark().holdsRowsBefore(cursor.closeRevision())) {
+        updates.add(cursor.closeAt(cursor.closeRevision(), header.mark()));
+      }
+    }
+  }
 
-private StreamHeader createHeader(Origin origin, long position, long nextRecordNumber, @Nullable RevisionRange revisions, EntryBody body) {
+  private StreamHeader createHeader(
+      Origin origin,
+      long position,
+      long nextRecordNumber,
+      @Nullable RevisionRange revisions,
+      EntryBody body) {
     Mark head = state.getStream(origin.partitionId()).head();
     if (position <= head.position()) {
       throw new IllegalStateException(
@@ -227,7 +257,8 @@ private StreamHeader createHeader(Origin origin, long position, long nextRecordN
             nextRecordNumber,
             byteCount,
             origin.ingestTimeNanos(),
-            head.countSkippedNumbers(origin.firstRecordNumber()), revisions);
+            head.countSkippedNumbers(origin.firstRecordNumber()),
+            revisions);
     return new StreamHeader(origin, head.position(), mark);
   }
 

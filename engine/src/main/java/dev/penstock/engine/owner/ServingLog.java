@@ -10,7 +10,6 @@ import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.log.storage.OffsetRanges;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Cost;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A log on its primary, for one generation: the writer and the services that consumers use. */
@@ -37,7 +35,7 @@ public final class ServingLog {
   private final DeadLetterStore deadLetters;
   private final UsageMeter usage;
   private final StateAccount stateAccount;
-  
+
   private final Set<String> clientServers = new LinkedHashSet<>();
   private SliceItem.Log item;
 
@@ -50,7 +48,7 @@ public final class ServingLog {
       LogState state,
       LargeEntryPacer pacer,
       StateAccount stateAccount) {
-    
+
     this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
@@ -83,8 +81,12 @@ public final class ServingLog {
     return item;
   }
 
-/** Reports a log that has restarted empty. */
-public void requestRecovery(Consumer<Report> reports) { if (getItem().recovery() == null) { reports.accept(new Report.LogEmptied(getLogId(), writer.getGeneration())); } }
+  /** Reports a log that has restarted empty. */
+  public void requestRecovery(Consumer<Report> reports) {
+    if (getItem().recovery() == null) {
+      reports.accept(new Report.LogEmptied(getLogId(), writer.getGeneration()));
+    }
+  }
 
   public LogWriter getWriter() {
     return writer;
@@ -166,10 +168,6 @@ public void requestRecovery(Consumer<Report> reports) { if (getItem().recovery()
   public boolean isBacklogFull(long partitionId) {
     return writer.getState().getUnreadBytes(partitionId) >= item.maxBacklogBytes();
   }
-
-
-
-
 
   public StateAccount getStateAccount() {
     return stateAccount;

@@ -10,7 +10,6 @@ import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Measures a serving log's append rate, backlogs and cost. */
@@ -29,7 +28,7 @@ final class UsageMeter {
 
   private final EventLoop loop;
   private final LogWriter writer;
-  
+
   private final BacklogAges ages;
   private Sample older;
   private Sample newer;
@@ -38,7 +37,7 @@ final class UsageMeter {
   private long chargedBytes;
 
   UsageMeter(EventLoop loop, LogWriter writer) {
-    
+
     this.loop = loop;
     this.writer = writer;
     older = new Sample(loop.getMonotonicNanos(), 0);
@@ -91,8 +90,7 @@ final class UsageMeter {
     long backlogBytes = 0;
     for (StateUpdate.StreamState stream : state.getStreams()) {
       recordCount += stream.head().getRecordCount();
-      backlogBytes =
-          Math.max(backlogBytes, state.getUnreadBytes(stream.partitionId()));
+      backlogBytes = Math.max(backlogBytes, state.getUnreadBytes(stream.partitionId()));
     }
     double seconds = Math.max(loop.getMonotonicNanos() - older.timeNanos(), 1) / 1e9;
     long bytesPerSecond = (long) ((writer.getAppendedBytes() - older.appendedBytes()) / seconds);

@@ -160,7 +160,7 @@ public final class LocalPartitions implements Partitions {
 
   private void requestRecoveryIfLost(Partition partition, Consumer<Report> receiver) {
     if (partition.isLost()) {
-      partition.getLog().requestRecovery( receiver);
+      partition.getLog().requestRecovery(receiver);
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.penstock.engine.program;
 
-import dev.penstock.operator.Holder;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.StatefulSteps;
 import java.util.ArrayList;
@@ -89,9 +89,11 @@ public final class Program {
   }
 
   /** Returns null unless the node has a window or a sort. */
-public @Nullable Holder getHolder() { return junction == null ? null : junction.getHolder(); }
+  public @Nullable Holder getHolder() {
+    return junction == null ? null : junction.getHolder();
+  }
 
-public @Nullable Junction getJunction() {
+  public @Nullable Junction getJunction() {
     return junction;
   }
 

@@ -55,19 +55,19 @@ public sealed interface LogRequest {
    */
   record RequestHeartbeat(long logId, long partitionId) implements LogRequest {}
 
-  /** Asks a partition for its current ingest time.  */
+  /** Asks a partition for its current ingest time. */
   record ReadIngestTime(long logId, long requestId) implements LogRequest {}
 
   /**
    * Asks the partition to merge the requests of {@code intervalNanos} into each entry. Another log
-   * passes the request upstream. There is no answer. 
+   * passes the request upstream. There is no answer.
    */
   record PaceEntries(long logId, long partitionId, long intervalNanos) implements LogRequest {
     /** How long the request applies from its arrival. */
     public static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   }
 
-  /** Asks which of the tasks still own their cursors.  */
+  /** Asks which of the tasks still own their cursors. */
   record RenewLeases(long logId, long requestId, List<Claim> claims) implements LogRequest {
     /** How long a lease lasts from the time of its request. */
     public static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,9 +97,10 @@ public final class LogState {
               appended.receipt(),
               appended.lastUseNanos() == 0 ? ingestTimeNanos : appended.lastUseNanos());
       case StateUpdate.ProducerWindow window -> producers.putWindow(window);
-      case StateUpdate.InputProgress(long partitionId, Mark head) -> streams.put(partitionId, getStream(partitionId).withHead(head));
-case StateUpdate.PendingRuns pending -> pendingRuns = pending.runs();
-case StateUpdate.UnsentFailures unsent ->
+      case StateUpdate.InputProgress(long partitionId, Mark head) ->
+          streams.put(partitionId, getStream(partitionId).withHead(head));
+      case StateUpdate.PendingRuns pending -> pendingRuns = pending.runs();
+      case StateUpdate.UnsentFailures unsent ->
           unsentFailures.compute(
               unsent.offset(), (_, _) -> unsent.failures().isEmpty() ? null : unsent);
       case StateUpdate.UnsentRows unsent -> unsentFailures.put(unsent.offset(), unsent);
@@ -117,7 +117,10 @@ case StateUpdate.UnsentFailures unsent ->
       case StateUpdate.UnsentRequest request -> unsentRequests.putRequest(request);
       case StateUpdate.UnsentShare share -> unsentRequests.putShare(share);
       case StateUpdate.Draining draining -> drainingRevision = draining.revision();
-      case StateUpdate.StoreDelta _, StateUpdate.Letters _, StateUpdate.WindowCuts _, StateUpdate.WindowEpoch _ -> {}
+      case StateUpdate.StoreDelta _,
+          StateUpdate.Letters _,
+          StateUpdate.WindowCuts _,
+          StateUpdate.WindowEpoch _ -> {}
     }
   }
 
@@ -194,9 +197,9 @@ case StateUpdate.UnsentFailures unsent ->
     return store == null ? List.of() : store.getTableUsages();
   }
 
-
-
-public List<StateUpdate.Run> getPendingRuns() { return pendingRuns; }
+  public List<StateUpdate.Run> getPendingRuns() {
+    return pendingRuns;
+  }
 
   /** Returns each {@code UnsentFailures} and {@code UnsentRows}, by offset. */
   public Collection<StateUpdate> getUnsentFailures() {
@@ -211,8 +214,6 @@ public List<StateUpdate.Run> getPendingRuns() { return pendingRuns; }
   public long getUnreadBytes(long partitionId) {
     return cursors.countUnreadBytes(partitionId, getStream(partitionId).head());
   }
-
-
 
   /** Returns the offsets that a cursor or a dead-letter query may read. */
   public OffsetRanges getNeededOffsets() {
@@ -312,7 +313,7 @@ public List<StateUpdate.Run> getPendingRuns() { return pendingRuns; }
   private List<StateUpdate> captureSmallState() {
     List<StateUpdate> updates = new ArrayList<>(streams.values());
     updates.addAll(cursors.getAll());
-    
+
     deadLetters.captureWriters(updates);
     producers.captureContexts(updates);
     source.capturePositions(updates);
@@ -321,7 +322,9 @@ public List<StateUpdate.Run> getPendingRuns() { return pendingRuns; }
     if (deletedRevision > 0) {
       updates.add(new StateUpdate.Deleted(deletedRevision));
     }
-    if (!pendingRuns.isEmpty()) { updates.add(new StateUpdate.PendingRuns(pendingRuns)); }
+    if (!pendingRuns.isEmpty()) {
+      updates.add(new StateUpdate.PendingRuns(pendingRuns));
+    }
     return updates;
   }
 }

@@ -5,7 +5,6 @@ import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.LogState;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -14,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -36,10 +34,8 @@ final class BarrierAlignment {
    * What one or more lanes wait for.
    *
    * @param revision the other partitions must have passed their barriers up to this one
-   
    */
-  private record WaitingSegment(
-      Program program, long revision, long inputLogRevision) {}
+  private record WaitingSegment(Program program, long revision, long inputLogRevision) {}
 
   private final EventLoop loop;
   private final Programs programs;
@@ -71,9 +67,10 @@ final class BarrierAlignment {
   boolean admitsSegment(Program program, long partitionId, long openRevision) {
     StreamState stream = state.getStream(partitionId);
     StreamLogic logic = resolveLogic(stream, program, openRevision);
-    return admitsLane(new WaitingSegment(program, logic.revision(), logic.inputLogRevision())); }
+    return admitsLane(new WaitingSegment(program, logic.revision(), logic.inputLogRevision()));
+  }
 
-/** Returns the logic of the segment that follows the last closed one of {@code stream}. */
+  /** Returns the logic of the segment that follows the last closed one of {@code stream}. */
   static StreamLogic resolveLogic(StreamState stream, Program program, long openRevision) {
     StreamLogic previous = stream.logic();
     long hash = program.getStateLogicHash();
@@ -161,7 +158,6 @@ final class BarrierAlignment {
     for (Map.Entry<Lane, NavigableSet<Long>> entry : pendingRevisions.entrySet()) {
       Long revision = entry.getValue().floor(segment.revision());
       if (revision != null
-          
           && (revision == segment.revision() || !isIndependent(entry.getKey(), segment))) {
         return entry.getKey();
       }
@@ -171,9 +167,9 @@ final class BarrierAlignment {
 
   /**
    * Returns whether the backlog of a lane outside the change's scope has no earlier version of any
-   * node of {@code segment}. 
-*/
-private boolean isIndependent(Lane lane, WaitingSegment segment) {
+   * node of {@code segment}.
+   */
+  private boolean isIndependent(Lane lane, WaitingSegment segment) {
     List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
     for (SliceItem.Segment known : segments) {
       if (known.omittedRevision() != 0) {

@@ -34,7 +34,8 @@ final class CompletionQueue {
   /**
    * Adds a processed step.
    *
-   * @param marks the input marks after the step; null if it ends the segment, and empty if the cursors must stay
+   * @param marks the input marks after the step; null if it ends the segment, and empty if the
+   *     cursors must stay
    * @param isPending false if the step's callback will not run
    */
   void add(Completion completion, Mark @Nullable [] marks, boolean isPending) {

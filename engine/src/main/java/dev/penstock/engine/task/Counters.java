@@ -10,8 +10,8 @@ final class Counters {
   long failureCount;
   long inputCountSinceOutput;
 
-/** The records that a sort has passed on after a newer one of their key. */
-long reorderedCount;
+  /** The records that a sort has passed on after a newer one of their key. */
+  long reorderedCount;
 
   /** The batches that an emitter has passed to its sinks. */
   long deliveryCount;
@@ -25,13 +25,27 @@ long reorderedCount;
     return baseline;
   }
 
-void add(int inputRowCount, Junction.Output output) {
-add(output.records().origin().revision(), inputRowCount, output.records().getRowCount(), output.failures().size()); }
+  void add(int inputRowCount, Junction.Output output) {
+    add(
+        output.records().origin().revision(),
+        inputRowCount,
+        output.records().getRowCount(),
+        output.failures().size());
+  }
 
-void add(long outputRevision, int inputRowCount, int outputRowCount, int failedRowCount) {
-if (outputRevision > revision) { revision = outputRevision; inputCountBeforeRevision = inputCount; outputCountBeforeRevision = outputCount; }
-inputCount += inputRowCount; outputCount += outputRowCount;
-inputCountSinceOutput = outputRowCount > 0 ? 0 : inputCountSinceOutput + inputRowCount;
-failureCount += failedRowCount;
-if (outputRowCount > 0) { baseline = new Inspector.Baseline(inputCountBeforeRevision, outputCountBeforeRevision, failureCount); } }
+  void add(long outputRevision, int inputRowCount, int outputRowCount, int failedRowCount) {
+    if (outputRevision > revision) {
+      revision = outputRevision;
+      inputCountBeforeRevision = inputCount;
+      outputCountBeforeRevision = outputCount;
+    }
+    inputCount += inputRowCount;
+    outputCount += outputRowCount;
+    inputCountSinceOutput = outputRowCount > 0 ? 0 : inputCountSinceOutput + inputRowCount;
+    failureCount += failedRowCount;
+    if (outputRowCount > 0) {
+      baseline =
+          new Inspector.Baseline(inputCountBeforeRevision, outputCountBeforeRevision, failureCount);
+    }
+  }
 }

@@ -1,16 +1,18 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.slice.SliceItem;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.penstock.slice.SliceItem;
 
 /** A flow's unretired segments as the slice lists them, for the lane of one destination. */
 record FlowSegments(List<SliceItem.Segment> all, @Nullable String destination) {
   SliceItem.@Nullable Segment findSegment(long openRevision) {
     for (SliceItem.Segment segment : all) {
-      if (segment.openRevision() == openRevision) { return segment; }
+      if (segment.openRevision() == openRevision) {
+        return segment;
+      }
     }
     return null;
   }

@@ -59,8 +59,10 @@ final class Gate {
    *
    * @param segment null if the slice does not have the segment yet
    * @param activeRevision the highest revision that the input logs have reported active
- */
- boolean tryOpen(SliceItem.@Nullable Segment segment, long activeRevision, boolean ignoresPredecessors) { if ((ignoresPredecessors || (segment == null ? !needsSlice : havePredecessorsFinished(segment)))
+   */
+  boolean tryOpen(
+      SliceItem.@Nullable Segment segment, long activeRevision, boolean ignoresPredecessors) {
+    if ((ignoresPredecessors || (segment == null ? !needsSlice : havePredecessorsFinished(segment)))
         && isActive(segment, activeRevision)) {
       open();
     }

@@ -8,7 +8,6 @@ import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
@@ -43,15 +42,11 @@ final class InputMerger {
    */
   private Mark passed = Mark.START;
 
-private boolean hasSkipped;
+  private boolean hasSkipped;
 
   InputMerger(
-      TaskContext context,
-      FeedBudget.Borrower borrower,
-      long partitionId,
-      
-      Runnable wakeLane) {
-    
+      TaskContext context, FeedBudget.Borrower borrower, long partitionId, Runnable wakeLane) {
+
     this.borrower = borrower;
     this.context = context;
     this.partitionId = partitionId;
@@ -103,10 +98,10 @@ private boolean hasSkipped;
   }
 
   /**
- * Returns the next step, or null until every log has an entry beyond the last step.
- *
- * @param key the segment, unless its closing barrier has been passed
- */
+   * Returns the next step, or null until every log has an entry beyond the last step.
+   *
+   * @param key the segment, unless its closing barrier has been passed
+   */
   @Nullable Step peekStep(@Nullable CursorKey key) {
     @Nullable FeedEntry[] entries = new FeedEntry[readers.size()];
     boolean isComplete = true;
@@ -146,9 +141,7 @@ private boolean hasSkipped;
             && passed.nextRecordNumber() > first.getHeader().origin().firstRecordNumber()
             && first.getPosition() - passed.position() == endNumber - passed.nextRecordNumber();
     return new Step(
-        logKeys,
-        entries,
-        isStarted ? first.getPart(passed.nextRecordNumber(), endNumber) : first);
+        logKeys, entries, isStarted ? first.getPart(passed.nextRecordNumber(), endNumber) : first);
   }
 
   /**
@@ -163,7 +156,8 @@ private boolean hasSkipped;
     }
     for (int i = 0; i < entries.length; i++) {
       // A reader below the position may only have to skip its entry, which needs no other log.
-      if (entries[i] == null && (isStepAnnounced || getReader(i).getMark().position() < passed.position())) {
+      if (entries[i] == null
+          && (isStepAnnounced || getReader(i).getMark().position() < passed.position())) {
         getReader(i).requestLargeEntry();
       }
     }
@@ -174,7 +168,7 @@ private boolean hasSkipped;
     if (step.isPartial()) {
       return takeMarks();
     }
-    
+
     passed = step.getEntry().getHeader().mark();
     for (int i = 0; i < readers.size(); i++) {
       FeedEntry entry = step.findEntry(i);
@@ -202,8 +196,10 @@ private boolean hasSkipped;
     return passed.position() + 1;
   }
 
-/** Returns the point after the last step. Its offset and byte count are those of any log. */
-Mark getPassedMark() { return passed; }
+  /** Returns the point after the last step. Its offset and byte count are those of any log. */
+  Mark getPassedMark() {
+    return passed;
+  }
 
   long getActiveRevision() {
     long revision = 0;
@@ -223,7 +219,10 @@ Mark getPassedMark() { return passed; }
     context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId));
   }
 
-void requestPacing(long intervalNanos) { LogLink link = context.links().getLink(getLogId(logKeys.getFirst())); link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos)); }
+  void requestPacing(long intervalNanos) {
+    LogLink link = context.links().getLink(getLogId(logKeys.getFirst()));
+    link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos));
+  }
 
   void markBlocked() {
     for (FeedReader reader : readers) {
@@ -250,12 +249,14 @@ void requestPacing(long intervalNanos) { LogLink link = context.links().getLink(
     return false;
   }
 
-private long getLogId(long logKey) { return getLogId(logKey, partitionId); }
+  private long getLogId(long logKey) {
+    return getLogId(logKey, partitionId);
+  }
 
-/** Returns the log of the node {@code logKey} that has the stream {@code partitionId}. */
-static long getLogId(long logKey, long partitionId) { return logKey == FlowNode.getNodeKey(partitionId) ? partitionId : logKey; }
-
-
+  /** Returns the log of the node {@code logKey} that has the stream {@code partitionId}. */
+  static long getLogId(long logKey, long partitionId) {
+    return logKey == FlowNode.getNodeKey(partitionId) ? partitionId : logKey;
+  }
 
   void close() {
     for (FeedReader reader : readers) {
@@ -277,11 +278,11 @@ static long getLogId(long logKey, long partitionId) { return logKey == FlowNode.
     return first;
   }
 
-/** Ranks a barrier above the records that precede it, and below those that follow it. */
-private static long getRevisionRank(FeedEntry entry) { Barrier barrier = entry.getBarrier();
-return barrier == null ? 2 * entry.getHeader().getStreamRevision() + 1 : 2 * barrier.revision(); }
-
-
+  /** Ranks a barrier above the records that precede it, and below those that follow it. */
+  private static long getRevisionRank(FeedEntry entry) {
+    Barrier barrier = entry.getBarrier();
+    return barrier == null ? 2 * entry.getHeader().getStreamRevision() + 1 : 2 * barrier.revision();
+  }
 
   private FeedReader getReader(int inputIndex) {
     return Objects.requireNonNull(readers.get(inputIndex));

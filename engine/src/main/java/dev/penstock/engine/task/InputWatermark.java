@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.operator.Holder;
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
@@ -9,8 +8,8 @@ import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
-import dev.penstock.protocol.Release;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -74,10 +73,10 @@ final class InputWatermark {
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
   private long lastConnectedNanos;
-private long lowWatermarkNanos;
+  private long lowWatermarkNanos;
 
-/** The partition at {@link #lowWatermarkNanos}, or 0 if it is unknown. */
-private long slowestPartitionId;
+  /** The partition at {@link #lowWatermarkNanos}, or 0 if it is unknown. */
+  private long slowestPartitionId;
 
   // The progress of the slowest ingestor, and of the slowest of the others.
   private long slowestIngestorKey;
@@ -219,24 +218,37 @@ private long slowestPartitionId;
 
   /** Notes that {@code next} is its partition's first unprocessed entry, and has to wait. */
   void onWaiting(Origin next) {
-    waitingTimes.put(next.partitionId(), next.ingestTimeNanos()); slowestPartitionId = 0; }
+    waitingTimes.put(next.partitionId(), next.ingestTimeNanos());
+    slowestPartitionId = 0;
+  }
 
   void onFlowsChanged(Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
-    successors.setFlows(flows, predecessors); onLanesChanged();
+    successors.setFlows(flows, predecessors);
+    onLanesChanged();
   }
 
   /** Call it when a lane reaches or passes a barrier. */
-  void onLanesChanged() { isStale = true; slowestPartitionId = 0; }
+  void onLanesChanged() {
+    isStale = true;
+    slowestPartitionId = 0;
+  }
 
-/** Returns the ingest time that every input has reached, after an entry of {@code partitionId}. */
-long getLowWatermarkNanos(long partitionId) {
-if (slowestPartitionId == 0 || slowestPartitionId == partitionId) {
-slowestPartitionId = 0;
-for (Lane lane : lanes) {
-long progressNanos = getProgressNanos(state.getStream(lane.getPartitionId()));
-if (lane.hasInput() && (slowestPartitionId == 0 || progressNanos < lowWatermarkNanos)) {
-slowestPartitionId = lane.getPartitionId(); lowWatermarkNanos = progressNanos; } } }
-return lowWatermarkNanos; }
+  /**
+   * Returns the ingest time that every input has reached, after an entry of {@code partitionId}.
+   */
+  long getLowWatermarkNanos(long partitionId) {
+    if (slowestPartitionId == 0 || slowestPartitionId == partitionId) {
+      slowestPartitionId = 0;
+      for (Lane lane : lanes) {
+        long progressNanos = getProgressNanos(state.getStream(lane.getPartitionId()));
+        if (lane.hasInput() && (slowestPartitionId == 0 || progressNanos < lowWatermarkNanos)) {
+          slowestPartitionId = lane.getPartitionId();
+          lowWatermarkNanos = progressNanos;
+        }
+      }
+    }
+    return lowWatermarkNanos;
+  }
 
   /** Starts to request heartbeats if {@code program} has state that depends on time. */
   void startHeartbeats(Program program) {
@@ -286,15 +298,21 @@ return lowWatermarkNanos; }
     boolean comparesTimes =
         junction != null
             && junction.hasWindow()
-            
             && partitionIds.stream().map(FlowNode::getNodeKey).distinct().count() > 1;
-    clocks.requestReadings(comparesTimes ? Sets.filter(partitionIds, id -> !isJunctionStream(id)) : Set.of()); }
+    clocks.requestReadings(
+        comparesTimes ? Sets.filter(partitionIds, id -> !isJunctionStream(id)) : Set.of());
+  }
 
-/** Such a stream has no clock. Its time is that of the junction's slowest input. */
-private boolean isJunctionStream(long partitionId) { return state.getStream(partitionId).head().revisions() != null; }
+  /** Such a stream has no clock. Its time is that of the junction's slowest input. */
+  private boolean isJunctionStream(long partitionId) {
+    return state.getStream(partitionId).head().revisions() != null;
+  }
 
-private boolean holdsRecords(Junction current) { Holder holder = current.getHolder();
-return holder != null && holder.holdsRecords(new Junction.StateContext(state.getStore(), stateId, 0)); }
+  private boolean holdsRecords(Junction current) {
+    Holder holder = current.getHolder();
+    return holder != null
+        && holder.holdsRecords(new Junction.StateContext(state.getStore(), stateId, 0));
+  }
 
   private boolean awaitsClock(Lane lane) {
     long partitionId = lane.getPartitionId();
@@ -445,7 +463,9 @@ return holder != null && holder.holdsRecords(new Junction.StateContext(state.get
       return;
     }
     for (Lane lane : lanes) {
-      if (isJunctionStream(lane.getPartitionId()) || Objects.equals(recordNumbers.get(lane.getPartitionId()), previous.get(lane.getPartitionId()))) {
+      if (isJunctionStream(lane.getPartitionId())
+          || Objects.equals(
+              recordNumbers.get(lane.getPartitionId()), previous.get(lane.getPartitionId()))) {
         lane.requestHeartbeat();
       }
     }

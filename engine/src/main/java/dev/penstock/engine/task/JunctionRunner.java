@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.operator.Holder;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.Mark;
@@ -15,6 +14,7 @@ import dev.penstock.engine.state.StoreTasks;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.FailedRecords;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
@@ -39,16 +39,22 @@ final class JunctionRunner {
   /** Leaves room for the entry's header, and for the failures that are not staged. */
   private static final long MAX_RESULT_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES - (4 << 20);
 
-/**
- * What a call has produced, ready to append.
- *
- * @param emission has one run unless the junction is a {@link Holder}
- * @param bodies the encoded runs
- */
-record Result(Holder.@Nullable Emission emission, List<EntryBody> bodies, List<StateUpdate> updates) {
-int getRowCount() { return emission == null ? 0 : emission.getRowCount(); }
+  /**
+   * What a call has produced, ready to append.
+   *
+   * @param emission has one run unless the junction is a {@link Holder}
+   * @param bodies the encoded runs
+   */
+  record Result(
+      Holder.@Nullable Emission emission, List<EntryBody> bodies, List<StateUpdate> updates) {
+    int getRowCount() {
+      return emission == null ? 0 : emission.getRowCount();
+    }
 
-List<RecordFailure> getFailures() { return emission == null ? List.of() : emission.failures(); } }
+    List<RecordFailure> getFailures() {
+      return emission == null ? List.of() : emission.failures();
+    }
+  }
 
   /** Calls a method of the junction, on any thread. */
   interface Invocation {
@@ -128,17 +134,27 @@ List<RecordFailure> getFailures() { return emission == null ? List.of() : emissi
     evaluators = context.evaluators();
   }
 
-/** Encodes {@code emission} with the store's changes. The caller must have the store. */
-Result encodeResult(Holder.@Nullable Emission emission) {
-List<StateUpdate> updates = new ArrayList<>(2); byte[] delta = store.drainDelta();
-if (delta.length > 0) { updates.add(new StateUpdate.StoreDelta(delta)); }
-long sizeBytes = delta.length;
-List<EntryBody> bodies = new ArrayList<>(1);
-if (emission != null) {
-for (Junction.Output run : emission.runs()) { bodies.add(EntryBody.encode(run)); sizeBytes += bodies.getLast().getSizeBytes(); }
-if (!emission.failures().isEmpty() && !(emission.failures() instanceof FailedRecords)) { sizeBytes += FailedRecords.estimateSizeBytes(emission.failures()); } }
-checkResultSize(sizeBytes);
-return new Result(emission, bodies, updates); }
+  /** Encodes {@code emission} with the store's changes. The caller must have the store. */
+  Result encodeResult(Holder.@Nullable Emission emission) {
+    List<StateUpdate> updates = new ArrayList<>(2);
+    byte[] delta = store.drainDelta();
+    if (delta.length > 0) {
+      updates.add(new StateUpdate.StoreDelta(delta));
+    }
+    long sizeBytes = delta.length;
+    List<EntryBody> bodies = new ArrayList<>(1);
+    if (emission != null) {
+      for (Junction.Output run : emission.runs()) {
+        bodies.add(EntryBody.encode(run));
+        sizeBytes += bodies.getLast().getSizeBytes();
+      }
+      if (!emission.failures().isEmpty() && !(emission.failures() instanceof FailedRecords)) {
+        sizeBytes += FailedRecords.estimateSizeBytes(emission.failures());
+      }
+    }
+    checkResultSize(sizeBytes);
+    return new Result(emission, bodies, updates);
+  }
 
   /** A log that refuses an entry halts the server, so the call fails while it can be undone. */
   private static void checkResultSize(long sizeBytes) {
@@ -309,7 +325,7 @@ return new Result(emission, bodies, updates); }
           switch (call.division) {
             case NONE -> null;
             case RECORDS -> evaluators.getBatchLimit();
-            
+
             case WINDOWS -> rowCount > 1 ? BatchLimit.DEFAULT : null;
           };
       try {

@@ -1,28 +1,28 @@
 package dev.penstock.engine.task;
 
-import java.util.ArrayList;
-import dev.penstock.slice.Barrier;
-import java.util.Collection;
-import dev.penstock.engine.feed.FeedEntry;
-import dev.penstock.graph.FlowNode;
-import java.util.HashMap;
-import java.util.HashSet;
-import dev.penstock.operator.Junction;
-import java.util.List;
-import dev.penstock.engine.state.LogState;
-import java.util.function.LongPredicate;
-import java.util.Map;
-import java.util.Objects;
 import dev.penstock.core.data.Origin;
-import dev.penstock.engine.program.Program;
-import dev.penstock.engine.program.Programs;
-import dev.penstock.engine.owner.ServingLog;
-import java.util.Set;
-import dev.penstock.slice.SliceItem;
-import dev.penstock.operator.state.StateStore;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.program.Program;
+import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.slice.Barrier;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 
 /** Gives a stateful junction's calls their context, and maintains its store across changes. */
 final class JunctionState {
@@ -49,14 +49,29 @@ final class JunctionState {
 
   /** Returns the contexts of a call for the entry {@code input}. */
   JunctionRunner.ContextFactory createContexts(Program program, Origin input) {
-    return isSnapshot -> new Junction.StateContext(store, program.getNode().stateId(),
-        state.getStream(log.getLogId()).barrierRevision(), watermark.getOldestPendingNanos(input),
-        createEndTest(isSnapshot), watermark.getInputPartitionIds(), watermark.getOtherIngestorsNanos(input), log.getLogId());
+    return isSnapshot ->
+        new Junction.StateContext(
+            store,
+            program.getNode().stateId(),
+            state.getStream(log.getLogId()).barrierRevision(),
+            watermark.getOldestPendingNanos(input),
+            createEndTest(isSnapshot),
+            watermark.getInputPartitionIds(),
+            watermark.getOtherIngestorsNanos(input),
+            log.getLogId());
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
   Junction.StateContext createContext(Program program, long streamRevision) {
-    return new Junction.StateContext(store, program.getNode().stateId(), streamRevision, 0, createEndTest(true), watermark.listInputPartitionIds(), Long.MAX_VALUE, log.getLogId());
+    return new Junction.StateContext(
+        store,
+        program.getNode().stateId(),
+        streamRevision,
+        0,
+        createEndTest(true),
+        watermark.listInputPartitionIds(),
+        Long.MAX_VALUE,
+        log.getLogId());
   }
 
   /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */
@@ -64,15 +79,23 @@ final class JunctionState {
     Origin origin = barrier.getHeader().origin();
     long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
     StreamState own = state.getStream(origin.partitionId());
-    Objects.requireNonNull(program.getJunction()).finalizeExpiry(
-        new Junction.StateContext(store, program.getNode().stateId(), 0), own.openRevision(), origin.ingestTimeNanos());
+    Objects.requireNonNull(program.getJunction())
+        .finalizeExpiry(
+            new Junction.StateContext(store, program.getNode().stateId(), 0),
+            own.openRevision(),
+            origin.ingestTimeNanos());
     List<StateUpdate> updates = drainUpdates();
     for (StreamState stream : state.getStreams()) {
       if (stream.partitionId() == own.partitionId()) {
-        updates.add(own.withRequiredRevision(Math.max(own.requiredRevision(), revision))
-            .withLogic(change.signature() == null ? null : BarrierAlignment.resolveLogic(own, program, own.openRevision())));
+        updates.add(
+            own.withRequiredRevision(Math.max(own.requiredRevision(), revision))
+                .withLogic(
+                    change.signature() == null
+                        ? null
+                        : BarrierAlignment.resolveLogic(own, program, own.openRevision())));
       } else if (change.ingestorKeysInScope().contains(FlowNode.getNodeKey(stream.partitionId()))
-          && stream.openRevision() > 0 && Math.max(stream.openRevision(), stream.requiredRevision()) < revision) {
+          && stream.openRevision() > 0
+          && Math.max(stream.openRevision(), stream.requiredRevision()) < revision) {
         updates.add(stream.withRequiredRevision(revision));
       }
     }
@@ -82,7 +105,8 @@ final class JunctionState {
   /** Returns the changes that the event loop has made to the store. */
   List<StateUpdate> drainUpdates() {
     byte[] delta = store.drainDelta();
-    return new ArrayList<>(delta.length == 0 ? List.of() : List.of(new StateUpdate.StoreDelta(delta)));
+    return new ArrayList<>(
+        delta.length == 0 ? List.of() : List.of(new StateUpdate.StoreDelta(delta)));
   }
 
   /** Appends {@link #drainUpdates}. */
@@ -94,28 +118,37 @@ final class JunctionState {
     }
   }
 
-  long getEarliestDueNanos() { return store.getEarliestDueNanos(); }
+  long getEarliestDueNanos() {
+    return store.getEarliestDueNanos();
+  }
 
-void setFlows(Collection<SliceItem.Flow> newFlows) {
+  void setFlows(Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
     dropUnusedTables();
   }
 
   /** Drops the state of steps that no unretired segment has, unless it may hold older rows. */
   void dropUnusedTables() {
-    if (isClosed || state.getStream(log.getLogId()).holdsOlderRows() || state.getStoreTasks().waitIfLent(onProgramReady)) { return; }
+    if (isClosed
+        || state.getStream(log.getLogId()).holdsOlderRows()
+        || state.getStoreTasks().waitIfLent(onProgramReady)) {
+      return;
+    }
     Set<String> tableNames = new TreeSet<>();
     Map<Long, Long> latestRevisions = new HashMap<>();
     for (SliceItem.Flow flow : flows) {
       for (SliceItem.Segment segment : flow.segments()) {
         Program program = programs.find(segment.signature(), onProgramReady);
-        if (program == null || program.getJunction() == null || segment.omittedRevision() != 0) { return; }
+        if (program == null || program.getJunction() == null || segment.omittedRevision() != 0) {
+          return;
+        }
         tableNames.addAll(program.getJunction().getStateTableNames(program.getNode().stateId()));
         latestRevisions.put(flow.ingestorKey(), segment.openRevision());
       }
     }
     for (StreamState stream : state.getStreams()) {
-      if (stream.openRevision() > latestRevisions.getOrDefault(FlowNode.getNodeKey(stream.partitionId()), 0L)) {
+      if (stream.openRevision()
+          > latestRevisions.getOrDefault(FlowNode.getNodeKey(stream.partitionId()), 0L)) {
         // The log is ahead of the slice, so it may hold tables of a segment that is unknown here.
         return;
       }
@@ -124,13 +157,19 @@ void setFlows(Collection<SliceItem.Flow> newFlows) {
     appendUpdates();
   }
 
-  void close() { isClosed = true; }
+  void close() {
+    isClosed = true;
+  }
 
   private LongPredicate createEndTest(boolean isSnapshot) {
-    if (!isSnapshot) { return partitionId -> state.getStream(partitionId).openRevision() == 0; }
+    if (!isSnapshot) {
+      return partitionId -> state.getStream(partitionId).openRevision() == 0;
+    }
     Set<Long> connectedIds = new HashSet<>();
     for (StreamState stream : state.getStreams()) {
-      if (stream.openRevision() > 0) { connectedIds.add(stream.partitionId()); }
+      if (stream.openRevision() > 0) {
+        connectedIds.add(stream.partitionId());
+      }
     }
     return partitionId -> !connectedIds.contains(partitionId);
   }

@@ -1,27 +1,27 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.slice.StreamBarrier;
-import java.util.Collection;
-import dev.penstock.engine.task.JunctionRunner.Division;
-import dev.penstock.graph.FlowNode;
-import java.util.HashMap;
-import dev.penstock.operator.Holder;
-import dev.penstock.operator.Junction;
-import java.util.List;
-import dev.penstock.engine.state.LogState;
-import java.util.Map;
 import dev.penstock.engine.entry.Mark;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
+import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.execution.StepFailedException;
+import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
-import dev.penstock.engine.execution.Scheduler;
-import dev.penstock.engine.owner.ServingLog;
-import dev.penstock.slice.SliceItem;
-import dev.penstock.engine.execution.StepFailedException;
-import java.util.stream.Stream;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.task.JunctionRunner.Division;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.StreamChange;
+import dev.penstock.operator.Holder;
+import dev.penstock.operator.Junction;
+import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.StreamBarrier;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends what no input entry causes to the stream of a junction with a window or a sort: its
@@ -63,7 +63,13 @@ final class JunctionStream implements Scheduler.Pollable {
   private boolean isWoken;
   private boolean isClosed;
 
-  JunctionStream(TaskContext context, ServingLog log, Scheduler.Share share, JunctionServices services, Collection<Lane> lanes, Runnable wakeLanes) {
+  JunctionStream(
+      TaskContext context,
+      ServingLog log,
+      Scheduler.Share share,
+      JunctionServices services,
+      Collection<Lane> lanes,
+      Runnable wakeLanes) {
     this.log = log;
     this.share = share;
     this.services = services;
@@ -71,7 +77,11 @@ final class JunctionStream implements Scheduler.Pollable {
     programs = context.programs();
     state = log.getWriter().getState();
     alignment = new StreamAlignment(context.loop(), log, lanes);
-    wakeTask = () -> { wake(); wakeLanes.run(); };
+    wakeTask =
+        () -> {
+          wake();
+          wakeLanes.run();
+        };
   }
 
   void wake() {
@@ -103,27 +113,36 @@ final class JunctionStream implements Scheduler.Pollable {
   }
 
   @Override
-  public boolean isNew(long nowNanos) { return false; }
+  public boolean isNew(long nowNanos) {
+    return false;
+  }
 
   void setFlows(Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
     forcedSegmentsByInputKey.clear();
     for (SliceItem.Flow flow : flows) {
-      List<SliceItem.Segment> forced = flow.segments().stream().filter(StreamAlignment::isForced).toList();
-      if (!forced.isEmpty()) { forcedSegmentsByInputKey.put(flow.ingestorKey(), forced); }
+      List<SliceItem.Segment> forced =
+          flow.segments().stream().filter(StreamAlignment::isForced).toList();
+      if (!forced.isEmpty()) {
+        forcedSegmentsByInputKey.put(flow.ingestorKey(), forced);
+      }
     }
     error = null;
     wake();
   }
 
-  /** Returns whether the partition may pass its barrier. Otherwise the lanes are woken once it may. */
+  /**
+   * Returns whether the partition may pass its barrier. Otherwise the lanes are woken once it may.
+   */
   boolean admitsBarrier(StreamAlignment.Arrival arrival) {
     if (arrival.getRevision() <= getRevision()) {
       recordInputChange(List.of(arrival));
       services.state().appendUpdates();
       return true;
     }
-    if (alignment.addArrival(arrival)) { wake(); }
+    if (alignment.addArrival(arrival)) {
+      wake();
+    }
     return false;
   }
 
@@ -139,15 +158,26 @@ final class JunctionStream implements Scheduler.Pollable {
    * That is the current one if the stream has passed a forced barrier without the partition.
    */
   @Nullable Program selectProgram(Program own, long partitionId) {
-    List<SliceItem.Segment> forced = forcedSegmentsByInputKey.isEmpty() ? null : forcedSegmentsByInputKey.get(FlowNode.getNodeKey(partitionId));
-    if (forced == null) { return own; }
+    List<SliceItem.Segment> forced =
+        forcedSegmentsByInputKey.isEmpty()
+            ? null
+            : forcedSegmentsByInputKey.get(FlowNode.getNodeKey(partitionId));
+    if (forced == null) {
+      return own;
+    }
     long passedRevision = state.getStream(partitionId).barrierRevision();
-    boolean isLate = forced.stream().anyMatch(segment -> passedRevision < segment.closeRevision() && segment.closeRevision() <= getRevision());
+    boolean isLate =
+        forced.stream()
+            .anyMatch(segment ->
+                passedRevision < segment.closeRevision()
+                    && segment.closeRevision() <= getRevision());
     String signature = isLate ? findCurrentSignature() : null;
     return signature == null ? own : programs.find(signature, wakeTask);
   }
 
-  boolean hasWaitingPartition() { return alignment.hasWaitingPartition(); }
+  boolean hasWaitingPartition() {
+    return alignment.hasWaitingPartition();
+  }
 
   /** Takes note that {@code revision} is active on an input, and so are its earlier barriers. */
   void onInputActive(long partitionId, long revision) {
@@ -155,18 +185,30 @@ final class JunctionStream implements Scheduler.Pollable {
     publishActiveRevision();
   }
 
-  @Nullable String getError() { return error != null ? error : alignment.getError(); }
+  @Nullable String getError() {
+    return error != null ? error : alignment.getError();
+  }
 
-  void close() { isClosed = true; }
+  void close() {
+    isClosed = true;
+  }
 
-  private long getRevision() { return services.results().getOwnStream().barrierRevision(); }
+  private long getRevision() {
+    return services.results().getOwnStream().barrierRevision();
+  }
 
   private void advanceToBarrier(StreamBarrier due) {
     long revision = due.barrier().revision();
     List<StreamAlignment.Arrival> arrivals = alignment.listArrivals(revision);
-    Program previous = arrivals.stream().flatMap(arrival -> Stream.ofNullable(arrival.program())).findFirst().orElse(null);
+    Program previous =
+        arrivals.stream()
+            .flatMap(arrival -> Stream.ofNullable(arrival.program()))
+            .findFirst()
+            .orElse(null);
     String signature = previous == null ? findCurrentSignature() : null;
-    if (signature != null && (previous = programs.find(signature, wakeTask)) == null) { return; }
+    if (signature != null && (previous = programs.find(signature, wakeTask)) == null) {
+      return;
+    }
     state.getStoreTasks().finishAll();
     Holder holder = previous == null || getRevision() == 0 ? null : previous.getHolder();
     long oldestHeldRevision = revision;
@@ -176,16 +218,29 @@ final class JunctionStream implements Scheduler.Pollable {
         emitRows(previous, holder::drain, () -> drainedRevision = revision);
         return;
       }
-      holder.passBarrier(services.state().createContext(previous, getRevision()), revision, due.release() != StreamChange.Release.KEEP);
+      holder.passBarrier(
+          services.state().createContext(previous, getRevision()),
+          revision,
+          due.release() != StreamChange.Release.KEEP);
       if (due.release() != StreamChange.Release.DRAIN) {
-        oldestHeldRevision = holder.getOldestHeldRevision(services.state().createContext(previous, revision));
+        oldestHeldRevision =
+            holder.getOldestHeldRevision(services.state().createContext(previous, revision));
       }
     }
     recordInputChange(arrivals);
-    services.results().appendOwnBarrier(due.barrier(), oldestHeldRevision, services.watermark().getLowWatermarkNanos(0),
-        arrivals.stream().anyMatch(StreamAlignment.Arrival::followsRecords), services.state().drainUpdates());
-    arrivals.stream().filter(StreamAlignment.Arrival::changesFlow)
-        .forEach(arrival -> flowRevisionsByInputKey.put(FlowNode.getNodeKey(arrival.header().origin().partitionId()), revision));
+    services
+        .results()
+        .appendOwnBarrier(
+            due.barrier(),
+            oldestHeldRevision,
+            services.watermark().getLowWatermarkNanos(0),
+            arrivals.stream().anyMatch(StreamAlignment.Arrival::followsRecords),
+            services.state().drainUpdates());
+    arrivals.stream()
+        .filter(StreamAlignment.Arrival::changesFlow)
+        .forEach(arrival ->
+            flowRevisionsByInputKey.put(
+                FlowNode.getNodeKey(arrival.header().origin().partitionId()), revision));
     alignment.removeArrivals(revision);
     inactiveBarriers.put(revision, due.inputKeys());
     publishActiveRevision();
@@ -204,14 +259,20 @@ final class JunctionStream implements Scheduler.Pollable {
 
   private void recordInputChange(List<StreamAlignment.Arrival> arrivals) {
     if (arrivals.stream().anyMatch(StreamAlignment.Arrival::mayMoveKeys)) {
-      long timeNanos = arrivals.stream().mapToLong(arrival -> arrival.header().origin().ingestTimeNanos()).max().orElseThrow();
+      long timeNanos =
+          arrivals.stream()
+              .mapToLong(arrival -> arrival.header().origin().ingestTimeNanos())
+              .max()
+              .orElseThrow();
       Holder.recordInputChange(state.getStore(), arrivals.getFirst().getRevision(), timeNanos);
     }
   }
 
   private void sweepOldParts() {
     long revision = getRevision();
-    if (sweptRevision == revision) { return; }
+    if (sweptRevision == revision) {
+      return;
+    }
     if (!services.results().getOwnStream().holdsOlderRows()) {
       sweptRevision = revision;
       services.state().dropUnusedTables();
@@ -230,36 +291,61 @@ final class JunctionStream implements Scheduler.Pollable {
     Holder.@Nullable Emission emitRows(Junction.StateContext state, long nowNanos, int maxRowCount);
   }
 
-  /** Appends one step of {@code source}, or runs {@code onEmpty}. The stream is then polled again. */
+  /**
+   * Appends one step of {@code source}, or runs {@code onEmpty}. The stream is then polled again.
+   */
   private void emitRows(Program program, RowSource source, Runnable onEmpty) {
-    if (!services.capacity().admitsRows(log.getLogId()) || !share.getWriteWindow().tryAdmit(wakeTask)) { return; }
-    long nowNanos = state.getStreams().stream().mapToLong(stream -> stream.head().ingestTimeNanos()).max().orElseThrow();
-    var _ = services.runner().runSweep(
-        new JunctionRunner.Call(log.getLogId(), Mark.START, MAX_STEP_ROW_COUNT, Division.WINDOWS,
-            _ -> services.state().createContext(program, getRevision()),
-            (context, rowCount) -> source.emitRows(context, nowNanos, rowCount),
-            result -> {
-              services.results().appendToOwnStream(0, result, 0, false);
-              services.requestDueTime();
-              if (result.emission() == null) { onEmpty.run(); }
-              wake();
-            }),
-        wakeTask);
+    if (!services.capacity().admitsRows(log.getLogId())
+        || !share.getWriteWindow().tryAdmit(wakeTask)) {
+      return;
+    }
+    long nowNanos =
+        state.getStreams().stream()
+            .mapToLong(stream -> stream.head().ingestTimeNanos())
+            .max()
+            .orElseThrow();
+    var _ =
+        services
+            .runner()
+            .runSweep(
+                new JunctionRunner.Call(
+                    log.getLogId(),
+                    Mark.START,
+                    MAX_STEP_ROW_COUNT,
+                    Division.WINDOWS,
+                    _ -> services.state().createContext(program, getRevision()),
+                    (context, rowCount) -> source.emitRows(context, nowNanos, rowCount),
+                    result -> {
+                      services.results().appendToOwnStream(0, result, 0, false);
+                      services.requestDueTime();
+                      if (result.emission() == null) {
+                        onEmpty.run();
+                      }
+                      wake();
+                    }),
+                wakeTask);
   }
 
   /** Returns the junction's version at the stream's revision, or null if the slice has none. */
-private @Nullable String findCurrentSignature() {
-long revision = getRevision();
-for (SliceItem.Flow flow : flows) {
-for (SliceItem.Segment segment : flow.segments()) {
-if (segment.openRevision() >= flowRevisionsByInputKey.getOrDefault(flow.ingestorKey(), 0L)
- && segment.openRevision() <= revision && (!segment.closed() || revision < segment.closeRevision())) { return segment.signature(); } } }
-return null; }
+  private @Nullable String findCurrentSignature() {
+    long revision = getRevision();
+    for (SliceItem.Flow flow : flows) {
+      for (SliceItem.Segment segment : flow.segments()) {
+        if (segment.openRevision() >= flowRevisionsByInputKey.getOrDefault(flow.ingestorKey(), 0L)
+            && segment.openRevision() <= revision
+            && (!segment.closed() || revision < segment.closeRevision())) {
+          return segment.signature();
+        }
+      }
+    }
+    return null;
+  }
 
-private void publishActiveRevision() {
+  private void publishActiveRevision() {
     for (Map.Entry<Long, List<Long>> barrier : inactiveBarriers.descendingMap().entrySet()) {
       long revision = barrier.getKey();
-      if (barrier.getValue().stream().anyMatch(key -> activeRevisionsByInputKey.getOrDefault(key, 0L) >= revision)) {
+      if (barrier.getValue().stream()
+          .anyMatch(key -> activeRevisionsByInputKey.getOrDefault(key, 0L) >= revision)) {
         log.publishActiveRevision(log.getLogId(), revision);
         inactiveBarriers.headMap(revision, true).clear();
         return;

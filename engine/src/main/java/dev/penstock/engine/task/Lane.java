@@ -1,27 +1,27 @@
 package dev.penstock.engine.task;
 
-import java.util.ArrayList;
-import dev.penstock.slice.Barrier;
 import dev.penstock.engine.api.Inspector;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
-import dev.penstock.engine.link.RemoteCursor;
-import dev.penstock.slice.Report;
 import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.link.SendLease;
-import java.util.Set;
-import dev.penstock.slice.SliceItem;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import dev.penstock.engine.task.SegmentReader.State;
+import dev.penstock.slice.Barrier;
+import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's progress on one partition towards one destination. It starts a {@link SegmentReader}
  * for each of the flow's segments with that destination, keeps those that overlap in stream order,
- * and finishes them oldest first. All of that is derived from the logs and the slice, so a successor
- * resumes at any point.
+ * and finishes them oldest first. All of that is derived from the logs and the slice, so a
+ * successor resumes at any point.
  */
 final class Lane implements Scheduler.Pollable {
   private static final long GAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -59,11 +59,27 @@ final class Lane implements Scheduler.Pollable {
   private boolean isHeartbeatDeferred;
   private boolean isClosed;
 
-  Lane(TaskContext server, SliceItem.Task task, long partitionId, @Nullable String destination, TaskOutput output, Scheduler.Share share) {
+  Lane(
+      TaskContext server,
+      SliceItem.Task task,
+      long partitionId,
+      @Nullable String destination,
+      TaskOutput output,
+      Scheduler.Share share) {
     this.server = server;
     Runnable wake = this::wake;
     SinkSharing sharing = new SinkSharing(server, task, partitionId, destination, wake);
-    context = new LaneContext(server, task, partitionId, destination, output, share, new CompletionQueue(), sharing, wake);
+    context =
+        new LaneContext(
+            server,
+            task,
+            partitionId,
+            destination,
+            output,
+            share,
+            new CompletionQueue(),
+            sharing,
+            wake);
     segments = new FlowSegments(List.of(), destination);
     createdNanos = server.loop().getMonotonicNanos();
     partitionLanes = server.congestion().addLane(partitionId, this);
@@ -115,33 +131,53 @@ final class Lane implements Scheduler.Pollable {
     if (!isClosed) {
       context.sharing().runSender(context.completions(), isPaused || context.output().isPaused());
       advanceReaders();
-      if (context.sharing().findSender() != null) { reportSharedProgress(); }
+      if (context.sharing().findSender() != null) {
+        reportSharedProgress();
+      }
     }
     isScheduled = isWoken;
-    if (!isScheduled) { partitionLanes.addReadyLanes(-1); }
+    if (!isScheduled) {
+      partitionLanes.addReadyLanes(-1);
+    }
     return isScheduled;
   }
 
   /** A new lane has a live lane's priority, because a failover lasts until it has caught up. */
   @Override
-  public boolean isNew(long nowNanos) { return nowNanos - createdNanos < NEW_LANE_NANOS; }
+  public boolean isNew(long nowNanos) {
+    return nowNanos - createdNanos < NEW_LANE_NANOS;
+  }
 
   /** Thread-safe. */
-  String getNodeId() { return context.task().nodeId(); }
+  String getNodeId() {
+    return context.task().nodeId();
+  }
 
-  long getPartitionId() { return context.partitionId(); }
+  long getPartitionId() {
+    return context.partitionId();
+  }
 
-  FlowSegments getSegments() { return segments; }
+  FlowSegments getSegments() {
+    return segments;
+  }
 
-  long getForcedRevision() { return forcedRevision; }
+  long getForcedRevision() {
+    return forcedRevision;
+  }
 
-  long getActiveRevision() { return activeRevision; }
+  long getActiveRevision() {
+    return activeRevision;
+  }
 
-  boolean isPaused() { return isPaused; }
+  boolean isPaused() {
+    return isPaused;
+  }
 
   /** Returns whether the lane has a segment to finish, so that further records may follow. */
   boolean hasInput() {
-    return !readers.isEmpty() || (!segments.all().isEmpty() && segments.all().getLast().openRevision() > lastOpenRevision);
+    return !readers.isEmpty()
+        || (!segments.all().isEmpty()
+            && segments.all().getLast().openRevision() > lastOpenRevision);
   }
 
   boolean isInSegment(long openRevision) {
@@ -154,21 +190,28 @@ final class Lane implements Scheduler.Pollable {
     return segments.all().stream().filter(known -> known.openRevision() >= firstRevision).toList();
   }
 
-  boolean hasReaders() { return !readers.isEmpty() && readers.getFirst().getState() == State.READING; }
+  boolean hasReaders() {
+    return !readers.isEmpty() && readers.getFirst().getState() == State.READING;
+  }
 
   /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
   void requestHeartbeat() {
     isHeartbeatDeferred = !hasReaders() || !readers.getFirst().getInputs().isCaughtUp();
-    if (!isHeartbeatDeferred) { readers.getFirst().getInputs().requestHeartbeat(); }
+    if (!isHeartbeatDeferred) {
+      readers.getFirst().getInputs().requestHeartbeat();
+    }
   }
 
   /** Asks the partition to leave {@code intervalNanos} between its next entries. */
   void requestPacing(long intervalNanos) {
-    if (hasReaders()) { readers.getFirst().getInputs().requestPacing(intervalNanos); }
+    if (hasReaders()) {
+      readers.getFirst().getInputs().requestPacing(intervalNanos);
+    }
   }
 
   void collectReports(List<Report> reports) {
-    segments.streamOwnRevisions()
+    segments
+        .streamOwnRevisions()
         .map(revision -> Math.min(revision, finishedRevision))
         .filter(revision -> revision >= segments.all().getFirst().openRevision())
         .distinct()
@@ -189,18 +232,27 @@ final class Lane implements Scheduler.Pollable {
     }
     for (SegmentReader reader : readers) {
       String error = reader.getError();
-      if (error != null) { return error; }
+      if (error != null) {
+        return error;
+      }
     }
     return context.sharing().getError();
   }
 
   Inspector.LaneProgress getProgress() {
-    long readNumber = readers.stream()
-        .filter(reader -> reader.getState() != State.EXHAUSTED)
-        .mapToLong(reader -> reader.getState() == State.READING ? getNextRecordNumber(reader) : Long.MAX_VALUE)
-        .max().orElse(Long.MAX_VALUE);
-    return new Inspector.LaneProgress(context.createKey(lastOpenRevision), context.destination(),
-        Math.max(readNumber, context.output().getProcessedMark(getPartitionId()).nextRecordNumber()), 0);
+    long readNumber =
+        readers.stream()
+            .filter(reader -> reader.getState() != State.EXHAUSTED)
+            .mapToLong(reader ->
+                reader.getState() == State.READING ? getNextRecordNumber(reader) : Long.MAX_VALUE)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return new Inspector.LaneProgress(
+        context.createKey(lastOpenRevision),
+        context.destination(),
+        Math.max(
+            readNumber, context.output().getProcessedMark(getPartitionId()).nextRecordNumber()),
+        0);
   }
 
   void close() {
@@ -213,7 +265,8 @@ final class Lane implements Scheduler.Pollable {
   /** Starts the slice's segments that have opened by {@code barrierRevision}. */
   void startSliceSegments(long barrierRevision) {
     SliceItem.Segment next;
-    while ((next = segments.findNextSegment(lastOpenRevision)) != null && next.openRevision() <= barrierRevision) {
+    while ((next = segments.findNextSegment(lastOpenRevision)) != null
+        && next.openRevision() <= barrierRevision) {
       startReader(next.openRevision(), next.signature());
     }
   }
@@ -221,7 +274,10 @@ final class Lane implements Scheduler.Pollable {
   /** Starts the segment that a barrier opens. Returns null if it has started, or must not start. */
   @Nullable SegmentReader startBarrierSegment(long revision, Barrier.FlowChange change) {
     String signature = change.signature();
-    if (signature == null || revision <= lastOpenRevision || segments.isOmitted(revision) || segments.isRetiredSuccessor(revision)) {
+    if (signature == null
+        || revision <= lastOpenRevision
+        || segments.isOmitted(revision)
+        || segments.isRetiredSuccessor(revision)) {
       return null;
     }
     // A redirect or a reprocess replaces, in the slice, the version that the barrier names.
@@ -233,25 +289,41 @@ final class Lane implements Scheduler.Pollable {
   boolean isNext(SegmentReader reader) {
     for (int i = 0; i < readers.size(); i++) {
       SegmentReader other = readers.get(i);
-      if (other.getOpenRevision() > reader.getOpenRevision() && mayOvertake(other)) { break; }
-      if (other.getPendingRank() < reader.getPendingRank()) { return false; }
+      if (other.getOpenRevision() > reader.getOpenRevision() && mayOvertake(other)) {
+        break;
+      }
+      if (other.getPendingRank() < reader.getPendingRank()) {
+        return false;
+      }
     }
     return true;
   }
 
-  boolean hasOlderReader(SegmentReader reader) { return !readers.getFirst().equals(reader); }
-
-  /** Returns whether the slice has the end of the segment of {@code reader}, and all later readers. */
-  boolean isClosedInSlice(SegmentReader reader) {
-    SliceItem.Segment known = segments.findSegment(reader.getOpenRevision());
-    return known != null && known.closed() && segments.findSegment(readers.getLast().getOpenRevision()) != null;
+  boolean hasOlderReader(SegmentReader reader) {
+    return !readers.getFirst().equals(reader);
   }
 
-  /** Returns whether an earlier generation can have delivered the segment of {@code openRevision}. */
-boolean isInheritedDelivery(long openRevision) { return context.destination() != null && openRevision <= inheritedRevision; }
+  /**
+   * Returns whether the slice has the end of the segment of {@code reader}, and all later readers.
+   */
+  boolean isClosedInSlice(SegmentReader reader) {
+    SliceItem.Segment known = segments.findSegment(reader.getOpenRevision());
+    return known != null
+        && known.closed()
+        && segments.findSegment(readers.getLast().getOpenRevision()) != null;
+  }
 
-void wakeOtherReaders() {
-    if (readers.size() > 1) { wake(); }
+  /**
+   * Returns whether an earlier generation can have delivered the segment of {@code openRevision}.
+   */
+  boolean isInheritedDelivery(long openRevision) {
+    return context.destination() != null && openRevision <= inheritedRevision;
+  }
+
+  void wakeOtherReaders() {
+    if (readers.size() > 1) {
+      wake();
+    }
   }
 
   void observeActiveRevision(long revision) {
@@ -264,7 +336,9 @@ void wakeOtherReaders() {
 
   /** Takes note that a reader has no next entry, which a log has released if {@code hasGap}. */
   void onInputMissing(boolean hasGap) {
-    if (isHeartbeatDeferred) { requestHeartbeat(); }
+    if (isHeartbeatDeferred) {
+      requestHeartbeat();
+    }
     if (hasGap) {
       restart();
       server.loop().schedule(GAP_RETRY_NANOS, context.wake());
@@ -282,11 +356,15 @@ void wakeOtherReaders() {
   private void advanceReaders() {
     reportFinishedSegments();
     SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
-    if (next != null) { startReader(next.openRevision(), next.signature()); }
+    if (next != null) {
+      startReader(next.openRevision(), next.signature());
+    }
     try {
       // A reader can start others, which wait for the next poll, or restart the lane.
       int readerCount = readers.size();
-      for (int i = 0; i < readerCount && !readers.isEmpty(); i++) { readers.get(i).advance(); }
+      for (int i = 0; i < readerCount && !readers.isEmpty(); i++) {
+        readers.get(i).advance();
+      }
     } catch (TaskOutput.RewindException _) {
       rewind();
     }
@@ -320,7 +398,9 @@ void wakeOtherReaders() {
     context.sharing().reportProgress(getPassedRevision(), nextNumber);
   }
 
-  /** Returns the revision by which only segments have opened that the lane has read to their end. */
+  /**
+   * Returns the revision by which only segments have opened that the lane has read to their end.
+   */
   private long getPassedRevision() {
     return readers.isEmpty() ? lastOpenRevision : readers.getFirst().getOpenRevision() - 1;
   }

@@ -1,11 +1,11 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.slice.CursorKey;
+import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.FeedBudget;
 import dev.penstock.graph.FlowNode;
-import org.jspecify.annotations.Nullable;
-import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the segments of one lane share.
@@ -13,12 +13,22 @@ import dev.penstock.slice.SliceItem;
  * @param destination null unless the task is an emitter
  * @param wake schedules the lane
  */
-record LaneContext(TaskContext server, SliceItem.Task task, long partitionId, @Nullable String destination, TaskOutput output, Scheduler.Share share, CompletionQueue completions, SinkSharing sharing, Runnable wake) {
+record LaneContext(
+    TaskContext server,
+    SliceItem.Task task,
+    long partitionId,
+    @Nullable String destination,
+    TaskOutput output,
+    Scheduler.Share share,
+    CompletionQueue completions,
+    SinkSharing sharing,
+    Runnable wake) {
   CursorKey createKey(long openRevision) {
     return new CursorKey(FlowNode.getNodeKey(task.taskId()), partitionId, openRevision);
   }
 
   InputMerger createMerger() {
-    return new InputMerger(server, new FeedBudget.Borrower(task.taskId(), destination), partitionId, wake);
+    return new InputMerger(
+        server, new FeedBudget.Borrower(task.taskId(), destination), partitionId, wake);
   }
 }

@@ -1,12 +1,14 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.runtime.EventLoop;
 import dev.penstock.engine.link.FailureOutbox;
-import org.jspecify.annotations.Nullable;
 import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Tells whether a task's log has space, and wakes the task periodically while it lacks a resource. */
+/**
+ * Tells whether a task's log has space, and wakes the task periodically while it lacks a resource.
+ */
 final class LogCapacity {
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -36,11 +38,14 @@ final class LogCapacity {
   boolean admitsRows(long partitionId) {
     if (log.isLogFull() && !log.mayUseDiskReserve(partitionId)) {
       scheduleRetry(FULL_RETRY_NANOS);
-      if (log.getWriter().getLog().isOutOfSpace()) { reportShortage(DISK_SHORTAGE); }
+      if (log.getWriter().getLog().isOutOfSpace()) {
+        reportShortage(DISK_SHORTAGE);
+      }
       return false;
     }
     // The backlog can belong to a segment that waits for the rows which are still held.
-    if (log.isBacklogFull(partitionId) && !log.getWriter().getState().getStream(partitionId).holdsOlderRows()) {
+    if (log.isBacklogFull(partitionId)
+        && !log.getWriter().getState().getStream(partitionId).holdsOlderRows()) {
       scheduleRetry(RETRY_NANOS);
       return false;
     }
@@ -55,13 +60,20 @@ final class LogCapacity {
   }
 
   @Nullable String getError() {
-    return shortage != null && loop.getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS ? shortage : failures.getError();
+    return shortage != null && loop.getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS
+        ? shortage
+        : failures.getError();
   }
 
   private void scheduleRetry(long delayNanos) {
     if (!isRetryScheduled) {
       isRetryScheduled = true;
-      loop.schedule(delayNanos, () -> { isRetryScheduled = false; wakeTask.run(); });
+      loop.schedule(
+          delayNanos,
+          () -> {
+            isRetryScheduled = false;
+            wakeTask.run();
+          });
     }
   }
 }

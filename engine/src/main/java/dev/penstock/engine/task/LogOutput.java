@@ -1,30 +1,30 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.slice.StreamBarrier;
-import dev.penstock.slice.Barrier;
-import java.util.Collection;
-import dev.penstock.engine.task.JunctionRunner.Division;
-import dev.penstock.engine.link.FailureOutbox;
-import dev.penstock.engine.feed.FeedEntry;
-import dev.penstock.operator.Holder;
-import dev.penstock.operator.Junction;
-import java.util.List;
-import dev.penstock.engine.state.LogState;
-import dev.penstock.engine.owner.LogWriter;
-import dev.penstock.engine.entry.Mark;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.penstock.core.data.Origin;
-import dev.penstock.engine.program.Program;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.execution.Scheduler;
-import dev.penstock.engine.owner.ServingLog;
-import dev.penstock.slice.SliceItem;
-import java.util.stream.Stream;
-import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.execution.WriteWindow;
+import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.link.FailureOutbox;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.program.Program;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.task.JunctionRunner.Division;
+import dev.penstock.operator.Holder;
+import dev.penstock.operator.Junction;
+import dev.penstock.slice.Barrier;
+import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.StreamBarrier;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The task of a stateful junction or a replicated relay. A junction with a window or a sort appends
@@ -51,7 +51,13 @@ final class LogOutput implements TaskOutput {
   private final JunctionStream ownStream;
   private final Runnable wakeLanes;
 
-  LogOutput(TaskContext context, ServingLog log, Counters counters, Runnable wakeLanes, Collection<Lane> lanes, Scheduler.Share share) {
+  LogOutput(
+      TaskContext context,
+      ServingLog log,
+      Counters counters,
+      Runnable wakeLanes,
+      Collection<Lane> lanes,
+      Scheduler.Share share) {
     this.context = context;
     this.log = log;
     this.wakeLanes = wakeLanes;
@@ -62,7 +68,9 @@ final class LogOutput implements TaskOutput {
     capacity = new LogCapacity(context.loop(), log, failures, this::wakeTask);
     results = new ResultWriter(log, counters, usage, failures);
     skippedSteps = new SkippedSteps(context.loop(), writer);
-    runner = new JunctionRunner(context, share.getAccount(), usage, state.getStoreTasks(), state.getStore(), wakeLanes);
+    runner =
+        new JunctionRunner(
+            context, share.getAccount(), usage, state.getStoreTasks(), state.getStore(), wakeLanes);
     watermark = new InputWatermark(context.links(), state, log.getStateAccount(), lanes);
     junctionState = new JunctionState(context, log, watermark);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity);
@@ -74,14 +82,19 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
-  public boolean isLog() { return true; }
+  public boolean isLog() {
+    return true;
+  }
 
   @Override
-  public boolean usesWriteWindow() { return true; }
+  public boolean usesWriteWindow() {
+    return true;
+  }
 
   @Override
   public boolean admitsSegment(Program program, long partitionId, long openRevision) {
-    return program.getJunction() == null || alignment.admitsSegment(program, partitionId, openRevision);
+    return program.getJunction() == null
+        || alignment.admitsSegment(program, partitionId, openRevision);
   }
 
   @Override
@@ -92,7 +105,8 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean hasClosedSegment(long partitionId, long openRevision) {
     StreamState stream = state.getStream(partitionId);
-    long laterRevision = stream.openRevision() == 0 ? stream.barrierRevision() : stream.openRevision();
+    long laterRevision =
+        stream.openRevision() == 0 ? stream.barrierRevision() : stream.openRevision();
     return laterRevision > openRevision && !stream.head().holdsRowsBefore(laterRevision);
   }
 
@@ -107,11 +121,21 @@ final class LogOutput implements TaskOutput {
   public boolean admitsStep(Program program, Step step) {
     Junction junction = program.getJunction();
     Origin origin = step.getHeader().origin();
-    if (junction == null) { return true; }
-    if (junction.hasWindow() && !ownStream.admitsRecords(origin.partitionId())) { return isAppended(step.getHeader()); }
-    if (!memory.isMemoryShort(junction) || isAppended(step.getHeader()) || !step.hasRows()) { return true; }
-    String shortage = memory.findShortage(junction, origin, ownStream.hasWaitingPartition() || alignment.hasWaitingPartition());
-    if (shortage == null) { return true; }
+    if (junction == null) {
+      return true;
+    }
+    if (junction.hasWindow() && !ownStream.admitsRecords(origin.partitionId())) {
+      return isAppended(step.getHeader());
+    }
+    if (!memory.isMemoryShort(junction) || isAppended(step.getHeader()) || !step.hasRows()) {
+      return true;
+    }
+    String shortage =
+        memory.findShortage(
+            junction, origin, ownStream.hasWaitingPartition() || alignment.hasWaitingPartition());
+    if (shortage == null) {
+      return true;
+    }
     capacity.reportShortage(shortage);
     if (state.getStoreTasks().isEmpty()) {
       watermark.onWaiting(origin);
@@ -123,7 +147,9 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean isAvailable(long partitionId, Runnable wakeLane) {
-    if (state.getStoreTasks().waitIfLent(wakeLane)) { return false; }
+    if (state.getStoreTasks().waitIfLent(wakeLane)) {
+      return false;
+    }
     runner.checkRewind(partitionId);
     return true;
   }
@@ -137,7 +163,9 @@ final class LogOutput implements TaskOutput {
       log.requestRecovery(context.reports());
       return false;
     }
-    if (state.getStream(partitionId).barrierRevision() > barrierRevision) { ownStream.wake(); }
+    if (state.getStream(partitionId).barrierRevision() > barrierRevision) {
+      ownStream.wake();
+    }
     return true;
   }
 
@@ -149,9 +177,13 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean applyRecords(Program program, Step step, Runnable wakeLane) {
-    if (program.getHolder() == null) { return applyStep(program, step, step.getInputRecords(), wakeLane); }
+    if (program.getHolder() == null) {
+      return applyStep(program, step, step.getInputRecords(), wakeLane);
+    }
     Program current = ownStream.selectProgram(program, step.getHeader().origin().partitionId());
-    if (current == null || !sweeper.sweepBefore(current, step, wakeLane)) { return false; }
+    if (current == null || !sweeper.sweepBefore(current, step, wakeLane)) {
+      return false;
+    }
     Records input = step.getInputRecords();
     if (input != null && !current.equals(program)) {
       input = input.withBatch(input.batch().project(current.getNode().inputSchema()));
@@ -161,7 +193,8 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
-    runner.runAfterTasks(step.getHeader().origin().partitionId(), () -> writer.runAfterCommit(onDone));
+    runner.runAfterTasks(
+        step.getHeader().origin().partitionId(), () -> writer.runAfterCommit(onDone));
     return true;
   }
 
@@ -170,7 +203,9 @@ final class LogOutput implements TaskOutput {
     StreamHeader header = step.getHeader();
     runner.finishTasks(header.origin().partitionId());
     skippedSteps.addStep(header, onDone);
-    if (isLast) { skippedSteps.appendEntry(header.origin().partitionId()); }
+    if (isLast) {
+      skippedSteps.appendEntry(header.origin().partitionId());
+    }
     return true;
   }
 
@@ -182,16 +217,25 @@ final class LogOutput implements TaskOutput {
     skippedSteps.appendEntry(partitionId);
     Barrier barrier = Objects.requireNonNull(entry.getBarrier());
     Junction junction = program.getJunction();
-    if (junction == null || hasPassedBarrier(partitionId, barrier.revision())) { return true; }
+    if (junction == null || hasPassedBarrier(partitionId, barrier.revision())) {
+      return true;
+    }
     boolean isConnected = state.getStream(partitionId).openRevision() > 0;
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
     StreamBarrier own = barrier.findStream(log.getLogId());
-    if (own != null && !ownStream.admitsBarrier(new StreamAlignment.Arrival(own, header, isConnected ? program : null, change != null))) {
+    if (own != null
+        && !ownStream.admitsBarrier(
+            new StreamAlignment.Arrival(
+                own, header, isConnected ? program : null, change != null))) {
       watermark.onWaiting(header.origin());
-      if (isConnected && memory.isMemoryShort(junction)) { sweepWhileWaiting(program, header); }
+      if (isConnected && memory.isMemoryShort(junction)) {
+        sweepWhileWaiting(program, header);
+      }
       return false;
     }
-    if (change != null && isConnected) { junctionState.closeSegment(program, entry, change); }
+    if (change != null && isConnected) {
+      junctionState.closeSegment(program, entry, change);
+    }
     return true;
   }
 
@@ -203,14 +247,17 @@ final class LogOutput implements TaskOutput {
     if (!isAppended(header) || barrier.revision() > stream.barrierRevision()) {
       // An input log can have restored the barrier at a position that this log has passed.
       long position = Math.max(entry.getPosition(), stream.head().getNextEntryPosition());
-      writer.appendBarrier(header.origin(), position, header.mark().revisions(), barrier, List.of());
+      writer.appendBarrier(
+          header.origin(), position, header.mark().revisions(), barrier, List.of());
       watermark.onLanesChanged();
       alignment.onLanesChanged();
     }
     // A finished segment lets the control plane delete this log, so it waits for the dead letters.
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
     boolean removesFlow = change != null && change.signature() == null;
-    if (removesFlow) { sweeper.removePartition(stream.partitionId()); }
+    if (removesFlow) {
+      sweeper.removePartition(stream.partitionId());
+    }
     writer.runAfterCommit(removesFlow ? () -> failures.runWhenEmpty(onDone) : onDone);
     return true;
   }
@@ -224,7 +271,10 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {
     LostBarriers.restoreRemovedFlows(log, flows);
-    if (state.getStoreTasks().isLent() && flows.stream().flatMap(flow -> flow.segments().stream()).anyMatch(SliceItem.Segment::paused)) {
+    if (state.getStoreTasks().isLent()
+        && flows.stream()
+            .flatMap(flow -> flow.segments().stream())
+            .anyMatch(SliceItem.Segment::paused)) {
       // This stops a costly call.
       state.getStoreTasks().finishAll();
     }
@@ -261,38 +311,56 @@ final class LogOutput implements TaskOutput {
     ownStream.wake();
   }
 
-  private boolean applyStep(Program program, Step step, @Nullable Records input, Runnable wakeLane) {
+  private boolean applyStep(
+      Program program, Step step, @Nullable Records input, Runnable wakeLane) {
     Origin origin = step.getHeader().origin();
     Junction junction = program.getJunction();
     List<RecordFailure> inputFailures = step.getInputFailures();
     if (junction == null || input == null) {
       runner.finishTasks(origin.partitionId());
-      List<Junction.Output> runs = input == null ? List.of() : List.of(new Junction.Output(input, null, List.of()));
-      appendStep(program, step, runner.encodeResult(new Holder.Emission(runs, inputFailures, 0, 0)));
+      List<Junction.Output> runs =
+          input == null ? List.of() : List.of(new Junction.Output(input, null, List.of()));
+      appendStep(
+          program, step, runner.encodeResult(new Holder.Emission(runs, inputFailures, 0, 0)));
       if (junction != null && step.getEntry().getRecordCount() == 0) {
         evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
       }
       return true;
     }
-    return runner.runBatch(junction,
-        new JunctionRunner.Call(origin.partitionId(), step.getHeader().mark(), input.getRowCount(),
+    return runner.runBatch(
+        junction,
+        new JunctionRunner.Call(
+            origin.partitionId(),
+            step.getHeader().mark(),
+            input.getRowCount(),
             step.getEntry().isDivisible() ? Division.RECORDS : Division.NONE,
             junctionState.createContexts(program, origin),
-            (stateContext, _) -> addFailures(invokeJunction(junction, input, stateContext), inputFailures),
+            (stateContext, _) ->
+                addFailures(invokeJunction(junction, input, stateContext), inputFailures),
             result -> appendStep(program, step, result)),
-        input.getSizeBytes(), wakeLane);
+        input.getSizeBytes(),
+        wakeLane);
   }
 
-  private static Holder.Emission invokeJunction(Junction junction, Records input, Junction.StateContext stateContext) {
+  private static Holder.Emission invokeJunction(
+      Junction junction, Records input, Junction.StateContext stateContext) {
     Holder holder = junction.getHolder();
-    if (holder != null) { return holder.processRecords(input, stateContext); }
+    if (holder != null) {
+      return holder.processRecords(input, stateContext);
+    }
     Junction.Output output = junction.process(input, stateContext);
     return new Holder.Emission(List.of(output), output.failures(), 0, 0);
   }
 
-  private static Holder.Emission addFailures(Holder.Emission emission, List<RecordFailure> earlier) {
-    return earlier.isEmpty() ? emission
-        : new Holder.Emission(emission.runs(), Stream.concat(earlier.stream(), emission.failures().stream()).toList(), emission.reorderedCount(), emission.oldestHeldRevision());
+  private static Holder.Emission addFailures(
+      Holder.Emission emission, List<RecordFailure> earlier) {
+    return earlier.isEmpty()
+        ? emission
+        : new Holder.Emission(
+            emission.runs(),
+            Stream.concat(earlier.stream(), emission.failures().stream()).toList(),
+            emission.reorderedCount(),
+            emission.oldestHeldRevision());
   }
 
   private void appendStep(Program program, Step step, JunctionRunner.Result result) {
@@ -304,17 +372,27 @@ final class LogOutput implements TaskOutput {
       return;
     }
     results.markProcessed(header, result);
-    results.appendToOwnStream(inputRowCount, result, watermark.getLowWatermarkNanos(header.origin().partitionId()), step.getEntry().getRecordCount() == 0);
+    results.appendToOwnStream(
+        inputRowCount,
+        result,
+        watermark.getLowWatermarkNanos(header.origin().partitionId()),
+        step.getEntry().getRecordCount() == 0);
     services.requestDueTime();
   }
 
   private void sweepWhileWaiting(Program program, StreamHeader next) {
     long partitionId = next.origin().partitionId();
-    Program current = program.getHolder() != null && ownStream.admitsRecords(partitionId) ? ownStream.selectProgram(program, partitionId) : null;
-    if (current != null) { sweeper.sweepWhileWaiting(current, next, wakeLanes); }
+    Program current =
+        program.getHolder() != null && ownStream.admitsRecords(partitionId)
+            ? ownStream.selectProgram(program, partitionId)
+            : null;
+    if (current != null) {
+      sweeper.sweepWhileWaiting(current, next, wakeLanes);
+    }
   }
 
   private boolean isAppended(StreamHeader header) {
-    return header.mark().position() <= state.getStream(header.origin().partitionId()).head().position();
+    return header.mark().position()
+        <= state.getStream(header.origin().partitionId()).head().position();
   }
 }

@@ -1,9 +1,8 @@
 package dev.penstock.engine.task;
 
-import org.jspecify.annotations.Nullable;
-import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.owner.ServingLog;
@@ -14,6 +13,7 @@ import dev.penstock.slice.LogRecovery;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores the barriers that the log of a junction or relay has lost in a declared loss. Its task
@@ -35,14 +35,22 @@ final class LostBarriers {
   static boolean restoreBefore(ServingLog log, FeedEntry entry, boolean opensSegment) {
     LogRecovery recovery = log.getItem().recovery();
     Origin first = entry.getHeader().origin();
-long revision = entry.getBarrier() == null ? entry.getHeader().getStreamRevision() : first.revision();
-Origin origin = new Origin(first.partitionId(), first.firstRecordNumber(), revision, first.ingestTimeNanos());
+    long revision =
+        entry.getBarrier() == null ? entry.getHeader().getStreamRevision() : first.revision();
+    Origin origin =
+        new Origin(
+            first.partitionId(), first.firstRecordNumber(), revision, first.ingestTimeNanos());
     if (recovery == null) {
       return opensSegment
           || log.getWriter().getState().getStream(origin.partitionId()).barrierRevision() > 0;
     }
     RevisionRange revisions = entry.getHeader().mark().revisions();
-appendBarriers(log, recovery, origin, revisions == null ? null : revisions.includeRevision(first.revision()));return true;
+    appendBarriers(
+        log,
+        recovery,
+        origin,
+        revisions == null ? null : revisions.includeRevision(first.revision()));
+    return true;
   }
 
   /** Appends the missing barriers of the ingestors that have no flow in {@code flows}. */
@@ -53,7 +61,8 @@ appendBarriers(log, recovery, origin, revisions == null ? null : revisions.inclu
     }
     for (long partitionId : recovery.partitionIds()) {
       long ingestorKey = FlowNode.getNodeKey(partitionId);
-      if (partitionId != log.getLogId() && flows.stream().noneMatch(flow -> flow.ingestorKey() == ingestorKey)) {
+      if (partitionId != log.getLogId()
+          && flows.stream().noneMatch(flow -> flow.ingestorKey() == ingestorKey)) {
         Mark head = log.getWriter().getState().getStream(partitionId).head();
         Origin next =
             new Origin(
@@ -64,7 +73,8 @@ appendBarriers(log, recovery, origin, revisions == null ? null : revisions.inclu
   }
 
   /** Appends the missing barriers up to the revision of {@code next}. */
-  private static void appendBarriers(ServingLog log, LogRecovery recovery, Origin next, @Nullable RevisionRange revisions) {
+  private static void appendBarriers(
+      ServingLog log, LogRecovery recovery, Origin next, @Nullable RevisionRange revisions) {
     LogState state = log.getWriter().getState();
     long partitionId = next.partitionId();
     if (next.revision() <= state.getStream(partitionId).barrierRevision()) {
@@ -75,7 +85,7 @@ appendBarriers(log, recovery, origin, revisions == null ? null : revisions.inclu
       if (barrier.ingestorKey() == FlowNode.getNodeKey(partitionId)
           && barrier.revision() > stream.barrierRevision()
           && barrier.revision() <= next.revision()) {
-        
+
         Mark head = stream.head();
         log.getWriter()
             .appendBarrier(
@@ -84,12 +94,15 @@ appendBarriers(log, recovery, origin, revisions == null ? null : revisions.inclu
                     head.nextRecordNumber(),
                     stream.barrierRevision(),
                     head.equals(Mark.START) ? next.ingestTimeNanos() : head.ingestTimeNanos()),
-                head.getNextEntryPosition(), revisions == null ? null : new RevisionRange(Math.min(revisions.oldestHeldRevision(), barrier.revision()), barrier.revision()),
+                head.getNextEntryPosition(),
+                revisions == null
+                    ? null
+                    : new RevisionRange(
+                        Math.min(revisions.oldestHeldRevision(), barrier.revision()),
+                        barrier.revision()),
                 barrier,
                 List.of());
       }
     }
   }
-
-
 }

@@ -1,17 +1,17 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.owner.StateAccount.Allowance;
-import java.util.Collection;
-import dev.penstock.runtime.EventLoop;
-import dev.penstock.graph.FlowNode;
-import dev.penstock.operator.Junction;
-import java.util.List;
-import dev.penstock.engine.state.LogState;
-import org.jspecify.annotations.Nullable;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.owner.ServingLog;
-import dev.penstock.slice.SliceItem;
 import dev.penstock.engine.owner.StateAccount;
+import dev.penstock.engine.owner.StateAccount.Allowance;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.SliceItem;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which of a stateful junction's partitions may still add records when memory is short. */
 final class MemoryAdmission {
@@ -28,11 +28,15 @@ final class MemoryAdmission {
     account = log.getStateAccount();
   }
 
-  void setFlows(Collection<SliceItem.Flow> newFlows) { flows = newFlows; }
+  void setFlows(Collection<SliceItem.Flow> newFlows) {
+    flows = newFlows;
+  }
 
   /** Returns whether any partition of {@code junction} may have to wait. */
   boolean isMemoryShort(Junction junction) {
-    return account.findShortage(junction.hasWindow() ? Allowance.LEADING_PARTITION : Allowance.SHARE) != null;
+    return account.findShortage(
+            junction.hasWindow() ? Allowance.LEADING_PARTITION : Allowance.SHARE)
+        != null;
   }
 
   /**
@@ -40,8 +44,13 @@ final class MemoryAdmission {
    * the remaining memory to a lagging ingestor, unless {@code isAnyLaneAwaited}.
    */
   @Nullable String findShortage(Junction junction, Origin origin, boolean isAnyLaneAwaited) {
-    boolean isLeading = junction.hasWindow() && !isAnyLaneAwaited && watermark.isLeadingPartition(junction, origin) && !isInClosedSegment(origin);
-    return account.findShortage(isLeading ? Allowance.LEADING_PARTITION : selectAllowance(junction, origin));
+    boolean isLeading =
+        junction.hasWindow()
+            && !isAnyLaneAwaited
+            && watermark.isLeadingPartition(junction, origin)
+            && !isInClosedSegment(origin);
+    return account.findShortage(
+        isLeading ? Allowance.LEADING_PARTITION : selectAllowance(junction, origin));
   }
 
   private Allowance selectAllowance(Junction junction, Origin origin) {
@@ -49,7 +58,9 @@ final class MemoryAdmission {
     if (loop.getEpochNanos() - origin.ingestTimeNanos() > junction.getTimeoutNanos()) {
       return watermark.isSlowestPartition(origin) ? Allowance.SLOWEST_PARTITION : Allowance.RESERVE;
     }
-    if (junction.hasWindow() && watermark.hasOtherIngestors(origin) && watermark.isSlowestPartition(origin)) {
+    if (junction.hasWindow()
+        && watermark.hasOtherIngestors(origin)
+        && watermark.isSlowestPartition(origin)) {
       // The windows of all ingestors wait for this partition.
       return Allowance.SLOWEST_PARTITION;
     }
@@ -61,6 +72,8 @@ final class MemoryAdmission {
     return flows.stream()
         .filter(flow -> flow.ingestorKey() == FlowNode.getNodeKey(origin.partitionId()))
         .flatMap(flow -> flow.segments().stream())
-        .anyMatch(segment -> segment.omittedRevision() >= Math.max(1, openRevision) || (segment.openRevision() == openRevision && segment.closed()));
+        .anyMatch(segment ->
+            segment.omittedRevision() >= Math.max(1, openRevision)
+                || (segment.openRevision() == openRevision && segment.closed()));
   }
 }

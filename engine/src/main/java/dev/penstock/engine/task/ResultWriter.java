@@ -1,32 +1,34 @@
 package dev.penstock.engine.task;
 
-import java.util.ArrayList;
-import dev.penstock.slice.Barrier;
-import dev.penstock.engine.entry.EntryBody;
-import dev.penstock.engine.entry.EntryFormat;
-import dev.penstock.engine.link.FailureOutbox;
-import dev.penstock.operator.Holder;
-import java.util.List;
-import dev.penstock.engine.state.LogState;
-import dev.penstock.engine.owner.LogWriter;
-import dev.penstock.engine.entry.Mark;
-import java.util.Objects;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.EntryBody;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.RevisionRange;
-import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.entry.StateUpdate;
-import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
-import java.util.concurrent.TimeUnit;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.execution.WriteWindow;
+import dev.penstock.engine.link.FailureOutbox;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.operator.Holder;
+import dev.penstock.slice.Barrier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Appends a task's results to its log. One entry holds the state update, the input's position and
  * the output, so an input that is read again is recognized and skipped.
  */
 final class ResultWriter {
-  /** Without rows or a heartbeat, the own stream gets an entry once its time has advanced this far. */
+  /**
+   * Without rows or a heartbeat, the own stream gets an entry once its time has advanced this far.
+   */
   private static final long MIN_TIME_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LogWriter writer;
@@ -47,30 +49,54 @@ final class ResultWriter {
   }
 
   /** Returns the stream that the junction starts if it has a window or a sort. */
-  StreamState getOwnStream() { return state.getStream(streamId); }
+  StreamState getOwnStream() {
+    return state.getStream(streamId);
+  }
 
   /** Appends {@code result} to the stream of {@code input}, at its position. */
   void appendAtInput(StreamHeader input, int inputRowCount, JunctionRunner.Result result) {
     if (result.emission() != null) {
-      counters.add(input.origin().revision(), inputRowCount, result.getRowCount(), result.getFailures().size());
+      counters.add(
+          input.origin().revision(),
+          inputRowCount,
+          result.getRowCount(),
+          result.getFailures().size());
     }
     Mark mark = input.mark();
     EntryBody body = result.bodies().isEmpty() ? EntryBody.EMPTY : result.bodies().getFirst();
-    appendWithFailures(input.origin().partitionId(), mark.position(), result,
-        () -> writer.appendRecords(input.origin(), mark.position(), mark.nextRecordNumber(), mark.revisions(), body, result.updates()));
+    appendWithFailures(
+        input.origin().partitionId(),
+        mark.position(),
+        result,
+        () ->
+            writer.appendRecords(
+                input.origin(),
+                mark.position(),
+                mark.nextRecordNumber(),
+                mark.revisions(),
+                body,
+                result.updates()));
   }
 
   /**
-   * Moves the head of the stream of {@code input} past it, and adds that to {@code result}, which the
-   * caller must append next.
+   * Moves the head of the stream of {@code input} past it, and adds that to {@code result}, which
+   * the caller must append next.
    */
   void markProcessed(StreamHeader input, JunctionRunner.Result result) {
     Origin origin = input.origin();
     Mark head = state.getStream(origin.partitionId()).head();
     Mark mark = input.mark();
-    StateUpdate progress = new StateUpdate.InputProgress(origin.partitionId(),
-        new Mark(mark.position(), head.nextOffset(), mark.nextRecordNumber(), head.byteCount(), mark.ingestTimeNanos(),
-            head.countSkippedNumbers(origin.firstRecordNumber()), mark.revisions()));
+    StateUpdate progress =
+        new StateUpdate.InputProgress(
+            origin.partitionId(),
+            new Mark(
+                mark.position(),
+                head.nextOffset(),
+                mark.nextRecordNumber(),
+                head.byteCount(),
+                mark.ingestTimeNanos(),
+                head.countSkippedNumbers(origin.firstRecordNumber()),
+                mark.revisions()));
     state.apply(progress);
     result.updates().add(progress);
   }
@@ -81,45 +107,77 @@ final class ResultWriter {
    * @param watermarkNanos the ingest time that every input has reached
    * @param isHeartbeat whether the stream needs an entry although nothing has changed
    */
-  void appendToOwnStream(int inputRowCount, JunctionRunner.Result result, long watermarkNanos, boolean isHeartbeat) {
+  void appendToOwnStream(
+      int inputRowCount, JunctionRunner.Result result, long watermarkNanos, boolean isHeartbeat) {
     Mark head = getOwnStream().head();
     RevisionRange revisions = Objects.requireNonNull(head.revisions());
     Holder.Emission emission = result.emission();
-    counters.add(revisions.barrierRevision(), inputRowCount, result.getRowCount(), result.getFailures().size());
+    counters.add(
+        revisions.barrierRevision(),
+        inputRowCount,
+        result.getRowCount(),
+        result.getFailures().size());
     counters.reorderedCount += emission == null ? 0 : emission.reorderedCount();
-    long oldestHeldRevision = Math.max(revisions.oldestHeldRevision(), emission == null ? 0 : emission.oldestHeldRevision());
+    long oldestHeldRevision =
+        Math.max(
+            revisions.oldestHeldRevision(), emission == null ? 0 : emission.oldestHeldRevision());
     List<StateUpdate.Run> runs = numberRuns(result, head.nextRecordNumber());
-    if (runs.isEmpty() && (isHeartbeat || !result.getFailures().isEmpty() || head.holdsRowsBefore(oldestHeldRevision)
-        || watermarkNanos - head.ingestTimeNanos() >= MIN_TIME_STEP_NANOS)) {
-      runs.add(new StateUpdate.Run(head.nextRecordNumber(), 0, revisions.barrierRevision(), oldestHeldRevision, EntryFormat.NO_BYTES, EntryFormat.NO_BYTES));
+    if (runs.isEmpty()
+        && (isHeartbeat
+            || !result.getFailures().isEmpty()
+            || head.holdsRowsBefore(oldestHeldRevision)
+            || watermarkNanos - head.ingestTimeNanos() >= MIN_TIME_STEP_NANOS)) {
+      runs.add(
+          new StateUpdate.Run(
+              head.nextRecordNumber(),
+              0,
+              revisions.barrierRevision(),
+              oldestHeldRevision,
+              EntryFormat.NO_BYTES,
+              EntryFormat.NO_BYTES));
     } else if (runs.size() > 1) {
       result.updates().add(new StateUpdate.PendingRuns(runs.subList(1, runs.size())));
     }
     if (!runs.isEmpty() || !result.updates().isEmpty()) {
-      appendWithFailures(streamId, head.position() + 1, result, () -> {
-        if (runs.isEmpty()) {
-          writer.appendUpdates(result.updates(), false);
-        } else {
-          appendRun(runs.getFirst(), watermarkNanos, result.updates());
-          appendPendingRuns();
-        }
-      });
+      appendWithFailures(
+          streamId,
+          head.position() + 1,
+          result,
+          () -> {
+            if (runs.isEmpty()) {
+              writer.appendUpdates(result.updates(), false);
+            } else {
+              appendRun(runs.getFirst(), watermarkNanos, result.updates());
+              appendPendingRuns();
+            }
+          });
     }
   }
 
   /**
    * Appends {@code barrier} to the junction's own stream.
    *
-   * @param followsRecords whether an input has had records. A record number above 0 tells that to the windows downstream.
+   * @param followsRecords whether an input has had records. A record number above 0 tells that to
+   *     the windows downstream.
    */
-  void appendOwnBarrier(Barrier barrier, long oldestHeldRevision, long watermarkNanos, boolean followsRecords, List<StateUpdate> updates) {
+  void appendOwnBarrier(
+      Barrier barrier,
+      long oldestHeldRevision,
+      long watermarkNanos,
+      boolean followsRecords,
+      List<StateUpdate> updates) {
     StreamState stream = getOwnStream();
     Mark head = stream.head();
     writer.appendBarrier(
-        new Origin(streamId, Math.max(head.nextRecordNumber(), followsRecords ? 1 : 0), stream.barrierRevision(), Math.max(head.ingestTimeNanos(), watermarkNanos)),
+        new Origin(
+            streamId,
+            Math.max(head.nextRecordNumber(), followsRecords ? 1 : 0),
+            stream.barrierRevision(),
+            Math.max(head.ingestTimeNanos(), watermarkNanos)),
         Mark.getPosition(writer.getUniqueEndOffset()),
         new RevisionRange(oldestHeldRevision, barrier.revision()),
-        barrier, updates);
+        barrier,
+        updates);
   }
 
   private static List<StateUpdate.Run> numberRuns(JunctionRunner.Result result, long firstNumber) {
@@ -128,7 +186,14 @@ final class ResultWriter {
     for (EntryBody body : result.bodies()) {
       Holder.Emission emission = Objects.requireNonNull(result.emission());
       Records records = emission.runs().get(runs.size()).records();
-      runs.add(new StateUpdate.Run(number, records.getRowCount(), records.origin().revision(), emission.getOldestHeldRevision(runs.size()), body.prefix(), body.rows()));
+      runs.add(
+          new StateUpdate.Run(
+              number,
+              records.getRowCount(),
+              records.origin().revision(),
+              emission.getOldestHeldRevision(runs.size()),
+              body.prefix(),
+              body.rows()));
       number += records.getRowCount();
     }
     return runs;
@@ -138,7 +203,10 @@ final class ResultWriter {
     List<StateUpdate.Run> runs = state.getPendingRuns();
     for (int i = 0; i < runs.size(); i++) {
       if (runs.get(i).firstRecordNumber() >= getOwnStream().head().nextRecordNumber()) {
-        appendRun(runs.get(i), 0, i < runs.size() - 1 ? List.of() : List.of(new StateUpdate.PendingRuns(List.of())));
+        appendRun(
+            runs.get(i),
+            0,
+            i < runs.size() - 1 ? List.of() : List.of(new StateUpdate.PendingRuns(List.of())));
       }
     }
   }
@@ -146,17 +214,29 @@ final class ResultWriter {
   private void appendRun(StateUpdate.Run run, long watermarkNanos, List<StateUpdate> updates) {
     StreamState stream = getOwnStream();
     writer.appendRecords(
-        new Origin(streamId, run.firstRecordNumber(), run.revision(), Math.max(stream.head().ingestTimeNanos(), watermarkNanos)),
+        new Origin(
+            streamId,
+            run.firstRecordNumber(),
+            run.revision(),
+            Math.max(stream.head().ingestTimeNanos(), watermarkNanos)),
         Mark.getPosition(writer.getUniqueEndOffset()),
         run.firstRecordNumber() + run.rowCount(),
         new RevisionRange(run.oldestHeldRevision(), stream.barrierRevision()),
-        new EntryBody(run.prefix(), run.rows()), updates);
+        new EntryBody(run.prefix(), run.rows()),
+        updates);
   }
 
-  /** Runs {@code append}, which moves the stream {@code partitionId} to at least {@code position} if there are failures. */
-  private void appendWithFailures(long partitionId, long position, JunctionRunner.Result result, Runnable append) {
+  /**
+   * Runs {@code append}, which moves the stream {@code partitionId} to at least {@code position} if
+   * there are failures.
+   */
+  private void appendWithFailures(
+      long partitionId, long position, JunctionRunner.Result result, Runnable append) {
     long previousBytes = writer.getAppendedBytes();
-    failures.appendWithFailures(failures.stageLargeFailures(partitionId, position, result.getFailures()), result.updates(), append);
+    failures.appendWithFailures(
+        failures.stageLargeFailures(partitionId, position, result.getFailures()),
+        result.updates(),
+        append);
     long sizeBytes = writer.getAppendedBytes() - previousBytes;
     usage.addBytes(sizeBytes);
     writer.runAfterCommit(() -> usage.releaseBytes(sizeBytes));

@@ -38,7 +38,8 @@ final class SegmentCursors {
     for (int i = 0; i < cursors.size(); i++) {
       if (marks == null) {
         cursors.get(i).finish();
-      } else if (i < marks.length) { cursors.get(i).advance(marks[i]);
+      } else if (i < marks.length) {
+        cursors.get(i).advance(marks[i]);
       }
     }
   }

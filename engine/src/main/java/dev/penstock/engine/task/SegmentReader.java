@@ -1,26 +1,27 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.Origin;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.RevisionRange;
+import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.execution.StepFailedException;
+import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.program.Program;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.EmitterRepair;
-import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.penstock.engine.entry.Mark;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.penstock.core.data.Origin;
-import dev.penstock.engine.program.Program;
-import dev.penstock.slice.Report;
-import dev.penstock.engine.entry.RevisionRange;
-import dev.penstock.slice.SliceItem;
-import dev.penstock.engine.execution.StepFailedException;
-import dev.penstock.engine.entry.StreamHeader;
 
 /**
- * Reads one segment on one partition. It compiles the program, opens the cursors, waits at the gate,
- * and passes the entries of the segment's revisions to the task's output. In a junction's own stream
- * those can follow the closing barrier, between the entries of later segments, which it skips.
+ * Reads one segment on one partition. It compiles the program, opens the cursors, waits at the
+ * gate, and passes the entries of the segment's revisions to the task's output. In a junction's own
+ * stream those can follow the closing barrier, between the entries of later segments, which it
+ * skips.
  */
 final class SegmentReader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
@@ -75,36 +76,56 @@ final class SegmentReader {
     key = context.createKey(openRevision);
     gate = new Gate(context.server(), context.task().nodeId(), key, context.wake());
     inputs = context.createMerger();
-    evaluator = new StepEvaluator(context.server().evaluators(), context.share().getAccount(), output, context.wake());
+    evaluator =
+        new StepEvaluator(
+            context.server().evaluators(), context.share().getAccount(), output, context.wake());
   }
 
-  long getOpenRevision() { return key.openRevision(); }
+  long getOpenRevision() {
+    return key.openRevision();
+  }
 
-  State getState() { return state; }
+  State getState() {
+    return state;
+  }
 
-  InputMerger getInputs() { return inputs; }
+  InputMerger getInputs() {
+    return inputs;
+  }
 
-  @Nullable SegmentCursors getCursors() { return cursors; }
+  @Nullable SegmentCursors getCursors() {
+    return cursors;
+  }
 
   /**
    * Returns a lower bound on the rank of the next step. Ranks follow the stream's entries, and put
    * the segment that evaluates an entry before those that skip it.
    */
-  long getPendingRank() { return state == State.EXHAUSTED ? Long.MAX_VALUE : pendingRank; }
+  long getPendingRank() {
+    return state == State.EXHAUSTED ? Long.MAX_VALUE : pendingRank;
+  }
 
-  boolean awaitsPredecessors() { return awaitsPredecessors && !gate.isOpen(); }
+  boolean awaitsPredecessors() {
+    return awaitsPredecessors && !gate.isOpen();
+  }
 
   @Nullable String getError() {
     return error != null ? error : context.server().programs().findError(signature);
   }
 
-  void pause() { evaluator.cancelJob(); }
+  void pause() {
+    evaluator.cancelJob();
+  }
 
-  void resume() { error = null; }
+  void resume() {
+    error = null;
+  }
 
   /** Passes at most one step. */
   void advance() {
-    if (error != null || (state != State.READING && !tryStartReading())) { return; }
+    if (error != null || (state != State.READING && !tryStartReading())) {
+      return;
+    }
     try {
       readStep(Objects.requireNonNull(program));
     } catch (StepFailedException e) {
@@ -115,7 +136,11 @@ final class SegmentReader {
         lane.wake();
         return;
       }
-      LOG.error("Suspending a flow: nodeId={}, partitionId={}", context.task().nodeId(), key.partitionId(), e);
+      LOG.error(
+          "Suspending a flow: nodeId={}, partitionId={}",
+          context.task().nodeId(),
+          key.partitionId(),
+          e);
       error = "Suspended until it is resumed, reprocessed or discarded: " + e.getMessage();
       evaluator.forgetOutcome();
     }
@@ -131,7 +156,8 @@ final class SegmentReader {
   private boolean tryStartReading() {
     if (state == State.COMPILING) {
       program = context.server().programs().find(signature, context.wake());
-      if (program != null && Objects.equals(program.getNode().destination(), context.destination())) {
+      if (program != null
+          && Objects.equals(program.getNode().destination(), context.destination())) {
         cursors = inputs.openSegment(key, context.task().generation(), program.getInputLogKeys());
         state = State.OPENING_CURSORS;
       } else if (program != null) {
@@ -155,16 +181,23 @@ final class SegmentReader {
   private void recallPassedBarriers() {
     RevisionRange revisions = inputs.getPassedMark().revisions();
     SliceItem.Segment known = findSliceSegment();
-    if (revisions != null && known != null && known.closed() && known.closeRevision() <= revisions.barrierRevision()) {
+    if (revisions != null
+        && known != null
+        && known.closed()
+        && known.closeRevision() <= revisions.barrierRevision()) {
       closeRevision = known.closeRevision();
       lane.startSliceSegments(revisions.barrierRevision());
-      if (revisions.oldestHeldRevision() >= closeRevision) { stopReading(State.EXHAUSTED); }
+      if (revisions.oldestHeldRevision() >= closeRevision) {
+        stopReading(State.EXHAUSTED);
+      }
     }
   }
 
   private void readStep(Program current) {
     lane.observeActiveRevision(inputs.getActiveRevision());
-    if (!output.isAvailable(key.partitionId(), context.wake())) { return; }
+    if (!output.isAvailable(key.partitionId(), context.wake())) {
+      return;
+    }
     // A blocked reader borrows no feed budget, which the lanes that it waits for may need.
     boolean isBlocked = checkBlocked(current);
     if (isBlocked && !isDiscarded(inputs.getNextPosition())) {
@@ -181,17 +214,23 @@ final class SegmentReader {
     }
     FeedEntry entry = step.getEntry();
     Barrier barrier = entry.getBarrier();
-    if (barrier != null) { context.sharing().readBarrier(barrier); }
+    if (barrier != null) {
+      context.sharing().readBarrier(barrier);
+    }
     boolean opensSegment = barrier != null && barrier.revision() == key.openRevision();
     boolean isOwn = barrier == null ? containsRevision(entry.getHeader()) : closeRevision == 0;
     boolean isDiscarded = isDiscarded(entry.getPosition());
     setPendingRank(getRank(entry.getPosition(), isOwn));
     boolean needsOrder = output.isLog() || (isOwn && !isDiscarded && barrier == null);
-    if ((needsOrder && !lane.isNext(this)) || !output.prepareEntry(entry, opensSegment)) { return; }
+    if ((needsOrder && !lane.isNext(this)) || !output.prepareEntry(entry, opensSegment)) {
+      return;
+    }
     if (!isDiscarded && (isBlocked || (!gate.isOpen() && !opensSegment))) {
       // Until the change is active, the reader needs its subscription to hear of that.
       if (!gate.isOpen() && gate.isActive(findSliceSegment(), lane.getActiveRevision())) {
-        if (!awaitsPredecessors) { lane.wakeOtherReaders(); }
+        if (!awaitsPredecessors) {
+          lane.wakeOtherReaders();
+        }
         awaitsPredecessors = true;
         inputs.markBlocked();
       }
@@ -238,7 +277,9 @@ final class SegmentReader {
   }
 
   private void setPendingRank(long rank) {
-    if (rank > pendingRank) { lane.wakeOtherReaders(); }
+    if (rank > pendingRank) {
+      lane.wakeOtherReaders();
+    }
     pendingRank = rank;
   }
 
@@ -246,14 +287,18 @@ final class SegmentReader {
     return repair.isDiscarded(key, position) || selectProgram(position) == null;
   }
 
-  /** Returns the program without the junctions that discard the position, or null if none remains. */
+  /**
+   * Returns the program without the junctions that discard the position, or null if none remains.
+   */
   private @Nullable Program selectProgram(long position) {
     return Objects.requireNonNull(program).omitNodes(repair.findDiscardingJunctions(key, position));
   }
 
   private boolean admitsRecords(Program current, Step step) {
     return output.admitsStep(current, step)
-        && (!output.usesWriteWindow() || !step.hasRows() || context.share().getWriteWindow().tryAdmit(context.wake()));
+        && (!output.usesWriteWindow()
+            || !step.hasRows()
+            || context.share().getWriteWindow().tryAdmit(context.wake()));
   }
 
   private void skipRecords(Step step) {
@@ -269,7 +314,11 @@ final class SegmentReader {
       skipRecords(whole);
       return;
     }
-    Step step = evaluator.evaluateStep(Objects.requireNonNull(selectProgram(entry.getPosition())), whole, repair.isReprocessed(origin));
+    Step step =
+        evaluator.evaluateStep(
+            Objects.requireNonNull(selectProgram(entry.getPosition())),
+            whole,
+            repair.isReprocessed(origin));
     if (step != null) {
       if (context.destination() != null) {
         step.setLease(lane.useLease());
@@ -299,23 +348,37 @@ final class SegmentReader {
     CompletionQueue.Completion completion = createCompletion();
     boolean isPending = output.processBarrier(entry, completion);
     Mark[] marks = inputs.advance(step);
-    SegmentReader next = change == null ? null : lane.startBarrierSegment(barrier.revision(), change);
+    SegmentReader next =
+        change == null ? null : lane.startBarrierSegment(barrier.revision(), change);
     if (change != null && closesSegment) {
       closeSegment(barrier.revision(), change, next, nowNanos);
     }
     finishMarks(completion, marks, isPending, entry.getHeader().mark());
   }
 
-  private void closeSegment(long revision, Barrier.FlowChange change, @Nullable SegmentReader next, long nowNanos) {
+  private void closeSegment(
+      long revision, Barrier.FlowChange change, @Nullable SegmentReader next, long nowNanos) {
     closeRevision = revision;
     if (change.signature() == null) {
-      context.server().reports().accept(new Report.GatePassed(revision, context.task().nodeId(), key.partitionId(), closedNanos, nowNanos, nowNanos));
+      context
+          .server()
+          .reports()
+          .accept(
+              new Report.GatePassed(
+                  revision,
+                  context.task().nodeId(),
+                  key.partitionId(),
+                  closedNanos,
+                  nowNanos,
+                  nowNanos));
     } else if (next != null) {
       next.gate.setTimes(closedNanos, nowNanos);
       next.gate.continueFrom(gate, change);
       // Before a repair, another lane may have advanced or finished the next cursors. Adopting them
       // would resend records for which no successor waits.
-      if (!inputs.getPassedMark().holdsRowsBefore(revision) && next.signature.equals(change.signature()) && !lane.isInheritedDelivery(revision)) {
+      if (!inputs.getPassedMark().holdsRowsBefore(revision)
+          && next.signature.equals(change.signature())
+          && !lane.isInheritedDelivery(revision)) {
         InputMerger unused = next.inputs;
         next.inputs = inputs;
         inputs = unused;
@@ -327,7 +390,8 @@ final class SegmentReader {
     finishMarks(completion, inputs.advance(step), isPending, inputs.getPassedMark());
   }
 
-  private void finishMarks(CompletionQueue.Completion completion, Mark[] marks, boolean isPending, Mark passed) {
+  private void finishMarks(
+      CompletionQueue.Completion completion, Mark[] marks, boolean isPending, Mark passed) {
     if (closeRevision != 0 && !passed.holdsRowsBefore(closeRevision)) {
       context.completions().add(completion, NO_MARKS, isPending);
       stopReading(State.EXHAUSTED);
@@ -338,8 +402,11 @@ final class SegmentReader {
     }
   }
 
-  /** A cursor passes its closing barrier only if {@link #recallPassedBarriers} could resume there. */
-  private void addCompletion(CompletionQueue.Completion completion, Mark[] marks, boolean isPending) {
+  /**
+   * A cursor passes its closing barrier only if {@link #recallPassedBarriers} could resume there.
+   */
+  private void addCompletion(
+      CompletionQueue.Completion completion, Mark[] marks, boolean isPending) {
     hasUncommittedMarks = closeRevision != 0 && !lane.isClosedInSlice(this);
     context.completions().add(completion, hasUncommittedMarks ? NO_MARKS : marks, isPending);
   }

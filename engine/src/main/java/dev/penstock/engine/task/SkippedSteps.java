@@ -56,7 +56,8 @@ final class SkippedSteps {
       writer.appendRecords(
           last.origin(),
           last.mark().position(),
-          last.mark().nextRecordNumber(), last.mark().revisions(),
+          last.mark().nextRecordNumber(),
+          last.mark().revisions(),
           EntryBody.EMPTY,
           List.of());
     }

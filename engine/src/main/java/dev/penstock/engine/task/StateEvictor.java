@@ -64,7 +64,10 @@ final class StateEvictor {
             program.getNode().stateId(),
             0,
             nowNanos,
-            _ -> false, Set.of(), Long.MAX_VALUE, log.getLogId());
+            _ -> false,
+            Set.of(),
+            Long.MAX_VALUE,
+            log.getLogId());
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

@@ -35,8 +35,6 @@ final class StatelessOutput implements TaskOutput {
     return true;
   }
 
-
-
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
     return !deadLetters.isFull();

@@ -2,14 +2,11 @@ package dev.penstock.engine.task;
 
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.SendLease;
-import dev.penstock.engine.program.RowRanges;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.RecordMerger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -50,20 +47,16 @@ final class Step {
    * @param entries parallel to {@code logKeys}: the log's next entry, which can have more records
    *     than the step, or null if it has none of them
    * @param entry an entry with exactly the step's position and records
-   
    */
-Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry) {
-this.logKeys = logKeys; this.entries = entries; this.entry = entry;  }
+  Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry) {
+    this.logKeys = logKeys;
+    this.entries = entries;
+    this.entry = entry;
+  }
 
-StreamHeader getHeader() { return entry.getHeader(); }
-
-
-
-
-
-
-
-
+  StreamHeader getHeader() {
+    return entry.getHeader();
+  }
 
   /** Returns an entry with the step's position, origin and barrier. */
   FeedEntry getEntry() {
@@ -73,8 +66,6 @@ StreamHeader getHeader() { return entry.getHeader(); }
   @Nullable FeedEntry findEntry(int inputIndex) {
     return entries[inputIndex];
   }
-
-
 
   List<Long> getLogKeys() {
     return logKeys;
@@ -93,10 +84,7 @@ StreamHeader getHeader() { return entry.getHeader(); }
     long firstNumber = entry.getHeader().origin().firstRecordNumber();
     for (FeedEntry source : entries) {
       if (source != null && source.getPosition() == entry.getPosition()) {
-        return new Step(
-            logKeys,
-            entries,
-            source.getPart(firstNumber, firstNumber + recordCount));
+        return new Step(logKeys, entries, source.getPart(firstNumber, firstNumber + recordCount));
       }
     }
     throw new IllegalStateException("No input log has position=" + entry.getPosition());
@@ -111,9 +99,12 @@ StreamHeader getHeader() { return entry.getHeader(); }
       if (source != null && source.isDivisible()) {
         source = source.getPart(firstNumber, firstNumber + entry.getRecordCount());
       }
-      records[i] = source == null ? null : source.getRecords(); } return records; }
+      records[i] = source == null ? null : source.getRecords();
+    }
+    return records;
+  }
 
-/**
+  /**
    * Completes the step for its output.
    *
    * @param hasMoreRows whether later steps have further rows at the same position
@@ -140,8 +131,6 @@ StreamHeader getHeader() { return entry.getHeader(); }
     Junction.Output input = getResult().input();
     return input == null ? List.of() : input.failures();
   }
-
-
 
   boolean isPartial() {
     return isPartial;

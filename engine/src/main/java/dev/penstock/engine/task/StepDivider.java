@@ -20,10 +20,11 @@ final class StepDivider {
   private @Nullable RowRanges rows;
   private boolean isRepeatable = true;
 
-  
-StepDivider(long position) { this.position = position; }
+  StepDivider(long position) {
+    this.position = position;
+  }
 
-long getPosition() {
+  long getPosition() {
     return position;
   }
 
@@ -36,8 +37,6 @@ long getPosition() {
     long processedCount = entry.getRecordCount() - (position - processed.position());
     return whole.selectRecords(processedCount > 0 ? processedCount : recordCount.getMaxCount());
   }
-
-
 
   /** Returns the rows of {@code part} to evaluate next, for each input log. */
   Junction.@Nullable Output[] selectRows(Step part) {
@@ -79,7 +78,7 @@ long getPosition() {
       rows.passRange();
     } else {
       rows = null;
-      
+
       recordCount.countSuccess();
     }
   }

@@ -219,7 +219,7 @@ final class StepEvaluator {
     }
 
     private boolean hasWholeEntry() {
-      return !parts.dividesRows() ;
+      return !parts.dividesRows();
     }
 
     /** Runs on the shard or on a worker. */

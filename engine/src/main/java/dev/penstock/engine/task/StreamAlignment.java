@@ -1,30 +1,30 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.slice.StreamBarrier;
+import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.program.Program;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.StreamChange;
+import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.LogRecovery;
+import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import java.util.Comparator;
-import dev.penstock.runtime.EventLoop;
-import dev.penstock.graph.FlowNode;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.penstock.slice.LogRecovery;
-import dev.penstock.engine.state.LogState;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.penstock.engine.program.Program;
-import dev.penstock.engine.owner.ServingLog;
 import java.util.Set;
-import dev.penstock.slice.SliceItem;
-import java.util.stream.Stream;
-import dev.penstock.graph.StreamChange;
-import dev.penstock.engine.entry.StreamHeader;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the next barrier of a junction's own stream is due: once every unforced partition of
- * its inputs has reached it. Those wait there until it is appended. Barriers are due in the order of
- * their revisions, so the waits cannot form a cycle.
+ * its inputs has reached it. Those wait there until it is appended. Barriers are due in the order
+ * of their revisions, so the waits cannot form a cycle.
  */
 final class StreamAlignment {
   /**
@@ -33,16 +33,22 @@ final class StreamAlignment {
    * @param program null if the barrier connects the partition
    * @param changesFlow whether it opens, changes or closes the partition's flow into the junction
    */
-  record Arrival(StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow) {
-    long getRevision() { return barrier.barrier().revision(); }
+  record Arrival(
+      StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow) {
+    long getRevision() {
+      return barrier.barrier().revision();
+    }
 
     /** The first generations of a new partition can skip numbers without having had a record. */
     boolean followsRecords() {
-      return header.origin().firstRecordNumber() > 0 && (header.origin().revision() > 0 || header.mark().revisions() != null);
+      return header.origin().firstRecordNumber() > 0
+          && (header.origin().revision() > 0 || header.mark().revisions() != null);
     }
 
     /** Returns whether keys can have moved to the junction from elsewhere. */
-    boolean mayMoveKeys() { return changesFlow && followsRecords(); }
+    boolean mayMoveKeys() {
+      return changesFlow && followsRecords();
+    }
   }
 
   private final EventLoop loop;
@@ -61,50 +67,74 @@ final class StreamAlignment {
 
   /** Returns whether the partition was not waiting yet. */
   boolean addArrival(Arrival arrival) {
-    if (arrivalsByPartitionId.isEmpty()) { waitStartNanos = loop.getMonotonicNanos(); }
+    if (arrivalsByPartitionId.isEmpty()) {
+      waitStartNanos = loop.getMonotonicNanos();
+    }
     return arrivalsByPartitionId.put(arrival.header.origin().partitionId(), arrival) == null;
   }
 
   List<Arrival> listArrivals(long revision) {
-    return arrivalsByPartitionId.values().stream().filter(arrival -> arrival.getRevision() == revision).toList();
+    return arrivalsByPartitionId.values().stream()
+        .filter(arrival -> arrival.getRevision() == revision)
+        .toList();
   }
 
   void removeArrivals(long revision) {
     arrivalsByPartitionId.values().removeIf(arrival -> arrival.getRevision() <= revision);
   }
 
-  boolean hasWaitingPartition() { return !arrivalsByPartitionId.isEmpty(); }
+  boolean hasWaitingPartition() {
+    return !arrivalsByPartitionId.isEmpty();
+  }
 
   /** Returns the barrier that the stream must get now, or null. */
   @Nullable StreamBarrier findDueBarrier() {
     StreamBarrier next = findNextBarrier();
     LogRecovery recovery = log.getItem().recovery();
     return next != null
-            && next.previousRevision() <= Math.max(getStreamRevision(), recovery == null ? 0 : recovery.revision())
+            && next.previousRevision()
+                <= Math.max(getStreamRevision(), recovery == null ? 0 : recovery.revision())
             && findAwaitedPartition(next) == 0
-        ? next : null;
+        ? next
+        : null;
   }
 
-  /** Returns whether the stream has lost a barrier, in a declared loss, that the partition has passed. */
+  /**
+   * Returns whether the stream has lost a barrier, in a declared loss, that the partition has
+   * passed.
+   */
   boolean lacksPassedBarrier(long partitionId) {
     return log.getItem().recovery() != null
-        && streamLostBarriers().anyMatch(lost -> lost.revision() <= state.getStream(partitionId).barrierRevision());
+        && streamLostBarriers()
+            .anyMatch(lost -> lost.revision() <= state.getStream(partitionId).barrierRevision());
   }
 
   @Nullable String getError() {
     StreamBarrier next = hasWaitingPartition() ? findNextBarrier() : null;
-    return next == null || findDueBarrier() != null ? null
-        : BarrierAlignment.describeWait(loop.getMonotonicNanos() - waitStartNanos, next.barrier().revision(), findAwaitedPartition(next));
+    return next == null || findDueBarrier() != null
+        ? null
+        : BarrierAlignment.describeWait(
+            loop.getMonotonicNanos() - waitStartNanos,
+            next.barrier().revision(),
+            findAwaitedPartition(next));
   }
 
-  private long getStreamRevision() { return state.getStream(log.getLogId()).barrierRevision(); }
+  private long getStreamRevision() {
+    return state.getStream(log.getLogId()).barrierRevision();
+  }
 
-  /** The slice has the barriers that no input may deliver. Of equal revisions, the first source wins. */
+  /**
+   * The slice has the barriers that no input may deliver. Of equal revisions, the first source
+   * wins.
+   */
   private @Nullable StreamBarrier findNextBarrier() {
     return Stream.of(
             arrivalsByPartitionId.values().stream().map(Arrival::barrier),
-            log.getItem().forcedBarriers().stream().flatMap(forced -> Stream.ofNullable(forced.findStream(log.getLogId()))),
-            streamLostBarriers().map(lost -> new StreamBarrier(lost, List.of(), StreamChange.Release.DRAIN, 0, false)))
+            log.getItem().forcedBarriers().stream()
+                .flatMap(forced -> Stream.ofNullable(forced.findStream(log.getLogId()))),
+            streamLostBarriers()
+                .map(lost ->
+                    new StreamBarrier(lost, List.of(), StreamChange.Release.DRAIN, 0, false)))
         .flatMap(barriers -> barriers)
         .filter(candidate -> candidate.barrier().revision() > getStreamRevision())
         .min(Comparator.comparingLong(candidate -> candidate.barrier().revision()))
@@ -114,7 +144,8 @@ final class StreamAlignment {
   private Stream<Barrier> streamLostBarriers() {
     return Stream.ofNullable(log.getItem().recovery())
         .flatMap(recovery -> recovery.barriers().stream())
-        .filter(barrier -> barrier.ingestorKey() == log.getLogId() && barrier.revision() > getStreamRevision());
+        .filter(barrier ->
+            barrier.ingestorKey() == log.getLogId() && barrier.revision() > getStreamRevision());
   }
 
   /** Returns the id of a partition that must reach {@code next} first, or 0. */
@@ -125,8 +156,11 @@ final class StreamAlignment {
       long partitionId = lane.getPartitionId();
       unknownKeys.remove(FlowNode.getNodeKey(partitionId));
       Arrival arrival = arrivalsByPartitionId.get(partitionId);
-      long reachedRevision = arrival != null ? arrival.getRevision() : state.getStream(partitionId).barrierRevision();
-      if (reachedRevision < revision && isAligned(lane, next)) { return partitionId; }
+      long reachedRevision =
+          arrival != null ? arrival.getRevision() : state.getStream(partitionId).barrierRevision();
+      if (reachedRevision < revision && isAligned(lane, next)) {
+        return partitionId;
+      }
     }
     // A barrier can arrive before the slice that has the flow of a new input.
     return unknownKeys.stream().findFirst().orElse(0L);
@@ -135,15 +169,26 @@ final class StreamAlignment {
   private boolean isAligned(Lane lane, StreamBarrier next) {
     long revision = next.barrier().revision();
     List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
-    if (segments.isEmpty()) { return false; }
+    if (segments.isEmpty()) {
+      return false;
+    }
     SliceItem.Segment first = segments.getFirst();
-    boolean isForced = lane.getForcedRevision() >= revision || segments.stream().anyMatch(segment -> isForced(segment) && segment.closeRevision() == revision);
+    boolean isForced =
+        lane.getForcedRevision() >= revision
+            || segments.stream()
+                .anyMatch(segment -> isForced(segment) && segment.closeRevision() == revision);
     // After the stream's last barrier, the records of a forced partition would have no consumer.
-    if (isForced && !next.endsStream()) { return false; }
-    if (first.closed() && first.closeRevision() <= revision) { return true; }
-    // A new input has no earlier rows. Only a stream without records must learn whether it has had any.
+    if (isForced && !next.endsStream()) {
+      return false;
+    }
+    if (first.closed() && first.closeRevision() <= revision) {
+      return true;
+    }
+    // A new input has no earlier rows. Only a stream without records must learn whether it has had
+    // any.
     return next.inputKeys().contains(FlowNode.getNodeKey(lane.getPartitionId()))
-        && (first.openRevision() < revision || state.getStream(log.getLogId()).head().nextRecordNumber() == 0);
+        && (first.openRevision() < revision
+            || state.getStream(log.getLogId()).head().nextRecordNumber() == 0);
   }
 
   static boolean isForced(SliceItem.Segment segment) {

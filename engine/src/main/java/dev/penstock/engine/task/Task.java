@@ -126,13 +126,20 @@ final class Task {
     share.close();
   }
 
-void requestPacing(long partitionId, long intervalNanos) { listSourceLanes(partitionId).forEach(lane -> lane.requestPacing(intervalNanos)); }
+  void requestPacing(long partitionId, long intervalNanos) {
+    listSourceLanes(partitionId).forEach(lane -> lane.requestPacing(intervalNanos));
+  }
 
-void requestHeartbeat(long partitionId) { listSourceLanes(partitionId).forEach(Lane::requestHeartbeat); }
+  void requestHeartbeat(long partitionId) {
+    listSourceLanes(partitionId).forEach(Lane::requestHeartbeat);
+  }
 
-/** Returns the lanes whose entries cause those of {@code partitionId} in the task's log. */
-private Collection<Lane> listSourceLanes(long partitionId) {
-if (partitionId == item.taskId()) { return lanes.values(); }
-Lane lane = lanes.get(new LaneKey(partitionId, null));
-return lane == null ? List.of() : List.of(lane); }
+  /** Returns the lanes whose entries cause those of {@code partitionId} in the task's log. */
+  private Collection<Lane> listSourceLanes(long partitionId) {
+    if (partitionId == item.taskId()) {
+      return lanes.values();
+    }
+    Lane lane = lanes.get(new LaneKey(partitionId, null));
+    return lane == null ? List.of() : List.of(lane);
+  }
 }

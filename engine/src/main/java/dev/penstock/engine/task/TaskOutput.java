@@ -1,12 +1,10 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.entry.Mark;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +25,10 @@ interface TaskOutput {
   /** Returns whether a lane may pass one more step of {@code program} on the partition. */
   boolean hasCapacity(Program program, long partitionId);
 
-
-
-/** Returns whether the output is a log, which needs every step of a partition in stream order. */
-default boolean isLog() { return false; }
+  /** Returns whether the output is a log, which needs every step of a partition in stream order. */
+  default boolean isLog() {
+    return false;
+  }
 
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
   default boolean admitsSegment(Program program, long partitionId, long openRevision) {
@@ -80,12 +78,6 @@ default boolean isLog() { return false; }
     return true;
   }
 
-
-
-
-
-
-
   /** Returns the point up to which the partition's steps need no evaluation. */
   default Mark getProcessedMark(long partitionId) {
     return Mark.START;
@@ -100,7 +92,10 @@ default boolean isLog() { return false; }
     return true;
   }
 
-  /** Passes a step that is discarded or belongs to no segment. The result is that of {@link #processRecords}. */
+  /**
+   * Passes a step that is discarded or belongs to no segment. The result is that of {@link
+   * #processRecords}.
+   */
   default boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
     return false;
   }
@@ -111,11 +106,13 @@ default boolean isLog() { return false; }
    */
   boolean processRecords(Program program, Step step, Runnable onDone);
 
-/**
- * Does what must precede {@code barrier}, which a segment of {@code program} has reached. Returns
- * whether {@link #processBarrier} may follow. Otherwise the lanes are woken when to ask again.
- */
-default boolean prepareBarrier(Program program, FeedEntry barrier) { return true; }
+  /**
+   * Does what must precede {@code barrier}, which a segment of {@code program} has reached. Returns
+   * whether {@link #processBarrier} may follow. Otherwise the lanes are woken when to ask again.
+   */
+  default boolean prepareBarrier(Program program, FeedEntry barrier) {
+    return true;
+  }
 
   /** Passes a barrier on, in scope or not. The result is that of {@link #processRecords}. */
   default boolean processBarrier(FeedEntry barrier, Runnable onDone) {

@@ -1,17 +1,17 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.owner.StateAccount;
+import dev.penstock.engine.program.Program;
 import dev.penstock.engine.task.JunctionRunner.Division;
+import dev.penstock.operator.Holder;
 import dev.penstock.runtime.EventLoop;
 import java.util.HashMap;
-import dev.penstock.operator.Holder;
 import java.util.Map;
-import dev.penstock.engine.entry.Mark;
 import java.util.Objects;
-import dev.penstock.core.data.Origin;
-import dev.penstock.engine.program.Program;
-import dev.penstock.core.data.Records;
-import dev.penstock.engine.owner.StateAccount;
-import dev.penstock.engine.entry.StreamHeader;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
@@ -49,18 +49,33 @@ final class WindowSweeper {
     StreamHeader header = step.getHeader();
     long partitionId = header.origin().partitionId();
     long offset = Mark.getEntryOffset(header.mark().position());
-Mark pending = services.runner().findPendingMark(partitionId);
- if (sweptOffsets.getOrDefault(partitionId, -1L) == offset
-        || (pending != null && Mark.getEntryOffset(pending.position()) == offset)) { return true; }
+    Mark pending = services.runner().findPendingMark(partitionId);
+    if (sweptOffsets.getOrDefault(partitionId, -1L) == offset
+        || (pending != null && Mark.getEntryOffset(pending.position()) == offset)) {
+      return true;
+    }
     Records input = step.getInputRecords();
     long recordCount = step.getEntry().getRecordCount();
     long laterCount = Mark.getPosition(offset) - header.mark().position();
-    long rowCount = input != null ? input.getRowCount() + laterCount : recordCount == 0 ? HEARTBEAT_ROW_COUNT : recordCount;
-    JunctionRunner.Call call = createCall(program, header, (int) rowCount, input != null, emittedCount -> {
-      sweptOffsets.put(partitionId, offset);
-      if (emittedCount > 0 && input == null) { services.watermark().continueSweep(partitionId); }
-    });
-    return services.runner().runLeadingSweep(call, input == null ? 0 : input.getSizeBytes(), wakeLane);
+    long rowCount =
+        input != null
+            ? input.getRowCount() + laterCount
+            : recordCount == 0 ? HEARTBEAT_ROW_COUNT : recordCount;
+    JunctionRunner.Call call =
+        createCall(
+            program,
+            header,
+            (int) rowCount,
+            input != null,
+            emittedCount -> {
+              sweptOffsets.put(partitionId, offset);
+              if (emittedCount > 0 && input == null) {
+                services.watermark().continueSweep(partitionId);
+              }
+            });
+    return services
+        .runner()
+        .runLeadingSweep(call, input == null ? 0 : input.getSizeBytes(), wakeLane);
   }
 
   /**
@@ -70,11 +85,20 @@ Mark pending = services.runner().findPendingMark(partitionId);
   void sweepWhileWaiting(Program program, StreamHeader next, Runnable wakeLanes) {
     long partitionId = next.origin().partitionId();
     long nowNanos = loop.getMonotonicNanos();
-    if (services.watermark().hasOtherIngestors(next.origin()) && nowNanos >= nextSweepTimes.getOrDefault(partitionId, Long.MIN_VALUE)) {
-      JunctionRunner.Call call = createCall(program, next, HEARTBEAT_ROW_COUNT, false, emittedCount -> {
-        if (emittedCount == 0) { nextSweepTimes.put(partitionId, nowNanos + EMPTY_SWEEP_RETRY_NANOS); }
-        account.updateUsage();
-      });
+    if (services.watermark().hasOtherIngestors(next.origin())
+        && nowNanos >= nextSweepTimes.getOrDefault(partitionId, Long.MIN_VALUE)) {
+      JunctionRunner.Call call =
+          createCall(
+              program,
+              next,
+              HEARTBEAT_ROW_COUNT,
+              false,
+              emittedCount -> {
+                if (emittedCount == 0) {
+                  nextSweepTimes.put(partitionId, nowNanos + EMPTY_SWEEP_RETRY_NANOS);
+                }
+                account.updateUsage();
+              });
       var _ = services.runner().runSweep(call, wakeLanes);
     }
   }
@@ -84,11 +108,20 @@ Mark pending = services.runner().findPendingMark(partitionId);
     nextSweepTimes.remove(partitionId);
   }
 
-  private JunctionRunner.Call createCall(Program program, StreamHeader header, int rowCount, boolean hasInput, IntConsumer onAppended) {
+  private JunctionRunner.Call createCall(
+      Program program,
+      StreamHeader header,
+      int rowCount,
+      boolean hasInput,
+      IntConsumer onAppended) {
     Holder holder = Objects.requireNonNull(program.getHolder());
     Origin origin = header.origin();
     Holder.SweepRequest request = new Holder.SweepRequest(origin, rowCount, hasInput);
-    return new JunctionRunner.Call(origin.partitionId(), header.mark(), MAX_KEY_COUNT, Division.WINDOWS,
+    return new JunctionRunner.Call(
+        origin.partitionId(),
+        header.mark(),
+        MAX_KEY_COUNT,
+        Division.WINDOWS,
         services.state().createContexts(program, origin),
         (context, keyCount) -> holder.emitDue(request, context, keyCount),
         result -> {
