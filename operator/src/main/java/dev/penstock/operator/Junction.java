@@ -1,7 +1,6 @@
 package dev.penstock.operator;
 
 import dev.penstock.core.data.Field;
-import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A junction's compiled steps and routes. Immutable. */
@@ -71,78 +69,6 @@ public interface Junction {
    */
   boolean isInterpreted();
 
-  // BEGIN SHIMS: replaced by Holder.
-  default Output processWithoutSweep(Records input, StateContext state) {
-    return process(input, state);
-  }
-
-  default @Nullable Output flushWindows(FlushRequest request, StateContext state, int maxRowCount) {
-    return flushWindows(request.origin, "", state, maxRowCount);
-  }
-
-  default @Nullable Output flushWindows(
-      Origin origin, String suffixPrefix, StateContext state, int maxRowCount) {
-    Holder holder = getHolder();
-    Holder.Emission emission =
-        holder == null ? null : holder.drain(state, origin.ingestTimeNanos(), maxRowCount);
-    if (emission == null || emission.runs().isEmpty()) {
-      return null;
-    }
-    Output run = emission.runs().getFirst();
-    return new Output(
-        run.records.withOrigin(origin).withOriginRows(new int[run.records.getRowCount()]),
-        run.routes,
-        emission.failures());
-  }
-
-  /** Replaced by {@link Holder#drain}. */
-  record FlushRequest(
-      Origin origin,
-      String suffixPrefix,
-      boolean endsOrder,
-      Set<Long> unaffectedPartitionIds,
-      Set<Long> continuingPartitionIds) {}
-
-  default boolean hasOpenWindows(StateContext state) {
-    Holder holder = getHolder();
-    return holder != null && holder.holdsRecords(state);
-  }
-
-  default @Nullable Output emitIdleWindows(
-      SweepRequest request, StateContext state, int maxKeyCount) {
-    return null;
-  }
-
-  /**
-   * One step of a sweep, at the ingest time of {@code origin}.
-   *
-   * @param originRow the row that the ids derive from, with {@code suffixPrefix}
-   * @param rowCount the step examines keys in proportion to a batch of this size
-   * @param hasInput whether the junction has records at this ingest time
-   */
-  record SweepRequest(
-      Origin origin, int originRow, String suffixPrefix, int rowCount, boolean hasInput) {
-    /**
-     * Returns the request for the batch {@code input}, with ids that derive from its {@code row}.
-     */
-    public static SweepRequest fromInput(Records input, int row, int rowCount) {
-      return new SweepRequest(
-          input.origin(),
-          input.originRows()[row],
-          input.suffixes() == null ? "" : input.suffixes().getString(row),
-          rowCount,
-          true);
-    }
-
-    /** Returns a request that gives the same ids relative to {@code earlier}. */
-    public SweepRequest withOrigin(Origin earlier) {
-      int shift = (int) (origin.firstRecordNumber() - earlier.firstRecordNumber());
-      return new SweepRequest(earlier, originRow + shift, suffixPrefix, rowCount, hasInput);
-    }
-  }
-
-  // END SHIMS
-
   /**
    * The content of a junction's open windows.
    *
@@ -181,30 +107,6 @@ public interface Junction {
       Set<Long> inputPartitionIds,
       long otherIngestorsNanos,
       long streamPartitionId) {
-    // BEGIN SHIMS
-    public static final long ENDED_EPOCH = -1;
-
-    public StateContext(
-        StateStore store,
-        long stateId,
-        long epoch,
-        long oldestPendingNanos,
-        @Nullable LongUnaryOperator epochs,
-        Set<Long> inputPartitionIds,
-        long otherIngestorsNanos,
-        boolean unused) {
-      this(
-          store,
-          stateId,
-          Math.max(0, epoch),
-          oldestPendingNanos,
-          id -> epochs != null && epochs.applyAsLong(id) == ENDED_EPOCH,
-          inputPartitionIds,
-          otherIngestorsNanos,
-          0L);
-    }
-
-    // END SHIMS
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {

@@ -22,10 +22,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Restores the order of windows that were emitted together and have taken different paths. They
- * share an origin row, so only their id suffixes tell their order: {@code /w0}, {@code /w1}, and
- * then {@code /i0}, {@code /i1}. The same holds for the copies {@code /0}, {@code /1} of an {@code
- * explode}, and the records {@code /m0}, {@code /m1} of a replayed message.
+ * Restores the order of rows that share an origin row and have taken different paths, by their id
+ * suffixes: the copies {@code /0}, {@code /1} of an {@code explode}, and the records {@code /m0},
+ * {@code /m1} of a replayed message. Backlogs from before release 0.4.0 also have such windows:
+ * {@code /w0}, {@code /w1}, and then {@code /i0}, {@code /i1}.
  */
 public final class WindowOrder {
   private static final Pattern WINDOW = Pattern.compile("[wi][0-9]+");
@@ -90,29 +90,6 @@ public final class WindowOrder {
   private WindowOrder() {}
 
   /**
-   * Returns how many of the first {@code windows} were emitted no later than the last row of {@code
-   * part}.
-   */
-  public static int countRowsUntil(Records windows, Records part) {
-    BytesColumn suffixes = windows.suffixes();
-    if (suffixes == null || part.suffixes() == null || part.getRowCount() == 0) {
-      return 0;
-    }
-    List<String> lastKey = parseKeys(part.suffixes().getString(part.getRowCount() - 1)).windowKey;
-    int low = 0;
-    int high = windows.getRowCount();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (KEY_ORDER.compare(parseKeys(suffixes.getString(middle)).windowKey, lastKey) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  /**
    * Returns whether the suffixes of two rows first differ in the number of a window, and {@code
    * row} has the lower one.
    */
@@ -131,14 +108,6 @@ public final class WindowOrder {
     return WINDOW.matcher(segment).matches()
         && WINDOW.matcher(otherSegment).matches()
         && SEGMENT_ORDER.compare(segment, otherSegment) < 0;
-  }
-
-  /**
-   * Returns whether a merge puts the window with the id suffix {@code suffix} after {@code
-   * previous}.
-   */
-  public static boolean followsWindow(String suffix, String previous) {
-    return KEY_ORDER.compare(parseKeys(suffix).windowKey, parseKeys(previous).windowKey) > 0;
   }
 
   /** Returns false if no suffix belongs to a window or a copy. It may return true for others. */

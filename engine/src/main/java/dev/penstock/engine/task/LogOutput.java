@@ -202,6 +202,10 @@ final class LogOutput implements TaskOutput {
   public boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
     StreamHeader header = step.getHeader();
     runner.finishTasks(header.origin().partitionId());
+    if (results.getOwnStream().barrierRevision() > 0 && step.getEntry().getRecordCount() > 0) {
+      Holder.recordDiscard(state.getStore(), header.origin().ingestTimeNanos());
+      junctionState.appendUpdates();
+    }
     skippedSteps.addStep(header, onDone);
     if (isLast) {
       skippedSteps.appendEntry(header.origin().partitionId());
