@@ -1,5 +1,6 @@
 package dev.penstock.client;
 
+import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.Share;
@@ -56,6 +57,7 @@ final class BatchingProducer implements Producer {
 
   private final ProducerSession session;
   private final ProducerOptions options;
+private final SchemaHashCache schemaHashes = new SchemaHashCache();
 
   private final Map<Long, CompletableFuture<Void>> outstanding = new ConcurrentHashMap<>(4);
   private final Map<Integer, Partition> partitionsByIndex = new HashMap<>(2);
@@ -73,7 +75,7 @@ final class BatchingProducer implements Producer {
   @Override
   public IngestorLayout getLayout() {
     Frame.Layout layout = session.getLayout();
-    return new IngestorLayout(layout.schema(), layout.keyField(), layout.primaries().size());
+    return new IngestorLayout(layout.schema(), layout.keyField(), layout.primaries().size(), layout.options());
   }
 
   @Override
@@ -191,7 +193,8 @@ final class BatchingProducer implements Producer {
       partition.areRowsQueued = false;
     }
     bufferedBytes += rowBytes;
-    CompletableFuture<Receipt> outcome = buffer.addRow(record, row, rowBytes);
+    CompletableFuture<Receipt> outcome = new CompletableFuture<>();
+buffer.addRow(record, row, rowBytes, outcome);
     if (!isSubmissionScheduled) {
       isSubmissionScheduled = true;
       if (!session.schedule(
@@ -240,16 +243,14 @@ final class BatchingProducer implements Producer {
       if (buffer.equals(partition.rows)) {
         partition.rows = null;
       }
-      return sendRows(buffer, finished);
+      sendRows(buffer, finished);
+return finished;
     });
   }
 
-  /**
-   * Completes {@code finished} when every row has an outcome. Returns a future that completes when
-   * no row can be resent any more.
-   */
-  private CompletableFuture<?> sendRows(RowBuffer buffer, CompletableFuture<Void> finished) {
-    CompletableFuture<Void> outcome = CompletableFuture.allOf();
+  /** Completes {@code finished} when every row has an outcome. */
+private void sendRows(RowBuffer buffer, CompletableFuture<Void> finished) {
+CompletableFuture<Void> outcome = CompletableFuture.allOf();
     for (Request request : encodeBatch(buffer.buildBatch())) {
       outcome =
           track(
@@ -258,52 +259,32 @@ final class BatchingProducer implements Producer {
     }
     releaseBytes(buffer.getSizeBytes());
     var _ = outcome.whenComplete((_, _) -> finished.complete(null));
-    return buffer.mayBeResent() ? finished : CompletableFuture.allOf();
   }
 
   /** The result completes normally when the rows of {@code request} have outcomes. */
   private CompletableFuture<Void> sendRowRequest(RowBuffer buffer, Request request) {
-    return submitRequest(request)
-        .thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
+    CompletableFuture<Frame.Accepted> answer = new CompletableFuture<>();
+    submitRequest(request, schemaHashes.getHash(buffer.getSchema()), answer);
+    return answer.thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
         .exceptionallyCompose(error -> {
-          if (error.getCause() instanceof PenstockException refusal
-              && refusal.getCode() == PenstockException.Code.INVALID_RECORDS) {
-            if (buffer.isLongRefusal(refusal)) {
-              // The field's current type decides how a Long is encoded.
-              return session
-                  .refreshLayout()
-                  .copy()
-                  .orTimeout(LAYOUT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                  .exceptionally(_ -> session.getLayout())
-                  .thenCompose(layout -> resendRows(buffer, request, layout.schema()));
-            }
-            if (request.sourceRows.length > 1) {
-              return resendRows(buffer, request, session.getLayout().schema());
-            }
+          if (error.getCause() instanceof SchemaMismatchException mismatch) {
+            return resendRows(buffer.convertRows(request.sourceRows, mismatch.getSchema()));
           }
           buffer.completeRows(request.sourceRows, null, error.getCause());
           return CompletableFuture.allOf();
         });
   }
 
-  /**
-   * Sends each row of a refused request alone, since a schema change may have made only some
-   * invalid.
-   */
-  private CompletableFuture<Void> resendRows(
-      RowBuffer buffer, Request refused, Schema currentSchema) {
-    List<CompletableFuture<?>> outcomes = new ArrayList<>();
-    for (int row : refused.sourceRows) {
-      outcomes.add(
-          submitRequest(encodeBatch(buffer.buildRowBatch(row, currentSchema)).getFirst())
-              .whenComplete(
-                  (accepted, failure) -> buffer.completeRows(new int[] {row}, accepted, failure))
-              .exceptionally(_ -> null));
+  private CompletableFuture<Void> resendRows(RowBuffer buffer) {
+    CompletableFuture<Void> outcome = CompletableFuture.allOf();
+    Batch batch = buffer.buildBatch();
+    for (Request request : batch.rowCount() == 0 ? List.<Request>of() : encodeBatch(batch)) {
+      outcome = outcome.thenCompose(_ -> sendRowRequest(buffer, request));
     }
-    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new));
+    return outcome;
   }
 
-  private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
+private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
       List<Request> requests) {
     long sizeBytes = 0;
     for (Request request : requests) {
@@ -318,20 +299,13 @@ final class BatchingProducer implements Producer {
       Partition partition = getPartition(request.partitionIndex);
       closeRows(partition);
       partition.queue.addSubmission(() -> {
-        submitRequest(request, outcome);
-        return CompletableFuture.allOf();
+        submitRequest(request, 0, outcome); return CompletableFuture.allOf();
       });
     }
     return outcomes;
   }
 
-  private CompletableFuture<Frame.Accepted> submitRequest(Request request) {
-    CompletableFuture<Frame.Accepted> outcome = new CompletableFuture<>();
-    submitRequest(request, outcome);
-    return outcome;
-  }
-
-  private void submitRequest(Request request, CompletableFuture<Frame.Accepted> outcome) {
+  private void submitRequest(Request request, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
     if (request.payload.length > Frame.MAX_PAYLOAD_BYTES) {
       outcome.completeExceptionally(
           new PenstockException(
@@ -339,7 +313,7 @@ final class BatchingProducer implements Producer {
               "Payload too large: sizeBytes=%d, maxBytes=%d"
                   .formatted(request.payload.length, Frame.MAX_PAYLOAD_BYTES)));
     } else {
-      session.submitRequest(request.partitionIndex, request.format, request.payload, outcome);
+      session.submitRequest(request.partitionIndex, request.format, request.payload, schemaHash, outcome);
     }
   }
 

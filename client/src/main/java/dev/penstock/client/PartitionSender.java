@@ -29,7 +29,7 @@ final class PartitionSender {
   private static final long DIRECT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Request(
-      long sequence, String format, byte[] payload, CompletableFuture<Frame.Accepted> outcome) {}
+      long sequence, String format, byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {}
 
   private final ProducerSession session;
   private final long partitionId;
@@ -84,7 +84,7 @@ final class PartitionSender {
         : Math.min(getStallNanos(), System.nanoTime() - attemptStartNanos);
   }
 
-  void enqueue(String format, byte[] payload, CompletableFuture<Frame.Accepted> outcome) {
+  void enqueue(String format, byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
     long nowNanos = System.nanoTime();
     if (payload.length > MAX_FORWARDED_BYTES) {
       directUntilNanos = nowNanos + DIRECT_NANOS;
@@ -95,7 +95,7 @@ final class PartitionSender {
     } else if (payload.length > MAX_FORWARDED_BYTES && !getTarget().equals(primary)) {
       rewind();
     }
-    unsent.add(new Request(nextSequence++, format, payload, outcome));
+    unsent.add(new Request(nextSequence++, format, payload, schemaHash, outcome));
     sendRequests();
   }
 
@@ -142,12 +142,16 @@ final class PartitionSender {
               previousSequence,
               attempt,
               request.format,
-              ByteBuffer.wrap(request.payload)));
+              ByteBuffer.wrap(request.payload), request.schemaHash));
     }
   }
 
   void handleAccepted(Frame.Accepted accepted) {
     completeRequest(accepted.sequence(), outcome -> outcome.complete(accepted));
+  }
+
+  void handleMismatch(Frame.SchemaMismatch mismatch) {
+    completeRequest(mismatch.sequence(), outcome -> outcome.completeExceptionally(new SchemaMismatchException(mismatch.schema())));
   }
 
   void handleRefused(Frame.Refused refused) {

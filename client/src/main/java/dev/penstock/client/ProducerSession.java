@@ -100,12 +100,11 @@ final class ProducerSession {
   void submitRequest(
       int partitionIndex,
       String format,
-      byte[] payload,
-      CompletableFuture<Frame.Accepted> outcome) {
+      byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
     executeOrFail(
         outcome,
         () -> {
-          senders.get(partitionIndex).enqueue(format, payload, outcome);
+          senders.get(partitionIndex).enqueue(format, payload, schemaHash, outcome);
           scheduleCheck();
         });
   }
@@ -199,7 +198,8 @@ final class ProducerSession {
     switch (frame) {
       case Frame.Accepted accepted -> getSender(accepted.partitionId()).handleAccepted(accepted);
       case Frame.Refused refused -> getSender(refused.partitionId()).handleRefused(refused);
-      case Frame.Layout received -> applyLayout(connection.getAddress(), received);
+      case Frame.SchemaMismatch mismatch -> getSender(mismatch.partitionId()).handleMismatch(mismatch);
+case Frame.Layout received -> applyLayout(connection.getAddress(), received);
       case Frame.Failure(var status, var detail) when status == Frame.Status.UNAVAILABLE ->
           connection.closeConnection(detail);
       case Frame.Failure(var status, var detail) -> fail(status, detail);

@@ -26,11 +26,10 @@ final class RowBuffer {
   private final List<List<@Nullable Object>> rows = new ArrayList<>();
   private final List<CompletableFuture<Receipt>> outcomes = new ArrayList<>();
 
-  /** Each Long that is encoded as a double or a timestamp, by field name and row. */
-  private final Map<String, Map<Integer, Long>> longsByField = new HashMap<>();
+  /** The caller's values of each row, which another schema may convert differently. */
+private final List<@Nullable Object[]> sourceValues = new ArrayList<>();
 
-  private @Nullable Batch batch;
-  private long sizeBytes;
+private long sizeBytes;
 
   RowBuffer(Schema schema) {
     this.schema = schema;
@@ -102,59 +101,43 @@ final class RowBuffer {
     return sizeBytes;
   }
 
-  CompletableFuture<Receipt> addRow(
-      Map<String, ?> record, List<@Nullable Object> row, long rowBytes) {
-    for (Field field : schema.fields()) {
-      if (field.type() != FieldType.INT && record.get(field.name()) instanceof Long value) {
-        longsByField.computeIfAbsent(field.name(), _ -> new HashMap<>()).put(rows.size(), value);
-      }
+  void addRow(Map<String, ?> record, List<@Nullable Object> row, long rowBytes, CompletableFuture<Receipt> outcome) {
+    @Nullable Object[] values = new Object[row.size()];
+    for (int index = 0; index < values.length; index++) {
+      Field field = schema.getField(index);
+      // The row has a copy of an array, which the caller may reuse.
+      values[index] = field.type() == FieldType.BYTES ? row.get(index) : record.get(field.name());
     }
-    rows.add(row);
+    sourceValues.add(values);
+rows.add(row);
     sizeBytes += rowBytes;
-    outcomes.add(new CompletableFuture<>());
-    return outcomes.getLast();
+    outcomes.add(outcome);
   }
 
   Batch buildBatch() {
-    batch = Batch.fromRows(schema, rows);
+    Batch batch = Batch.fromRows(schema, rows);
     rows.clear();
     return batch;
   }
 
-  /**
-   * Returns whether a refusal can lead to a resend: of single rows, or of a Long as another type.
-   */
-  boolean mayBeResent() {
-    return outcomes.size() > 1 || !longsByField.isEmpty();
-  }
-
-  /**
-   * Returns one row, in which each Long has the type of its field in {@code current} if it fits.
-   */
-  Batch buildRowBatch(int row, Schema current) {
-    List<Field> fields = new ArrayList<>(schema.fields());
-    var columns =
-        new ArrayList<>(Objects.requireNonNull(batch).selectRange(row, row + 1).columns());
-    for (Field field : current.fields()) {
-      Long value = longsByField.getOrDefault(field.name(), Map.of()).get(row);
-      Object converted = value == null ? null : tryConvertValue(field.type(), value);
-      if (converted != null) {
-        int index = schema.indexOf(field.name());
-        fields.set(index, field);
-        columns.set(
-            index,
-            Batch.fromRows(new Schema(List.of(field)), List.of(List.of(converted)))
-                .columns()
-                .getFirst());
+  /** Moves {@code sourceRows} to a buffer of {@code current}, and fails those that do not fit it. */
+  RowBuffer convertRows(int[] sourceRows, Schema current) {
+    RowBuffer converted = new RowBuffer(current);
+    for (int row : sourceRows) {
+      Map<String, Object> record = new HashMap<>();
+      for (int index = 0; index < schema.size(); index++) {
+        Object value = sourceValues.get(row)[index];
+        if (value != null) {
+          record.put(schema.getField(index).name(), value);
+        }
+      }
+      try {
+        converted.addRow(record, convertRecord(current, record), 0, outcomes.get(row));
+      } catch (PenstockException e) {
+        outcomes.get(row).completeExceptionally(e);
       }
     }
-    return new Batch(new Schema(fields), 1, columns);
-  }
-
-  /** Returns whether {@code refusal} names a field in which a Long is encoded as another type. */
-  boolean isLongRefusal(PenstockException refusal) {
-    return longsByField.keySet().stream()
-        .anyMatch(name -> String.valueOf(refusal.getMessage()).contains("field '" + name + "'"));
+    return converted;
   }
 
   /** Completes the futures of {@code sourceRows}, which were sent as one request. */

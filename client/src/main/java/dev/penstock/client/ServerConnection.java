@@ -1,5 +1,8 @@
 package dev.penstock.client;
 
+import dev.penstock.client.protocol.HostAddresses;
+import org.jspecify.annotations.Nullable;
+import java.net.InetAddress;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.FrameHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +20,10 @@ final class ServerConnection extends FrameHandler {
   private long lastWriteNanos = lastAnswerNanos;
   private long unwrittenBytes;
   private boolean ready;
+
+/** The connected address, until it has answered the handshake with a layout. */
+private @Nullable InetAddress unconfirmedAddress;
+
   private boolean locating = true;
 
   ServerConnection(ProducerSession session, InetSocketAddress address, Frame.Hello hello) {
@@ -68,7 +75,8 @@ final class ServerConnection extends FrameHandler {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    sendFrame(hello);
+    if (context.channel().remoteAddress() instanceof InetSocketAddress remote) { unconfirmedAddress = remote.getAddress(); }
+sendFrame(hello);
   }
 
   @Override
@@ -77,6 +85,7 @@ final class ServerConnection extends FrameHandler {
     if (frame instanceof Frame.Layout) {
       locating = false;
       ready = true;
+unconfirmedAddress = null;
     }
     session.handleFrame(this, frame);
   }
@@ -84,6 +93,7 @@ final class ServerConnection extends FrameHandler {
   @Override
   protected void handleClose(String cause) {
     ready = false;
+if (unconfirmedAddress != null) { HostAddresses.reportFailure(address, unconfirmedAddress); }
     session.handleDisconnect(this, cause);
   }
 }

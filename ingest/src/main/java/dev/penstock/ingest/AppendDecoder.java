@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.core.data.Batch;
@@ -24,12 +25,16 @@ final class AppendDecoder {
   /** The largest batch that an I/O thread decodes. */
   static final int MAX_INLINE_BYTES = 1 << 20;
 
+/** The error of a request that was refused under another schema than the present one, or names one. */
+static final String OTHER_SCHEMA = "The records did not fit the schema when they first arrived";
+
   /** What to append. It stands for an invalid request if there is an {@code error}. */
   record Decoded(AppendRequest request, @Nullable String error) {}
 
   private record CachedDecoder(String format, Schema schema, Decoder decoder) {}
 
   private final String producerId;
+private final SchemaHashCache schemaHashes = new SchemaHashCache();
   private @Nullable CachedDecoder cachedDecoder;
 
   AppendDecoder(String producerId) {
@@ -45,6 +50,9 @@ final class AppendDecoder {
     Batch batch;
     String error = null;
     try {
+      if (append.schemaHash() != 0 && append.schemaHash() != schemaHashes.getHash(target.schema())) {
+        throw new FormatException(OTHER_SCHEMA);
+      }
       Decoder decoder = getDecoder(append.format(), target.schema());
       byte[] data = payload.array();
       batch =

@@ -281,7 +281,7 @@ final class NativeSession extends FrameHandler {
                 found.firstPartitionId(),
                 found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList(),
                 found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList(),
-                context.clusterId));
+                context.clusterId, Map.of()));
       }
       case Lookup.NotFound _ ->
           failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);
@@ -421,7 +421,7 @@ final class NativeSession extends FrameHandler {
                   -1,
                   ~request.contentHash(),
                   null),
-              error == null ? "The records did not fit the schema when they first arrived" : null));
+              error == null ? AppendDecoder.OTHER_SCHEMA : null));
       return;
     }
     queued.finish(outcome instanceof AppendOutcome.Answered(AppendResult.Accepted _));
@@ -449,8 +449,9 @@ final class NativeSession extends FrameHandler {
                   accepted.firstRecordNumber(),
                   accepted.rowCount(),
                   accepted.revision()));
-        } else {
-          context.rejections.recordRejection(getProducer().ingestorId, error);
+        } else if (append.schemaHash() != 0 && error.equals(AppendDecoder.OTHER_SCHEMA)) {
+          sendFrame(new Frame.SchemaMismatch(append.partitionId(), append.sequence(), accepted.schema()));
+        } else { context.rejections.recordRejection(getProducer().ingestorId, error);
           refuseAppend(append, Status.INVALID_RECORDS, error);
         }
       }

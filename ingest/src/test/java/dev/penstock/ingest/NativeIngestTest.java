@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -222,15 +223,16 @@ class NativeIngestTest {
         .containsExactly(1.0, 2L);
   }
 
-  @Test
-  void readsASmallLongAsNanosAfterAnIntFieldHasBecomeATimestamp() {
-    Producer producer = openProducer(ProducerOptions.DEFAULT);
+  @ParameterizedTest
+  @CsvSource({"binary, INT, 1772472600", "json, INT, 1772472600", "binary, DOUBLE, 1772472600", "json, DOUBLE, 1772472600000000001"})
+  void readsALongAsNanosAfterANumericFieldHasBecomeATimestamp(String format, FieldType formerType, long value) {
+    cluster.changeSchema(METER, new Field("value", formerType, false));
+    Producer producer = openProducer(new ProducerOptions(format, 1 << 20));
     cluster.changeSchema(METER, new Field("value", FieldType.TIMESTAMP, false));
-    producer.send(Map.of("meter", "m", "value", 1_772_472_600L)).join();
-    Object value = cluster.getRecords().getLast().values().get("value");
-    assumeTrue(
-        Long.valueOf(1_772_472_600L).equals(value),
-        "Expected failure: bugId=clients-90: value=" + value);
+
+    producer.send(Map.of("meter", "m", "value", value)).join();
+
+    assertThat(cluster.getRecords()).extracting(stored -> stored.values().get("value")).containsExactly(value);
   }
 
   @Test

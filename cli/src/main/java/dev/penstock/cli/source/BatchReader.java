@@ -31,7 +31,7 @@ final class BatchReader {
   private static final int MAX_ENCODED_BYTES = 31 << 20;
 
   private final InputStream stream;
-  private final Function<Schema, Supplier<StreamDecoder>> decoderFactory;
+  private final Function<InputSchema, Supplier<StreamDecoder>> decoderFactory;
   private final long maxByteCount;
   private final CRC32C checksum = new CRC32C();
   private Supplier<StreamDecoder> decoders;
@@ -55,8 +55,8 @@ final class BatchReader {
   /** Creates a reader of the first {@code maxByteCount} bytes of {@code stream}. */
   BatchReader(
       InputStream stream,
-      Function<Schema, Supplier<StreamDecoder>> decoderFactory,
-      Schema schema,
+      Function<InputSchema, Supplier<StreamDecoder>> decoderFactory,
+      InputSchema schema,
       long maxByteCount) {
     this.stream = stream;
     this.decoderFactory = decoderFactory;
@@ -89,7 +89,7 @@ final class BatchReader {
   }
 
   /** Sets the schema of the following batches. */
-  void changeSchema(Schema schema) {
+  void changeSchema(InputSchema schema) {
     discardLatestBatch();
     decoders = decoderFactory.apply(schema);
     decoder = null;

@@ -8,15 +8,15 @@ import org.jspecify.annotations.Nullable;
 final class BatchRefusedException extends IOException {
   private static final long serialVersionUID = 1;
 
-  private final transient @Nullable Schema schema;
+  private final transient @Nullable InputSchema schema;
 
-  BatchRefusedException(String detail, @Nullable Schema schema) {
+  BatchRefusedException(String detail, @Nullable InputSchema schema) {
     super("The ingestor refused the records: " + detail);
     this.schema = schema;
   }
 
   /** Returns the ingestor's schema, if the response has it. */
-  @Nullable Schema getSchema() {
+  @Nullable InputSchema getSchema() {
     return schema;
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.cli.source;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentHash a hash of the format, the options and the content up to the extent's end
  * @param schema the schema of the next batch
+ * @param options the ingestor's options for the next batch; null before release 0.4.0
  * @param sequence the sequence of the next batch
  * @param recordCount the number of acknowledged records
  * @param extent null in a checkpoint of release 0.1.0
@@ -22,8 +24,7 @@ record Checkpoint(
     int version,
     String contentHash,
     String producerId,
-    Schema schema,
-    @JsonAlias("batchCount") long sequence,
+    Schema schema, @Nullable Map<String, String> options, @JsonAlias("batchCount") long sequence,
     long recordCount,
     boolean complete,
     @Nullable Extent extent,
@@ -47,23 +48,29 @@ record Checkpoint(
   record History(String series, List<Segment> segments, boolean resending) {}
 
   /** The records before the index {@code endRecord} that were sent under an earlier schema. */
-  record Segment(Schema schema, long endRecord) {}
+  record Segment(Schema schema, @Nullable Map<String, String> options, long endRecord) {
+InputSchema toInputSchema() {
+return new InputSchema(schema, Objects.requireNonNullElse(options, Map.of()));
+}
+}
 
   /** Returns the checkpoint of a file of which nothing has been sent. */
-  static Checkpoint createEmpty(Schema schema, String series, boolean resending) {
+  static Checkpoint createEmpty(InputSchema schema, String series, boolean resending) {
     return new Checkpoint(
         VERSION,
         "",
-        "",
-        schema,
-        0,
+        "", schema.schema(), schema.options(), 0,
         0,
         true,
         new Extent(0, 0),
         new History(series, List.of(), resending));
   }
 
-  Extent requireExtent() {
+  InputSchema toInputSchema() {
+return new InputSchema(schema, Objects.requireNonNullElse(options, Map.of()));
+}
+
+Extent requireExtent() {
     return Objects.requireNonNull(extent);
   }
 
@@ -77,8 +84,7 @@ record Checkpoint(
     return new Checkpoint(
         VERSION,
         contentHash,
-        producerId,
-        schema,
+        producerId, schema, options,
         sequence,
         recordCount,
         complete,
@@ -92,13 +98,12 @@ record Checkpoint(
     List<Segment> segments =
         known.segments.stream()
             .map(segment ->
-                new Segment(segment.schema, Math.min(segment.endRecord, next.firstRecord)))
+                new Segment(segment.schema, segment.options, Math.min(segment.endRecord, next.firstRecord)))
             .toList();
     return new Checkpoint(
         version,
         "",
-        nextProducerId,
-        schema,
+        nextProducerId, schema, options,
         0,
         next.firstRecord,
         false,
@@ -110,8 +115,7 @@ record Checkpoint(
     return new Checkpoint(
         version,
         hash,
-        producerId,
-        schema,
+        producerId, schema, options,
         sequence,
         recordCount,
         recordCount == totalRecordCount,
@@ -121,22 +125,21 @@ record Checkpoint(
 
   Checkpoint withContentHash(String hash) {
     return new Checkpoint(
-        version, hash, producerId, schema, sequence, recordCount, complete, extent, history);
+        version, hash, producerId, schema, options, sequence, recordCount, complete, extent, history);
   }
 
   /** Sets the schema of the records that are not acknowledged. */
-  Checkpoint withSchema(Schema current) {
+  Checkpoint withSchema(InputSchema current) {
     History known = requireHistory();
     List<Segment> segments = new ArrayList<>(known.segments);
-    if (!current.equals(schema)
+    if (!current.equals(toInputSchema())
         && recordCount > (segments.isEmpty() ? 0 : segments.getLast().endRecord)) {
-      segments.add(new Segment(schema, recordCount));
+      segments.add(new Segment(schema, options, recordCount));
     }
     return new Checkpoint(
         version,
         contentHash,
-        producerId,
-        current,
+        producerId, current.schema(), current.options(),
         sequence,
         recordCount,
         complete,
@@ -150,8 +153,7 @@ record Checkpoint(
     return new Checkpoint(
         version,
         contentHash,
-        producerId,
-        schema,
+        producerId, schema, options,
         sequence + 1,
         sum,
         sum == totalRecordCount,
@@ -164,8 +166,7 @@ record Checkpoint(
     return new Checkpoint(
         version,
         contentHash,
-        producerId,
-        schema,
+        producerId, schema, options,
         sequence,
         recordCount,
         complete,

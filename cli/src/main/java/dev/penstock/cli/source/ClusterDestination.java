@@ -1,5 +1,6 @@
 package dev.penstock.cli.source;
 
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiException;
 import dev.penstock.client.ClientOptions;
@@ -70,7 +71,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
   }
 
   @Override
-  public void appendBatch(String producerId, long sequence, Batch batch) throws IOException {
+  public void appendBatch(String producerId, long sequence, Batch batch, Map<String, String> ingestorOptions) throws IOException {
     body.reset();
     Formats.BINARY.createEncoder(batch.schema()).encodeBatch(batch, body);
     Map<String, String> headers =
@@ -78,7 +79,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
             "Content-Type",
             Formats.BINARY.getContentType(),
             "Penstock-Exact-Schema",
-            "true",
+            "true", "Penstock-Exact-Options", IngestorOptions.hashOptions(ingestorOptions),
             "Penstock-Producer-Id",
             producerId,
             "Penstock-Sequence",
@@ -91,8 +92,8 @@ final class ClusterDestination implements Destination, AutoCloseable {
           body.toByteArray());
     } catch (ApiException e) {
       if (e.getStatus() == 400) {
-        throw new BatchRefusedException(
-            String.valueOf(e.getMessage()), parseSchema(e.getProblem().path("schema")));
+        Schema schema = parseSchema(e.getProblem().path("schema"));
+        throw new BatchRefusedException(String.valueOf(e.getMessage()), schema == null ? null : new InputSchema(schema, IngestorOptions.readOptions(e.getProblem().path("options"))));
       }
       throw e;
     }

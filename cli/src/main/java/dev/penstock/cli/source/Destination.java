@@ -1,5 +1,6 @@
 package dev.penstock.cli.source;
 
+import java.util.Map;
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
 import java.io.IOException;
@@ -12,7 +13,8 @@ interface Destination {
   /**
    * Appends {@code batch} once, however often it is repeated with the same identity.
    *
-   * @throws BatchRefusedException if the ingestor refuses the records or has another schema
+   * @param ingestorOptions those under which {@code batch} was decoded
+ * @throws BatchRefusedException if the ingestor refuses the records or has another schema or other options
    */
-  void appendBatch(String producerId, long sequence, Batch batch) throws IOException;
+  void appendBatch(String producerId, long sequence, Batch batch, Map<String, String> ingestorOptions) throws IOException;
 }

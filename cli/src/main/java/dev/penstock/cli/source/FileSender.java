@@ -30,14 +30,6 @@ import org.jspecify.annotations.Nullable;
  * what the file has gained. Not thread-safe.
  */
 final class FileSender {
-  /** How long a log's writer is expected to take to complete a line. */
-  private static final Duration LINE_TIMEOUT = Duration.ofHours(1);
-
-  /**
-   * How long a file without a last line end or a known writer must be idle to count as finished.
-   */
-  private static final long MIN_IDLE_MILLIS = 2_000;
-
   /** A checkpoint whose extent is valid. */
   private record Plan(Checkpoint checkpoint, Summary summary) {}
 
@@ -47,6 +39,7 @@ final class FileSender {
   private final Consumer<String> progress;
   private final Consumer<String> warnings;
   private final SchemaFollower schemas;
+private final boolean isGrowing;
   private SourceFile file;
   private Checkpoint checkpoint;
   private long sentCount;
@@ -56,17 +49,17 @@ final class FileSender {
       IngestorLayout layout,
       SourceFile file,
       CheckpointFile checkpoints,
-      boolean again,
-      Consumer<String> progress,
+      boolean again, boolean isGrowing, Consumer<String> progress,
       Consumer<String> warnings) {
     this.destination = destination;
     this.layout = layout;
     this.file = file;
+this.isGrowing = isGrowing;
     this.checkpoints = checkpoints;
     this.progress = progress;
     this.warnings = warnings;
     schemas = new SchemaFollower(destination);
-    checkpoint = Checkpoint.createEmpty(layout.schema(), layout.keyField(), again);
+    checkpoint = Checkpoint.createEmpty(InputSchema.of(layout), layout.keyField(), again);
   }
 
   Sender.Result sendFile() throws IOException {
@@ -152,20 +145,19 @@ final class FileSender {
         needsLineEnd && sent.isLineContinued()
             ? countTerminatedRecords(sent)
             : checkpoint.recordCount();
-    if (!needsLineEnd || !isLastLineUnfinished(content, sent)) {
+    if (!needsLineEnd || !isLastLineUnfinished(content)) {
       try {
         Plan whole = checkNewExtent(new Extent(firstRecord, content.byteCount()));
-        if (!needsLineEnd || !waitForContinuation(content)) {
+        if (!needsLineEnd || !isLastLineContinued(content)) {
           if (needsLineEnd
               && content.terminatedByteCount() < content.byteCount()
-              && isRecentlyModified()) {
-            warnings.accept(
-                "The last line has no line end, and is sent as a record; if its writer has not finished it, its last value is truncated.");
+              ) { warnings.accept(
+                "The last line has no line end, and is sent as a record; for a file that is still being written, pass --growing.");
           }
           return whole;
         }
       } catch (FormatException e) {
-        if (!content.format().equals(Formats.JSON) || !isLastLineUnfinished(content, sent)) {
+        if (!content.format().equals(Formats.JSON) || !isLastLineUnfinished(content)) {
           throw e;
         }
       }
@@ -179,39 +171,13 @@ final class FileSender {
     return plan;
   }
 
-  /** Many finished files lack the last line end, so it takes a sign of a writer to wait for it. */
-  private boolean isLastLineUnfinished(Prefix content, Prefix sent) throws IOException {
-    if (content.terminatedByteCount() == content.byteCount()) {
-      return false;
-    }
-    boolean isLog =
-        sent.byteCount() > 0
-            && (sent.terminatedByteCount() == sent.byteCount() || sent.isLineContinued());
-    return (isLog && isRecentlyModified()) || OpenFiles.hasWriter(file.path());
+  private boolean isLastLineUnfinished(Prefix content) throws IOException {
+    return content.terminatedByteCount() < content.byteCount() && (isGrowing || OpenFiles.hasWriter(file.path()));
   }
 
-  private boolean isRecentlyModified() throws IOException {
-    return Files.getLastModifiedTime(file.path())
-        .toInstant()
-        .isAfter(Instant.now().minus(LINE_TIMEOUT));
-  }
-
-  /**
-   * Returns whether a writer continues the last line of {@code content} before the file is idle.
-   */
-  private boolean waitForContinuation(Prefix content) throws IOException {
-    if (content.terminatedByteCount() == content.byteCount()) {
-      return false;
-    }
-    long idleMillis =
-        System.currentTimeMillis() - Files.getLastModifiedTime(file.path()).toMillis();
-    try {
-      Thread.sleep(Math.clamp(MIN_IDLE_MILLIS - idleMillis, 0, MIN_IDLE_MILLIS));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted while waiting for the end of the last line");
-    }
-    return file.scanPrefix(content.byteCount(), List.of()).isLineContinued();
+  /** Returns whether a writer has continued the last line since {@code content} was scanned. */
+  private boolean isLastLineContinued(Prefix content) throws IOException {
+    return content.terminatedByteCount() < content.byteCount() && file.scanPrefix(content.byteCount(), List.of()).isLineContinued();
   }
 
   private long countTerminatedRecords(Prefix sent) throws IOException {
@@ -229,7 +195,7 @@ final class FileSender {
   private Plan checkNewExtent(Extent extent) throws IOException {
     Plan plan =
         checkExtent(
-            checkpoint.startExtent(extent, Sender.createProducerId()).withSchema(layout.schema()));
+            checkpoint.startExtent(extent, Sender.createProducerId()).withSchema(InputSchema.of(layout)));
     if (extent.firstRecord() < checkpoint.recordCount()) {
       warnings.accept(
           "Record %d was sent while its line was incomplete; the complete line is sent as a new record."
@@ -258,7 +224,7 @@ final class FileSender {
           sendBatches(plan.summary);
         } catch (BatchRefusedException e) {
           saveCheckpoint(checkpoint.addBatch(0, plan.summary.recordCount()));
-          plan = checkExtent(checkpoint.withSchema(schemas.selectSchema(checkpoint.schema(), e)));
+          plan = checkExtent(checkpoint.withSchema(schemas.selectSchema(checkpoint.toInputSchema(), e)));
           saveCheckpoint(plan.checkpoint);
         }
       }
@@ -284,7 +250,7 @@ final class FileSender {
         if (!acknowledged.complete()) {
           next = decoder.submit(readBatch);
         }
-        destination.appendBatch(checkpoint.producerId(), checkpoint.sequence(), batch);
+        destination.appendBatch(checkpoint.producerId(), checkpoint.sequence(), batch, checkpoint.toInputSchema().options());
         schemas.recordAcceptance();
         saveCheckpoint(acknowledged);
         sentCount += batch.rowCount();

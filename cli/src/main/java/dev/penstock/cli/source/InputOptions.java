@@ -1,5 +1,7 @@
 package dev.penstock.cli.source;
 
+import java.util.Set;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.ZoneNames;
@@ -57,17 +59,12 @@ record InputOptions(@Nullable String formatName, Map<String, String> parameters)
   }
 
   BatchReader createReader(
-      RecordInput input, Schema firstSchema, String series, long maxByteCount) {
+      RecordInput input, InputSchema firstSchema, String series, long maxByteCount) {
     return new BatchReader(
         input.stream(),
-        schema ->
-            input
-                .format()
-                .createStreamDecoders(
-                    schema,
-                    DecodeOptions.parse(
-                        schema.indexOf(series) < 0 ? parameters : addDefaultSeries(series))),
-        firstSchema,
+        target -> input.format().createStreamDecoders(target.schema(),
+        IngestorOptions.mergeOptions(target.options(), target.schema().indexOf(series) < 0 || target.options().containsKey("series") ? parameters : addDefaultSeries(series), input.format().getName(), Set.of())),
+firstSchema,
         maxByteCount);
   }
 }

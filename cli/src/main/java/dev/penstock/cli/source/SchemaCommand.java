@@ -119,7 +119,14 @@ public final class SchemaCommand {
                   schema:
           """
               .formatted(draft.rowCount(), nodeId, options, names[0], names[1], draft.keyField())
-          + fields;
+          + fields + formatIngestorOptions(draft);
+    }
+
+    private static String formatIngestorOptions(SchemaDraft draft) {
+      String options = draft.selectIngestorOptions().entrySet().stream()
+          .map(option -> "          %s: %s\n".formatted(option.getKey(), JsonMapper.shared().writeValueAsString(option.getValue())))
+          .collect(Collectors.joining());
+      return options.isEmpty() ? "" : "        options:\n" + options;
     }
   }
 }

@@ -27,9 +27,9 @@ final class SchemaFollower {
    * Returns the schema for the next attempt, or throws {@code refusal}. The schema {@code refused}
    * gets further attempts, because a change that caused the refusal may have been reverted.
    */
-  Schema selectSchema(Schema refused, BatchRefusedException refusal) throws IOException {
-    Schema reported = refusal.getSchema();
-    Schema current = reported == null ? destination.fetchLayout().schema() : reported;
+  InputSchema selectSchema(InputSchema refused, BatchRefusedException refusal) throws IOException {
+    InputSchema reported = refusal.getSchema();
+    InputSchema current = reported == null ? InputSchema.of(destination.fetchLayout()) : reported;
     unchangedCount = current.equals(refused) ? unchangedCount + 1 : 0;
     if (++refusalCount > MAX_REFUSAL_COUNT || unchangedCount > MAX_UNCHANGED_COUNT) {
       throw refusal;

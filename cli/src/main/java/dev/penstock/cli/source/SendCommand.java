@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
       "A file is checked in full before anything is sent. After an interruption, the same command resumes without duplicates."
     },
     footer = {
-      "%nOptions for -o (see docs/formats.md):",
+      "%nOptions for -o, which override the ingestor's (see docs/formats.md):",
       "  timeZone=ZONE             the zone of times that have no offset",
       "  repeatedHour=first|second|ordered",
       "                            local times that occur twice in a year",
@@ -41,6 +41,9 @@ import tools.jackson.databind.json.JsonMapper;
       "  constant.FIELD=VALUE      a field that the input lacks",
       "  column.FIELD=NAME|#N      the column of a field, or its path in JSON",
       "  numbersAsStrings=true     accept a JSON number for a string field",
+      "  nestedAsStrings=true      accept a JSON array or object for a string field",
+      "  recordsPath=PATH          one record for each element of this JSON array",
+      "  ignoreElements=PATH,PATH  discard the elements that fill no field",
       "  ignoreUnknown=true        discard columns that are not in the schema",
       "  allowNonFinite=true       accept NaN and Infinity",
       "  delimiter=comma|semicolon|tab|pipe, headerLine=N"
@@ -79,6 +82,9 @@ public final class SendCommand implements Callable<Integer> {
   @Option(names = "--again", description = "Send the whole file, even if it was sent before.")
   private boolean again;
 
+  @Option(names = "--growing", description = "The file is still being written: leave a last line without a line end for a later run.")
+  private boolean isGrowing;
+
   @Option(
       names = "--retry-seconds",
       paramLabel = "N",
@@ -104,6 +110,9 @@ public final class SendCommand implements Callable<Integer> {
       Sender sender =
           new Sender(destination, path, format, options, text -> printProgress(terminal, text));
       if (RecordInput.isStandardInput(path) || (Files.exists(path) && !Files.isRegularFile(path))) {
+        if (isGrowing) {
+          throw new IllegalArgumentException("--growing needs a regular file, because a pipe cannot resume: " + path);
+        }
         result = sender.sendStream();
       } else {
         try (CheckpointFile checkpoints =
@@ -114,7 +123,7 @@ public final class SendCommand implements Callable<Integer> {
                 ingestorId,
                 path)) {
           result =
-              sender.sendFile(checkpoints, again, text -> terminal.printError("warning: " + text));
+              sender.sendFile(checkpoints, again, isGrowing, text -> terminal.printError("warning: " + text));
         }
       }
     }

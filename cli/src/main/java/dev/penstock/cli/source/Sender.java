@@ -48,7 +48,7 @@ final class Sender {
   Result sendStream() throws IOException {
     String producerId = createProducerId();
     SchemaFollower schemas = new SchemaFollower(destination);
-    Schema schema = layout.schema();
+    InputSchema schema = InputSchema.of(layout);
     long sentCount = 0;
     try (RecordInput input = RecordInput.open(path, options.formatName())) {
       BatchReader reader =
@@ -59,7 +59,7 @@ final class Sender {
           if (batch == null) {
             return new Result(sentCount, 0);
           }
-          destination.appendBatch(producerId, sequence, batch);
+          destination.appendBatch(producerId, sequence, batch, schema.options());
           schemas.recordAcceptance();
           sentCount += batch.rowCount();
           progress.accept("Sent %d records".formatted(sentCount));
@@ -68,7 +68,7 @@ final class Sender {
           reader.unreadBatch();
           reader.changeSchema(schema);
         } catch (FormatException e) {
-          Schema current = destination.fetchLayout().schema();
+          InputSchema current = InputSchema.of(destination.fetchLayout());
           if (current.equals(schema)) {
             throw e;
           }
@@ -87,15 +87,14 @@ final class Sender {
   }
 
   /** Checks and sends the records that {@code checkpoints} does not record as sent. */
-  Result sendFile(CheckpointFile checkpoints, boolean again, Consumer<String> warnings)
+  Result sendFile(CheckpointFile checkpoints, boolean again, boolean isGrowing, Consumer<String> warnings)
       throws IOException {
     return new FileSender(
             destination,
             layout,
             new SourceFile(path, options, options),
             checkpoints,
-            again,
-            progress,
+            again, isGrowing, progress,
             warnings)
         .sendFile();
   }

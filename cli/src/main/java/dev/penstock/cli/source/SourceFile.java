@@ -174,19 +174,18 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
   BatchReader createReader(RecordInput input, Checkpoint checkpoint) throws IOException {
     BatchReader reader =
         readerOptions.createReader(
-            input,
-            checkpoint.schema(),
+            input, checkpoint.toInputSchema(),
             checkpoint.requireHistory().series(),
             checkpoint.requireExtent().byteCount());
     for (Segment segment : checkpoint.requireHistory().segments()) {
-      reader.changeSchema(segment.schema());
+      reader.changeSchema(segment.toInputSchema());
       while (reader.getRecordCount() < segment.endRecord()) {
         if (reader.readBatch(segment.endRecord() - reader.getRecordCount()) == null) {
           throw createChangedException();
         }
       }
     }
-    reader.changeSchema(checkpoint.schema());
+    reader.changeSchema(checkpoint.toInputSchema());
     return reader;
   }
 

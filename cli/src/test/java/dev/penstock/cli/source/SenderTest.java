@@ -59,7 +59,8 @@ class SenderTest {
   private Map<String, String> options = Map.of();
   private String clusterId = "cluster-1";
   private String token = "token-1";
-  private Path file;
+  private boolean isGrowing;
+private Path file;
 
   /** Deduplicates as an ingestor does, and can lose the response to an accepted request. */
   private static final class FakeIngestor implements Destination {
@@ -67,6 +68,7 @@ class SenderTest {
     final List<Long> values = new ArrayList<>();
     Schema schema = Schema.of(METER, new Field("value", FieldType.INT, false));
     String keyField = "meter";
+Map<String, String> options = Map.of();
     long lostResponseSequence = -1;
     final Set<String> rejections = new HashSet<>();
     Fault beforeRequest = () -> {};
@@ -75,11 +77,11 @@ class SenderTest {
 
     @Override
     public IngestorLayout fetchLayout() {
-      return new IngestorLayout(schema, keyField, 1);
+      return new IngestorLayout(schema, keyField, 1, options);
     }
 
     @Override
-    public void appendBatch(String producerId, long sequence, Batch batch) throws IOException {
+    public void appendBatch(String producerId, long sequence, Batch batch, Map<String, String> ingestorOptions) throws IOException {
       beforeRequest.inject();
       String id = producerId + "/" + sequence;
       byte[] body = BatchCodec.encode(batch);
@@ -87,7 +89,7 @@ class SenderTest {
         assertThat(Arrays.equals(body, requests.get(id))).isTrue();
         return;
       }
-      if (!batch.schema().equals(schema) || rejections.contains(id + Arrays.hashCode(body))) {
+      if (!batch.schema().equals(schema) || !ingestorOptions.equals(options) || rejections.contains(id + Arrays.hashCode(body))) {
         rejections.add(id + Arrays.hashCode(body));
         afterRequest.inject();
         throw new BatchRefusedException("invalid", null);
@@ -120,7 +122,7 @@ class SenderTest {
     try (CheckpointFile checkpoints =
         CheckpointFile.openForCluster(directory, clusterId, token, "p.in", file)) {
       return new Sender(ingestor, file, null, options, _ -> {})
-          .sendFile(checkpoints, again, warnings::add);
+          .sendFile(checkpoints, again, isGrowing, warnings::add);
     }
   }
 
@@ -188,7 +190,7 @@ class SenderTest {
     try (CheckpointFile checkpoints =
         CheckpointFile.openForCluster(directory, clusterId, token, "p.in", file)) {
       new Sender(ingestor, file, null, options, completeLine)
-          .sendFile(checkpoints, false, warnings::add);
+          .sendFile(checkpoints, false, false, warnings::add);
     }
     sendFile(false);
     assertThat(ingestor.values).containsExactly(14L, 15L);
@@ -298,13 +300,27 @@ class SenderTest {
   }
 
   @Test
-  void waitsForTheLineEndOfAGrowingFileUntilItIsIdle() throws IOException {
-    Files.writeString(file, "meter,value\nm,14\n");
-    sendFile(false);
-    Files.writeString(file, "m,15\nm,16", StandardOpenOption.APPEND);
-    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 1));
+  void waitsForTheLineEndOfAnIdleFileOnlyIfItIsDeclaredGrowing() throws IOException {
+    isGrowing = true;
+    Files.writeString(file, "meter,value\nm,14\nm,1");
     Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 0));
+    Files.writeString(file, "5\nm,16", StandardOpenOption.APPEND);
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 1));
+    isGrowing = false;
     assertThat(sendFile(false)).isEqualTo(new Sender.Result(1, 2));
+    assertThat(ingestor.values).containsExactly(14L, 15L, 16L);
+  }
+
+  @Test
+  void decodesOnlyTheUnsentRecordsUnderTheIngestorsNewOptions() throws IOException {
+    ingestor.options = Map.of("decimal", "comma");
+    Files.writeString(file, "meter;value\nm;1.000,0\n");
+    sendFile(false);
+    Files.writeString(file, "m;2.000\n", StandardOpenOption.APPEND);
+    ingestor.beforeRequest = () -> ingestor.options = Map.of("decimal", "point");
+    sendFile(false);
+    assertThat(ingestor.values).containsExactly(1000L, 2L);
   }
 
   @ParameterizedTest

@@ -1,5 +1,8 @@
 package dev.penstock.client.protocol;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.netty.buffer.Unpooled;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -28,6 +31,8 @@ public final class FrameCodec {
   private static final byte READY = 8;
   private static final byte DELIVER = 9;
   private static final byte ACKNOWLEDGE = 10;
+private static final byte APPEND_EXACT = 11;
+private static final byte SCHEMA_MISMATCH = 12;
   private static final FieldType[] FIELD_TYPES = {
     FieldType.STRING,
     FieldType.BOOL,
@@ -78,6 +83,18 @@ public final class FrameCodec {
     }
   }
 
+  /** Returns the 64-bit FNV-1a hash of the bytes that {@code schema} has in a frame. */
+  public static long hashSchema(Schema schema) {
+    ByteBuf bytes = Unpooled.buffer();
+    writeSchema(bytes, schema);
+    long hash = 0xCBF29CE484222325L;
+    while (bytes.isReadable()) {
+      hash = (hash ^ bytes.readUnsignedByte()) * 0x100000001B3L;
+    }
+    bytes.release();
+    return hash;
+  }
+
   private static void writeBody(ByteBuf output, Frame frame) {
     switch (frame) {
       case Frame.Hello hello -> {
@@ -99,9 +116,13 @@ public final class FrameCodec {
         output.writeInt(layout.replicas().size());
         layout.replicas().forEach(address -> writeString(output, address));
         writeString(output, layout.clusterId());
+output.writeInt(layout.options().size());
+layout.options().forEach((name, value) -> { writeString(output, name); writeString(output, value); });
       }
       case Frame.Append append -> {
-        output.writeByte(APPEND).writeLong(append.partitionId()).writeLong(append.sequence());
+        output.writeByte(append.schemaHash() == 0 ? APPEND : APPEND_EXACT);
+if (append.schemaHash() != 0) { output.writeLong(append.schemaHash()); }
+output.writeLong(append.partitionId()).writeLong(append.sequence());
         output.writeLong(append.previousSequence()).writeInt(append.attempt());
         writeString(output, append.format());
         output.writeBytes(append.payload().duplicate());
@@ -116,7 +137,8 @@ public final class FrameCodec {
         output.writeInt(refused.attempt()).writeByte(refused.status().ordinal());
         writeString(output, refused.detail());
       }
-      case Frame.Ready _ -> output.writeByte(READY);
+      case Frame.SchemaMismatch mismatch -> writeSchema(output.writeByte(SCHEMA_MISMATCH).writeLong(mismatch.partitionId()).writeLong(mismatch.sequence()), mismatch.schema());
+case Frame.Ready _ -> output.writeByte(READY);
       case Frame.Deliver deliver -> {
         writeString(output.writeByte(DELIVER), deliver.format());
         writeSchema(output, deliver.schema());
@@ -142,16 +164,11 @@ public final class FrameCodec {
               input.getLong(),
               readList(input, FrameCodec::readString),
               input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of(),
-              input.hasRemaining() ? readString(input) : "");
-      case APPEND ->
-          new Frame.Append(
-              input.getLong(),
-              input.getLong(),
-              input.getLong(),
-              input.getInt(),
-              readString(input),
-              input.slice());
-      case ACCEPTED ->
+              input.hasRemaining() ? readString(input) : "", input.hasRemaining() ? readOptions(input) : Map.of());
+      case APPEND -> readAppend(input, 0);
+case APPEND_EXACT -> readAppend(input, input.getLong());
+case SCHEMA_MISMATCH -> new Frame.SchemaMismatch(input.getLong(), input.getLong(), readSchema(input));
+case ACCEPTED ->
           new Frame.Accepted(
               input.getLong(), input.getLong(), input.getLong(), input.getInt(), input.getLong());
       case REFUSED ->
@@ -167,6 +184,10 @@ public final class FrameCodec {
       case ACKNOWLEDGE -> new Frame.Acknowledge(input.getLong());
       default -> throw new IllegalArgumentException("Unknown frame: type=" + type);
     };
+  }
+
+  private static Frame.Append readAppend(ByteBuffer input, long schemaHash) {
+    return new Frame.Append(input.getLong(), input.getLong(), input.getLong(), input.getInt(), readString(input), input.slice(), schemaHash);
   }
 
   private static Frame.Hello readHello(ByteBuffer input) {
@@ -190,6 +211,12 @@ public final class FrameCodec {
           .writeByte(Arrays.asList(FIELD_TYPES).indexOf(field.type()))
           .writeBoolean(field.optional());
     }
+  }
+
+  private static Map<String, String> readOptions(ByteBuffer input) {
+    Map<String, String> options = new TreeMap<>();
+    readList(input, bytes -> Map.entry(readString(bytes), readString(bytes))).forEach(option -> options.put(option.getKey(), option.getValue()));
+    return options;
   }
 
   private static Schema readSchema(ByteBuffer input) {

@@ -1,5 +1,6 @@
 package dev.penstock.client.protocol;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Field;
@@ -27,7 +28,7 @@ class FrameHandlerTest {
           new Frame.Failure(Frame.Status.UNAUTHORIZED, "zähler"),
           new Frame.Locate(),
           new Frame.Layout(
-              true, 2000, SCHEMA, "meter", -5, List.of("a:1", "b:2"), List.of("c:3"), "id"),
+              true, 2000, SCHEMA, "meter", -5, List.of("a:1", "b:2"), List.of("c:3"), "id", Map.of("epochUnit", "ms")),
           new Frame.Append(1, 2, -1, 3, "json", ByteBuffer.wrap(new byte[300])),
           new Frame.Accepted(1, 2, 3, 4, 5),
           new Frame.Refused(1, 2, 3, Frame.Status.BACKPRESSURE, "full"),

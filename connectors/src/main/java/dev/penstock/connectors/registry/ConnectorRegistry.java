@@ -104,7 +104,8 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     if (type != null) {
       type.read(source, "").validateSchema(source, schema);
       try {
-        var _ = new MessageDecoders(source, format, schema);
+        source.readObject("options");
+var _ = new MessageDecoders(ingestor, format, schema);
       } catch (FormatException e) {
         source.addProblem("options", String.valueOf(e.getMessage()));
       }
@@ -133,8 +134,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   public BiFunction<String, byte[], Batch> createMessageDecoder(JsonNode ingestor, Schema schema) {
     JsonNode source = ingestor.path("source");
     MessageDecoders decoders =
-        new MessageDecoders(
-            PropertyReader.of(source), ingestor.path("format").asString("json"), schema);
+        new MessageDecoders(ingestor, ingestor.path("format").asString("json"), schema);
     ExternalSource parsed = readSource("", source);
     RepetitionFilter repetitions = new RepetitionFilter(schema, parsed.identity(), decoders);
     return (location, payload) ->

@@ -1,5 +1,7 @@
 package dev.penstock.connectors.session;
 
+import java.util.Set;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
@@ -30,18 +32,17 @@ public final class MessageDecoders {
 
   private final String format;
   private final Schema schema;
-  private final Map<String, String> options = new TreeMap<>();
-  private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
+  private final Map<String, String> options;
+private final Map<String, String> ingestorOptions;
+private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
 
-  /** Reads the property {@code options}, and throws {@link FormatException} if it is invalid. */
-  public MessageDecoders(PropertyReader source, String format, Schema schema) {
+  /** Throws {@link FormatException} if the options of {@code ingestor} or its source are invalid. */
+  public MessageDecoders(JsonNode ingestor, String format, Schema schema) {
     this.format = format;
     this.schema = schema;
-    PropertyReader properties = source.readObject("options");
-    properties
-        .getNames()
-        .forEach(name -> options.put(name, formatOption(properties.readValue(name))));
-    getDecoder(Map.of());
+    ingestorOptions = IngestorOptions.readOptions(ingestor.path("options"));
+    options = IngestorOptions.readOptions(ingestor.path("source").path("options"));
+getDecoder(Map.of());
   }
 
   /** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
@@ -59,7 +60,7 @@ public final class MessageDecoders {
 
   /** Returns the zone in which two different local times may be decoded to one instant, or null. */
   @Nullable ZoneId findAmbiguousZone() {
-    DecodeOptions parsed = DecodeOptions.parse(options);
+    DecodeOptions parsed = IngestorOptions.mergeOptions(ingestorOptions, options, format, Set.of());
     return parsed.repeatedHour() == null ? null : parsed.timeZone();
   }
 
@@ -68,17 +69,11 @@ public final class MessageDecoders {
     return Math.min(MAX_CACHED_COUNT, SourceMemory.scaleLimit(MAX_CACHED_BYTES) / decoderBytes);
   }
 
-  private static String formatOption(JsonNode value) {
-    return value.isArray()
-        ? value.valueStream().map(element -> element.asString("")).collect(Collectors.joining(","))
-        : value.asString("");
-  }
-
   private Decoder createDecoder(Map<String, String> fieldValues) {
     Map<String, String> all = new TreeMap<>(options);
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
     return Formats.getByName(format)
         .createDecoder(
-            schema, DecodeOptions.parse(all, fieldValues.keySet()).withFieldNameFallback());
+            schema, IngestorOptions.mergeOptions(ingestorOptions, all, format, fieldValues.keySet()).withFieldNameFallback());
   }
 }

@@ -118,7 +118,7 @@ public final class SourceWriter<M> {
     isJson = format.equals("json");
     decoders =
         new MessageDecoders(
-            PropertyReader.of(context.ingestor().path("source")), format, context.schema());
+            context.ingestor(), format, context.schema());
     hasher =
         identityFields.isEmpty()
             ? null

@@ -60,7 +60,7 @@ class IdentityHasherTest {
         JsonMapper.shared()
             .valueToTree(
                 Map.of("options", Map.of("timeZone", "Europe/Berlin", "repeatedHour", "first")));
-    MessageDecoders decoders = new MessageDecoders(PropertyReader.of(source), "json", schema);
+    MessageDecoders decoders = new MessageDecoders(JsonMapper.shared().createObjectNode().set("source", source), "json", schema);
     Batch batch =
         decoders
             .getDecoder(Map.of())

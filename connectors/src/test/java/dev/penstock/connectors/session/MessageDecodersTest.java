@@ -23,7 +23,7 @@ class MessageDecodersTest {
                 .toList());
     MessageDecoders decoders =
         new MessageDecoders(
-            PropertyReader.of(JsonMapper.shared().createObjectNode()), "json", wide);
+            JsonMapper.shared().createObjectNode().set("source", JsonMapper.shared().createObjectNode()), "json", wide);
     Decoder first = decoders.getDecoder(Map.of("f0", "first"));
     assertThat(decoders.getDecoder(Map.of("f0", "first"))).isSameAs(first);
     IntStream.range(0, 300).forEach(i -> decoders.getDecoder(Map.of("f0", "m" + i)));
@@ -35,7 +35,7 @@ class MessageDecodersTest {
     String source = "{\"options\":{\"column.kwh\":\"energy\",\"ignoreUnknown\":true}}";
     MessageDecoders decoders =
         new MessageDecoders(
-            PropertyReader.of(JsonMapper.shared().readTree(source)),
+            JsonMapper.shared().createObjectNode().set("source", JsonMapper.shared().readTree(source)),
             "json",
             Schema.of(new Field("kwh", FieldType.INT, true)));
     byte[] payload = "{\"kwh\":7}".getBytes(StandardCharsets.UTF_8);

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param defaultedFields the fields whose constant gives way to a CSV column
  * @param hasFieldNameFallback whether a field of {@code columns} matches its own name in a record
  *     that lacks its column, except in CSV
- * @param usesInitialRules whether CSV is read as release 0.2.0 read it, which refused less and
- *     matched names differently
  */
 public record DecodeOptions(
     @Nullable Character delimiter,
@@ -50,11 +48,12 @@ public record DecodeOptions(
     boolean ignoreUnknown,
     boolean allowNonFinite,
     boolean numbersAsStrings,
+ArrayOptions arrays,
     Map<String, String> columns,
     Map<String, String> constants,
     Set<String> defaultedFields,
     boolean hasFieldNameFallback,
-    boolean usesInitialRules) {
+    Rules rules) {
   private static final String COLUMN_PREFIX = "column.";
   private static final String CONSTANT_PREFIX = "constant.";
   private static final List<String> NAMES =
@@ -72,7 +71,7 @@ public record DecodeOptions(
           "headerLine",
           "ignoreUnknown",
           "allowNonFinite",
-          "numbersAsStrings");
+          "numbersAsStrings", "nestedAsStrings", "recordsPath", "ignoreElements");
 
   public static final DecodeOptions DEFAULT = parse(Map.of());
 
@@ -86,6 +85,24 @@ public record DecodeOptions(
     @Nullable ChronoUnit getUnit() {
       return precision == null ? epochUnit : precision;
     }
+  }
+
+  /**
+   * How JSON arrays are read, besides by index.
+   *
+   * @param recordsPath the array whose elements are the records
+   * @param nestedAsStrings whether an array or an object fills a string field with its text
+   * @param ignoredPaths the arrays whose elements may fill no field
+   */
+  public record ArrayOptions(@Nullable String recordsPath, boolean nestedAsStrings, List<String> ignoredPaths) {}
+
+  /** How strictly input is read. A stored lookup table must stay readable. */
+  public enum Rules {
+    CURRENT,
+    /** Text that may be an interval is a time with an offset. */
+    WITHOUT_INTERVALS,
+    /** Also reads CSV as release 0.2.0 did, which refused less and matched names differently. */
+    INITIAL
   }
 
   /** When an epoch number without a configured unit is in nanoseconds, besides recent times. */
@@ -162,12 +179,11 @@ public record DecodeOptions(
         parseFlag(parameters, "ignoreUnknown"),
         parseFlag(parameters, "allowNonFinite"),
         parseFlag(parameters, "numbersAsStrings"),
+        new ArrayOptions(parameters.get("recordsPath"), parseFlag(parameters, "nestedAsStrings"), List.of(parameters.getOrDefault("ignoreElements", "").split(",", -1))),
         selectByPrefix(parameters, COLUMN_PREFIX),
         selectByPrefix(parameters, CONSTANT_PREFIX),
         Set.copyOf(defaultedFields),
-        false,
-        false);
-  }
+        false, Rules.CURRENT); }
 
   /** Returns these options for a source whose protocol defines nanoseconds as its default. */
   public DecodeOptions withDefaultNanos() {
@@ -182,11 +198,15 @@ public record DecodeOptions(
   }
 
   public DecodeOptions withFieldNameFallback() {
-    return copyOptions(epochUnits, true, usesInitialRules);
+    return copyOptions(epochUnits, true, rules);
   }
 
-  public DecodeOptions withInitialRules() {
-    return copyOptions(epochUnits, hasFieldNameFallback, true);
+  public DecodeOptions withRules(Rules newRules) {
+    return copyOptions(epochUnits, hasFieldNameFallback, newRules);
+  }
+
+  boolean usesInitialRules() {
+    return rules == Rules.INITIAL;
   }
 
   /** Returns these options with {@code unit} as all that is known about epoch numbers. */
@@ -195,10 +215,10 @@ public record DecodeOptions(
   }
 
   private DecodeOptions withEpochUnits(EpochUnits units) {
-    return copyOptions(units, hasFieldNameFallback, usesInitialRules);
+    return copyOptions(units, hasFieldNameFallback, rules);
   }
 
-  private DecodeOptions copyOptions(EpochUnits units, boolean hasFallback, boolean isInitial) {
+  private DecodeOptions copyOptions(EpochUnits units, boolean hasFallback, Rules newRules) {
     return new DecodeOptions(
         delimiter,
         decimalSeparator,
@@ -212,12 +232,11 @@ public record DecodeOptions(
         headerLine,
         ignoreUnknown,
         allowNonFinite,
-        numbersAsStrings,
-        columns,
+        numbersAsStrings, arrays, columns,
         constants,
         defaultedFields,
         hasFallback,
-        isInitial);
+        newRules);
   }
 
   /** Returns the value whose index is that of the parameter among the space-separated spellings. */

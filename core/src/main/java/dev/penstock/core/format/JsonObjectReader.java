@@ -1,5 +1,7 @@
 package dev.penstock.core.format;
 
+import java.util.Objects;
+import java.util.Arrays;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -40,6 +42,12 @@ final class JsonObjectReader {
   private final byte[] data;
   private final IntToLongFunction lineFinder;
 
+  /** The stored value of each field that the current record has. */
+  private @Nullable Object[] values = {};
+
+  /** The index in {@code data} of the current object's value at {@code recordsPath}, or -1. */
+  private int recordsStart;
+
   /** Creates a reader; {@code lineFinder} returns the line of an index in {@code data}. */
   JsonObjectReader(
       TargetSchema target, BatchBuilder builder, byte[] data, IntToLongFunction lineFinder) {
@@ -49,17 +57,28 @@ final class JsonObjectReader {
     this.lineFinder = lineFinder;
   }
 
-  /** Sets the current row from the object in {@code data[start..end)}. */
-  void readObject(int start, int end) {
-    Schema schema = target.getSchema();
-    boolean[] present = new boolean[schema.size() + 2];
+  /**
+   * Adds the records of the object in {@code data[start..end)}.
+   *
+   * @param consumedLength the length of the input before the object
+   */
+  void readObject(int start, int end, int consumedLength) {
+    boolean[] present = new boolean[target.getSchema().size() + 2];
+    values = new Object[target.getSchema().size()];
     fallbacks.clear();
-    JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), data, start, end - start);
+    recordsStart = -1;
+    JsonParser parser = createParser(start, end);
     try (parser) {
       parser.nextToken();
       readMembers(parser, "", present, start);
     } catch (JacksonException e) {
-      String name = parser.streamReadContext().currentName();
+      byte[] normalized = NonFiniteTokens.normalizeTokens(data, start, end);
+      if (!Arrays.equals(normalized, 0, normalized.length, data, start, end)) {
+        new JsonObjectReader(target, builder, normalized, index -> lineFinder.applyAsLong(start) + Bytes.countNewlines(normalized, 0, index))
+            .readObject(0, normalized.length, consumedLength);
+        return;
+      }
+String name = parser.streamReadContext().currentName();
       String context = name == null ? "" : " at or after field " + FormatException.quote(name);
       String text = new String(data, start, Math.min(end - start, 400), StandardCharsets.UTF_8);
       String cause =
@@ -76,21 +95,66 @@ final class JsonObjectReader {
     if (!Bytes.isUtf8(data, start, end)) {
       throw FormatException.forLine(lineFinder.applyAsLong(start), "invalid UTF-8");
     }
+    if (recordsStart < 0) {
+      addRecord(present, start, consumedLength);
+    } else {
+      readElements(present, end, consumedLength - start);
+    }
+  }
+
+  private JsonParser createParser(int start, int end) {
+    return FACTORY.createParser(ObjectReadContext.empty(), data, start, end - start);
+  }
+
+  /** Adds a record for each element at {@code recordsPath}. An object there is one element. */
+  private void readElements(boolean[] parentFields, int end, int lengthBeforeData) {
+    String path = Objects.requireNonNull(target.getOptions().arrays().recordsPath());
+    List<Fallback> parentFallbacks = List.copyOf(fallbacks);
+    int start = recordsStart;
+    try (JsonParser parser = createParser(start, end)) {
+      boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
+      for (int index = 0; isArray ? !parser.nextToken().isStructEnd() : index == 0; index++) {
+        int elementStart = start + (int) parser.currentTokenLocation().getByteOffset();
+        boolean[] present = parentFields.clone();
+        fallbacks.clear();
+        fallbacks.addAll(parentFallbacks);
+        if (parser.currentToken() == JsonToken.START_OBJECT) {
+          for (String name; (name = parser.nextName()) != null; ) {
+            parser.nextToken();
+            readMember(parser, isKnownPath(path + "." + name) ? path + "." + name : name, present, start);
+          }
+        } else if (isKnownPath(path)) {
+          readMember(parser, path, present, start);
+        } else {
+          throw createValueError(parser, path, start, "an element that is not an object needs a field with the array's name");
+        }
+        addRecord(present, elementStart, lengthBeforeData + elementStart);
+      }
+    }
+  }
+
+  private void addRecord(boolean[] present, int start, int consumedLength) {
     if (!fallbacks.isEmpty()) {
       applyFallbacks(present, start);
     }
+    builder.startRow(consumedLength);
+    for (int field = 0; field < values.length; field++) {
+      if (present[field]) {
+        builder.setStoredValue(field, values[field]);
+      }
+    }
     target.setAbsentFields(present, () -> lineFinder.applyAsLong(start), builder);
+    builder.endRow();
   }
 
-  private Fallback readFallback(JsonParser parser, String name, String column) {
+private Fallback readFallback(JsonParser parser, String name, String column, int objectStart) {
     String text = parser.getString();
     try {
       return new Fallback(
           name,
           column,
           text,
-          readValue(parser, target.getSchema().getField(target.findField(column))),
-          null);
+          readValue(parser, target.getSchema().getField(target.findField(column)), objectStart), null);
     } catch (InvalidValueException e) {
       parser.skipChildren();
       return new Fallback(name, column, text, null, e);
@@ -107,7 +171,7 @@ final class JsonObjectReader {
         if (fallback.error != null) {
           throw fallback.error;
         }
-        builder.setStoredValue(field, fallback.value);
+        values[field] = fallback.value;
       } catch (InvalidValueException e) {
         throw FormatException.forValue(
             lineFinder.applyAsLong(objectStart), fallback.name, fallback.text, e.getReason());
@@ -121,27 +185,55 @@ final class JsonObjectReader {
    */
   private void readMembers(JsonParser parser, String prefix, boolean[] present, int objectStart) {
     for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
-      String path = prefix + index;
       if (parser.currentToken() == JsonToken.PROPERTY_NAME) {
-        path = prefix + parser.currentName();
+        String path = prefix + parser.currentName();
         parser.nextToken();
+        readMember(parser, path, prefix.isEmpty() ? path : getFieldName(path), present, objectStart);
+      } else if (isKnownPath(prefix + index) || !skipElement(parser, prefix.substring(0, prefix.length() - 1), index, objectStart)) {
+        readMember(parser, prefix + index, present, objectStart);
       }
-      String name =
-          prefix.isEmpty() || target.findField(path) != TargetSchema.UNKNOWN
-              ? path
-              : path.replace('.', '_');
-      boolean isField = target.findField(name) != TargetSchema.UNKNOWN;
-      String replacedColumn =
-          target.findReplacedColumn(target.findReplacedColumn(path) == null ? name : path);
-      if (!isField && parser.currentToken().isStructStart() && target.isParentPath(path)) {
-        readMembers(parser, path + ".", present, objectStart);
-      } else if (!isField && replacedColumn != null) {
-        fallbacks.add(readFallback(parser, path, replacedColumn));
-      } else if (isField
-          || parser.currentToken() != JsonToken.VALUE_NULL
-          || !target.isParentPath(path)) {
-        readProperty(parser, isField ? name : path, present, objectStart);
-      }
+    }
+  }
+
+  /** Handles an element without a field. Returns false if it is like any other unknown value. */
+  private boolean skipElement(JsonParser parser, String arrayPath, int index, int objectStart) {
+    if (target.getOptions().arrays().ignoredPaths().contains(arrayPath)) {
+      parser.skipChildren();
+      return true;
+    }
+    if (parser.currentToken() != JsonToken.VALUE_NULL && target.isIndexedPath(arrayPath)) {
+      throw createValueError(parser, arrayPath + "." + index, objectStart,
+          "the schema has no field for this element of the array; add one, or set the option recordsPath=%1$s for one record per element, or ignoreElements=%1$s to discard it".formatted(FormatException.escapeControls(arrayPath)));
+    }
+    return false;
+  }
+
+  private String getFieldName(String path) {
+    return target.findField(path) == TargetSchema.UNKNOWN ? path.replace('.', '_') : path;
+  }
+
+  private boolean isKnownPath(String path) {
+    String name = getFieldName(path);
+    return target.findField(name) != TargetSchema.UNKNOWN || target.isParentPath(path) || target.findReplacedColumn(path) != null || target.findReplacedColumn(name) != null;
+  }
+
+  private void readMember(JsonParser parser, String path, boolean[] present, int objectStart) {
+    readMember(parser, path, getFieldName(path), present, objectStart);
+  }
+
+  private void readMember(JsonParser parser, String path, String name, boolean[] present, int objectStart) {
+    boolean isField = target.findField(name) != TargetSchema.UNKNOWN;
+    boolean isContainer = parser.currentToken().isStructStart();
+    String replacedColumn = target.findReplacedColumn(target.findReplacedColumn(path) == null ? name : path);
+    if (isContainer && recordsStart < 0 && path.equals(target.getOptions().arrays().recordsPath())) {
+      recordsStart = objectStart + (int) parser.currentTokenLocation().getByteOffset();
+      parser.skipChildren();
+    } else if (!isField && isContainer && target.isParentPath(path)) {
+      readMembers(parser, path + ".", present, objectStart);
+    } else if (!isField && replacedColumn != null) {
+      fallbacks.add(readFallback(parser, path, replacedColumn, objectStart));
+    } else if (isField || parser.currentToken() != JsonToken.VALUE_NULL || !target.isParentPath(path)) {
+      readProperty(parser, isField ? name : path, present, objectStart);
     }
   }
 
@@ -149,18 +241,21 @@ final class JsonObjectReader {
     try {
       int field = target.claimField(name, present);
       if (field != TargetSchema.UNKNOWN) {
-        builder.setStoredValue(field, readValue(parser, target.getSchema().getField(field)));
+        values[field] = readValue(parser, target.getSchema().getField(field), objectStart);
       }
       parser.skipChildren();
     } catch (InvalidValueException e) {
-      long line =
-          lineFinder.applyAsLong(objectStart) + parser.currentTokenLocation().getLineNr() - 1;
-      throw FormatException.forValue(line, name, parser.getString(), e.getReason());
+      throw createValueError(parser, name, objectStart, e.getReason() + (parser.currentToken() == JsonToken.START_ARRAY ? "; the option recordsPath makes a record of each element" : ""));
     }
   }
 
-  private @Nullable Object readValue(JsonParser parser, Field field) throws InvalidValueException {
-    JsonToken token = parser.currentToken();
+  private FormatException createValueError(JsonParser parser, String name, int objectStart, String reason) {
+    long line = lineFinder.applyAsLong(objectStart) + parser.currentTokenLocation().getLineNr() - 1;
+    return FormatException.forValue(line, name, parser.getString(), reason);
+  }
+
+  private @Nullable Object readValue(JsonParser parser, Field field, int objectStart) throws InvalidValueException {
+JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_NULL) {
       if (!field.optional()) {
         throw new InvalidValueException(
@@ -168,8 +263,12 @@ final class JsonObjectReader {
       }
       return null;
     }
-    String text = parser.getString();
-    boolean string = token == JsonToken.VALUE_STRING;
+    if (token.isStructStart() && field.type() == FieldType.STRING && target.getOptions().arrays().nestedAsStrings()) {
+      int start = objectStart + (int) parser.currentTokenLocation().getByteOffset();
+      int end = objectStart + (int) parser.skipChildren().currentLocation().getByteOffset();
+      return Arrays.copyOfRange(data, start, end);
+    }
+    String text = parser.getString(); boolean string = token == JsonToken.VALUE_STRING;
     boolean matches =
         switch (field.type()) {
           case STRING -> string || (token.isNumeric() && target.getOptions().numbersAsStrings());
@@ -232,7 +331,7 @@ final class JsonObjectReader {
 
   private static String describeRemedy(JsonToken token, Field field) {
     if (token.isStructStart()) {
-      return "; the option column.%s=PATH selects a nested value".formatted(field.name());
+      return "; the option column.%s=PATH selects a nested value".formatted(field.name()) + (field.type() == FieldType.STRING ? ", and nestedAsStrings keeps all of it as text" : "");
     }
     return token.isNumeric() && field.type() == FieldType.STRING
         ? "; the option numbersAsStrings keeps its digits as text"

@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,7 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The values in the first bytes of a JSON input, by their paths, such as {@code energy.total}. */
 final class JsonSample {
-  static final int MAX_ARRAY_LENGTH = 16;
+  private static final int MAX_ARRAY_LENGTH = 16;
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -25,43 +26,27 @@ final class JsonSample {
           .build();
 
   private final Map<String, List<JsonNode>> values = new LinkedHashMap<>();
-  private final Set<String> containerPaths = new LinkedHashSet<>();
-  private final Set<String> omittedPaths = new LinkedHashSet<>();
-  private int rowCount;
+  private final List<JsonNode> objects = new ArrayList<>();
+  private final Set<String> indexedPaths = new LinkedHashSet<>();
+  private final Set<String> textPaths = new LinkedHashSet<>();
 
-  /** Reads {@code data}, whose last record may be truncated unless it is {@code complete}. */
-  JsonSample(byte[] data, int start, boolean complete) {
-    try (MappingIterator<JsonNode> objects =
-        MAPPER.readerFor(JsonNode.class).readValues(data, start, data.length - start)) {
-      for (; objects.hasNextValue(); rowCount++) {
-        JsonNode object = objects.nextValue();
+  /** Reads {@code sample}, whose last record may be truncated unless it is {@code complete}. */
+  JsonSample(byte[] sample, int start, boolean complete) {
+    byte[] data = NonFiniteTokens.normalizeTokens(sample, start, sample.length);
+try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readValues(data)) {
+      while (iterator.hasNextValue()) {
+        JsonNode object = iterator.nextValue();
         if (object == null || !object.isObject()) {
-          throw new FormatException("Record %d is not a JSON object".formatted(rowCount + 1));
+          throw new FormatException("Record %d is not a JSON object".formatted(objects.size() + 1));
         }
-        object.forEachEntry(this::addValue);
+        objects.add(object.asObject().remove(List.of("_id", "_revision")));
       }
     } catch (JacksonException e) {
-      if (complete || rowCount == 0) {
-        throw new FormatException(
-            "Malformed JSON in record %d: %s"
-                .formatted(rowCount + 1, FormatException.escapeControls(e.getOriginalMessage())));
+      if (complete || objects.isEmpty()) {
+        throw new FormatException("Malformed JSON in record %d: %s".formatted(objects.size() + 1, FormatException.escapeControls(e.getOriginalMessage())));
       }
     }
-    values.keySet().removeAll(List.of("_id", "_revision"));
-    values
-        .entrySet()
-        .removeIf(entry -> entry.getValue().isEmpty() && containerPaths.contains(entry.getKey()));
-    values
-        .keySet()
-        .removeIf(
-            path -> omittedPaths.stream().anyMatch(omitted -> path.startsWith(omitted + ".")));
-    Set<String> emptyPaths = new HashSet<>(containerPaths);
-    for (String path : values.keySet()) {
-      for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-        emptyPaths.remove(path.substring(0, dot));
-      }
-    }
-    containerPaths.stream().filter(emptyPaths::contains).forEach(omittedPaths::add);
+    addMembers("", objects);
   }
 
   /** Returns the values that are not null. */
@@ -69,29 +54,45 @@ final class JsonSample {
     return values;
   }
 
-  /** Returns the paths of long arrays, and of containers that have no other values. */
-  Set<String> getOmittedPaths() {
-    return omittedPaths;
+  /** Returns the paths of the arrays that have values for each index. */
+  Set<String> getIndexedPaths() {
+    return indexedPaths;
+  }
+
+  /** Returns the paths whose values are the text of arrays or objects. */
+  Set<String> getTextPaths() {
+    return textPaths;
   }
 
   int getRowCount() {
-    return rowCount;
+    return objects.size();
   }
 
-  private void addValue(String path, JsonNode value) {
-    if (!value.isContainer()) {
-      List<JsonNode> column = values.computeIfAbsent(path, _ -> new ArrayList<>());
-      if (!value.isNull()) {
-        column.add(value);
+  private void addMembers(String prefix, List<JsonNode> containers) {
+    Map<String, List<JsonNode>> membersByName = new LinkedHashMap<>();
+    BiConsumer<String, JsonNode> collector = (name, member) -> membersByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(member);
+    for (JsonNode container : containers) {
+      container.forEachEntry(collector);
+      for (int index = 0; container.isArray() && index < container.size(); index++) {
+        collector.accept(Integer.toString(index), container.get(index));
       }
-    } else if (value.isArray() && value.size() > MAX_ARRAY_LENGTH) {
-      omittedPaths.add(path);
+    }
+    membersByName.forEach((name, members) -> addValues(prefix + name, members.stream().filter(member -> !member.isNull()).toList()));
+  }
+
+  /** Containers that are long, always empty or mixed with other values have no fixed paths. */
+  private void addValues(String path, List<JsonNode> members) {
+    if (members.stream().noneMatch(JsonNode::isContainer)) {
+      values.computeIfAbsent(path, _ -> new ArrayList<>()).addAll(members);
+    } else if (members.stream().allMatch(JsonNode::isEmpty)
+        || members.stream().anyMatch(member -> !member.isContainer() || (member.isArray() && member.size() > MAX_ARRAY_LENGTH))) {
+      textPaths.add(path);
+      values.put(path, members.stream().map(member -> member.isContainer() ? MAPPER.stringNode(member.toString()) : member).toList());
     } else {
-      containerPaths.add(path);
-      value.forEachEntry((name, member) -> addValue(path + "." + name, member));
-      for (int index = 0; value.isArray() && index < value.size(); index++) {
-        addValue(path + "." + index, value.get(index));
+      if (members.stream().anyMatch(JsonNode::isArray)) {
+        indexedPaths.add(path);
       }
+      addMembers(path + ".", members);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import java.util.LinkedHashMap;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Map;
@@ -17,4 +18,12 @@ public record SchemaDraft(
     String keyField,
     Map<String, String> options,
     List<String> warnings,
-    int rowCount) {}
+    int rowCount) {
+  /** Returns the options that suit every input: no placeholder, column position or permission to discard. */
+  public Map<String, String> selectIngestorOptions() {
+    Map<String, String> selected = new LinkedHashMap<>(options);
+    selected.remove("ignoreUnknown");
+    selected.entrySet().removeIf(option -> option.getValue().matches(option.getKey().startsWith("column.") ? "#\\d.*" : "[A-Z_]+"));
+    return selected;
+  }
+}

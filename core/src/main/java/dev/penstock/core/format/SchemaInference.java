@@ -109,15 +109,18 @@ public final class SchemaInference {
     sample.getValues().keySet().stream()
         .filter(SchemaInference::isIdentifier)
         .forEach(usedNames::add);
-    sample.getValues().forEach((path, values) -> addJsonField(path, values, sample.getRowCount()));
-    for (String path : sample.getOmittedPaths()) {
-      omitPath(
-          path, "it is empty, or an array of more than " + JsonSample.MAX_ARRAY_LENGTH + " values");
+    sample.getValues().forEach((path, values) -> addJsonField(path, values, sample));
+    for (String path : sample.getTextPaths()) {
+      options.put("nestedAsStrings", "true");
+      warnings.add("%s is kept as JSON text, because it is long, empty or of varying type. The option recordsPath makes a record of each element of an array.".formatted(FormatException.quote(path)));
     }
-    return sample.getRowCount();
+    for (String path : sample.getIndexedPaths()) {
+      warnings.add("%s has fields for the indexes in the sample, so a longer array is refused. The option recordsPath makes a record of each element.".formatted(FormatException.quote(path)));
+    }
+return sample.getRowCount();
   }
 
-  private void addJsonField(String path, List<JsonNode> values, int rowCount) {
+  private void addJsonField(String path, List<JsonNode> values, JsonSample sample) {
     if (!FormatException.escapeControls(path).equals(path)) {
       omitPath(path, "its name has a control character");
       return;
@@ -128,8 +131,10 @@ public final class SchemaInference {
     }
     FieldType type = types.inferJsonType(path.substring(path.lastIndexOf('.') + 1), values);
     addField(
-        new Field(name, type, values.size() < rowCount),
-        values.stream().map(JsonNode::asString).toList());
+        new Field(name, type, values.size() < sample.getRowCount()), values.stream().map(JsonNode::asString).toList());
+    if (sample.getTextPaths().contains(path)) {
+      measurementNames.add(name);
+    }
   }
 
   private void omitPath(String path, String cause) {

@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import java.util.Objects;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import java.text.Normalizer;
@@ -28,6 +29,9 @@ final class TargetSchema {
 
   /** The paths, with underscores for dots, of the JSON containers that may hold a field. */
   private final Set<String> parentPaths = new HashSet<>();
+
+/** Those of them that hold a field under an index, or hold the records. */
+private final Set<String> indexedPaths = new HashSet<>();
 
   TargetSchema(Schema schema, DecodeOptions options) {
     this(schema, options, schema);
@@ -68,10 +72,17 @@ final class TargetSchema {
             .toList()) {
       for (int end = 1; end < name.length(); end++) {
         if (name.charAt(end) == '.' || name.charAt(end) == '_') {
-          parentPaths.add(name.substring(0, end).replace('.', '_'));
-        }
-      }
+          String parent = name.substring(0, end).replace('.', '_');
+          parentPaths.add(parent);
+          if (end + 1 < name.length() && Character.isDigit(name.charAt(end + 1))) {
+            indexedPaths.add(parent);
+          }
+        } } }
+    String recordsPath = Objects.requireNonNullElse(options.arrays().recordsPath(), "");
+    for (int end = recordsPath.indexOf('.'); end > 0; end = recordsPath.indexOf('.', end + 1)) {
+      indexedPaths.add(recordsPath.substring(0, end).replace('.', '_'));
     }
+    parentPaths.addAll(indexedPaths);
     options.constants().forEach(this::parseConstant);
     String series = options.series();
     seriesFields =
@@ -124,6 +135,11 @@ final class TargetSchema {
   /** Returns whether a field may be inside the JSON object or array at {@code path}. */
   boolean isParentPath(String path) {
     return parentPaths.contains(path.replace('.', '_'));
+  }
+
+  /** Returns whether the schema reads some elements of a JSON array at {@code path}. */
+  boolean isIndexedPath(String path) {
+    return indexedPaths.contains(path.replace('.', '_'));
   }
 
   /** Returns the fields that the option {@code series} names. */

@@ -35,7 +35,7 @@ final class TimestampParser {
   private static final long NANOS_PER_MICROSECOND = 1000;
   private static final String OUT_OF_RANGE =
       "expected whole nanoseconds between 1677-09-22 and 2262-04-11";
-  private static final int SECONDS_PER_DAY = 86_400;
+  private static final Pattern RFC_3339 = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)");
 
   private static final Pattern EPOCH = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
   private static final Pattern BASIC =
@@ -84,6 +84,20 @@ final class TimestampParser {
     return count > 0 && getEpochUnitNanos(count, PREFERRED_NANOS) != 1;
   }
 
+  /** Returns the value of {@code epochUnit} that is inferred for {@code text}, or an empty string. */
+  static String inferEpochUnit(String text) {
+    if (!EPOCH.matcher(text).matches() || (CompactTimes.expandDigits(text) != null && !hasSecondReading(text))) {
+      return "";
+    }
+    return switch ((int) inferUnitNanos(new BigDecimal(text.replace(',', '.')).longValue())) {
+      case 1 -> "ns";
+      case 1000 -> "us";
+      case 1_000_000 -> "ms";
+      case 1_000_000_000 -> "s";
+      default -> "";
+    };
+  }
+
   /** Returns whether {@code text} is a number without a single reading as a recent time. */
   static boolean needsEpochUnit(String text) {
     if (!EPOCH.matcher(text).matches()) {
@@ -121,14 +135,8 @@ final class TimestampParser {
       throws InvalidValueException {
     try {
       if (options.timeFormat() != null) {
-        TimePatterns.ParsedTime time = TimePatterns.parseTime(text, options.timeFormat());
-        ZoneId zone =
-            time.zone() == null
-                    || (options.usesInitialRules() && !(time.zone() instanceof ZoneOffset))
-                ? options.timeZone()
-                : ZoneNames.resolveZone(text, time.local(), time.zone(), options.timeZone());
-        return resolveLocalTime(time.local(), zone, options, clock);
-      }
+        return parseWithPattern(text, options.timeFormat(), options, clock);
+}
       boolean numeric = EPOCH.matcher(text).matches();
       if (numeric && options.epochUnits().getUnit() != null) {
         return parseEpoch(text, options);
@@ -198,6 +206,23 @@ final class TimestampParser {
         || CompactTimes.hasShortYearReading(digits);
   }
 
+  /** Complete RFC 3339 text, which the clients write for a typed time, needs no pattern. */
+  private static long parseWithPattern(String text, String pattern, DecodeOptions options, @Nullable SeriesClock clock) throws InvalidValueException {
+    TimePatterns.ParsedTime time;
+    try {
+      time = TimePatterns.parseTime(text, pattern);
+    } catch (DateTimeException e) {
+      if (RFC_3339.matcher(text).matches()) {
+        return parseDateTime(text, options, clock);
+      }
+      throw e;
+    }
+    ZoneId zone = time.zone() == null || (options.usesInitialRules() && !(time.zone() instanceof ZoneOffset))
+                ? options.timeZone()
+                : ZoneNames.resolveZone(text, time.local(), time.zone(), options.timeZone());
+    return resolveLocalTime(time.local(), zone, options, clock);
+  }
+
   private static long parseEpoch(String text, DecodeOptions options) throws InvalidValueException {
     BigDecimal count = new BigDecimal(text.replace(',', '.'));
     long unitNanos = requireUnitNanos(count.toBigInteger().longValueExact(), options.epochUnits());
@@ -214,7 +239,7 @@ final class TimestampParser {
     LocalDateTime local = addTime(parseDate(parts, options.dateOrder()), parts);
     String offset = parts.group("offset");
     if (offset != null) {
-      if (!options.usesInitialRules() && mayBeInterval(text, parts, local, options.timeZone())) {
+      if (options.rules() == DecodeOptions.Rules.CURRENT && mayBeInterval(text, parts, local, options.timeZone())) {
         throw new InvalidValueException(
             ("%s may be the end of an interval or a UTC offset; keep one time of an interval, or for an offset set the"
                     + " option timeZone to its zone or timeFormat to a pattern such as yyyy-MM-dd HH:mmXXX")
@@ -250,34 +275,10 @@ final class TimestampParser {
             .anyMatch(valid -> valid.getTotalSeconds() == -endSeconds)) {
       return false;
     }
-    if (!isWesternOffset(endHour, endMinute)) {
-      return true;
-    }
-    int lengthSeconds =
-        Math.floorMod(endSeconds - local.toLocalTime().toSecondOfDay(), SECONDS_PER_DAY);
-    // The offset of UTC is written with a plus, so -00:00 may end an interval of any length.
-    return followsSpace
-        && !hasSeconds
-        && offset.contains(":")
-        && parts.end("minute") == parts.start("offset")
-        && (endSeconds == 0
-            || isEasternContext(parts, local, zone)
-            || (lengthSeconds > 0
-                && lengthSeconds <= SECONDS_PER_DAY / 2
-                && (SECONDS_PER_DAY % lengthSeconds == 0
-                    || (local.getMinute() == 0 && offset.endsWith(":00")))));
+    return !isWesternOffset(endHour, endMinute) || (!hasSeconds && parts.group("half") == null);
   }
 
-  /** Returns whether a date with dots, or {@code zone}, makes a negative offset implausible. */
-  private static boolean isEasternContext(
-      Matcher parts, LocalDateTime local, @Nullable ZoneId zone) {
-    return parts.group("separator").equals(".")
-        || (zone != null
-            && !zone.normalized().equals(ZoneOffset.UTC)
-            && zone.getRules().getOffset(local).getTotalSeconds() >= 0);
-  }
-
-  private static long resolveLocalTime(
+private static long resolveLocalTime(
       LocalDateTime local,
       @Nullable ZoneId zone,
       DecodeOptions options,

@@ -106,12 +106,7 @@ class AmbiguousInputTest {
       delimiter = '|',
       textBlock =
           """
-          2026-03-02T04:00-05:00    | '' | 2026-03-02T09:00:00Z
           2026-03-02 04:00:00-05:00 | '' | 2026-03-02T09:00:00Z
-          2026-03-02 04:00 -05:00   | '' | 2026-03-02T09:00:00Z
-          2026-03-02 08:00-05:00    | '' | 2026-03-02T13:00:00Z
-          2026-03-02 17:30-03:30    | timeZone=UTC | 2026-03-02T21:00:00Z
-          2026-03-02 18:00-08:00    | timeZone=America/Chicago | 2026-03-03T02:00:00Z
           2026-03-02 04:00-05:00    | timeZone=America/New_York | 2026-03-02T09:00:00Z
           2026-03-02 04:00-05:00    | timeFormat=yyyy-MM-dd HH:mmXXX | 2026-03-02T09:00:00Z
           2026-03-02 17:30 PST      | timeFormat=yyyy-MM-dd HH:mm z | 2026-03-03T01:30:00Z
@@ -143,6 +138,12 @@ class AmbiguousInputTest {
           02.03.2026 22:30-06:00 | timeZone=UTC | interval
           2026-03-02 18:00-08:00 | timeZone=Europe/London | interval
           2026-03-02 22:30-06:00 | timeZone=+05:30 | interval
+          2026-03-02T04:00-05:00    | '' | interval
+          2026-03-02 04:00 -05:00   | '' | interval
+          2026-03-02 08:00-05:00    | '' | interval
+          2026-03-02 17:30-03:30    | timeZone=UTC | interval
+          2026-03-02 18:00-08:00    | timeZone=America/Chicago | interval
+          2026-03-02 18:00-08:00 | '' | interval
           2026-03-02 08:00-09:00 | '' | interval
           02.03.2026 18:00-06:00 | timeZone=Europe/Berlin | interval
           2026-03-02 18:00-00:00 | '' | interval

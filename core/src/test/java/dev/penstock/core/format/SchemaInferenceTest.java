@@ -49,7 +49,7 @@ class SchemaInferenceTest {
     SchemaDraft draft = infer(Formats.CSV, ",L1-Mag [V]\n1772472600000000001,230.5\n17724", false);
     assertThat(draft.schema())
         .isEqualTo(Samples.parseSchema("meter:string time:timestamp l1_mag:double"));
-    assertThat(draft.options()).isEqualTo(Map.of("constant.meter", "ID"));
+    assertThat(draft.options()).isEqualTo(Map.of("constant.meter", "ID", "epochUnit", "ns"));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.operator.InvalidDefinitionException;
+import java.util.function.Function;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Field;
@@ -65,14 +67,21 @@ record LookupStep(
     }
     columns.addFirst(new Field(keyColumn, key.getType(), false));
     DecodeOptions options = parseOptions(property.getChild("options"));
-    TableCache.Handle handle =
-        tables.findTable(
-            property.getChild("table"),
-            new Schema(columns),
-            compilation.isInitialVersion() ? options.withInitialRules() : options,
-            compilation.getPipeline());
-    LookupTables.Table table = handle.loadTable();
-    // Stored revisions may have such a field, which is null in all their outputs.
+    Function<DecodeOptions.Rules, TableCache.Handle> finder = rules -> tables.findTable(property.getChild("table"), new Schema(columns), options.withRules(rules), compilation.getPipeline());
+    TableCache.Handle handle;
+    LookupTables.Table table;
+    try {
+      handle = finder.apply(compilation.isInitialVersion() ? DecodeOptions.Rules.INITIAL : DecodeOptions.Rules.CURRENT);
+      table = handle.loadTable();
+    } catch (InvalidDefinitionException e) {
+      if (isPlanned || compilation.isInitialVersion()) {
+        throw e;
+      }
+      // The release that planned this junction may have accepted more offsets.
+      handle = finder.apply(DecodeOptions.Rules.WITHOUT_INTERVALS);
+      table = handle.loadTable();
+    }
+// Stored revisions may have such a field, which is null in all their outputs.
     if (isPlanned && !table.file().unmatchedFields().isEmpty()) {
       String name = table.file().unmatchedFields().getFirst();
       throw (name.equals(keyColumn) ? property.getChild("table") : fields.getChild(name))

@@ -1,0 +1,82 @@
+package dev.penstock.core.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonArraysTest {
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+          g m e_wh | recordsPath=r | {"r":[{"m":"a","e":{"wh":"1"}},{"m":"b"}],"g":"x"} | x a 1; x b null
+          g m | recordsPath=d.r | {"g":"x","d":{"r":[{"m":"a"}]}} {"d":{"r":[]}} {"g":"y","d":{"r":{"m":"b"}}} | x a; y b
+          g m | recordsPath=r | {"g":"x","m":"a"} | x a
+          g r | recordsPath=r | {"g":"x","r":["a",null,"b"]} | x a; x null; x b
+          t r_t | recordsPath=r | {"t":"1","r":[{"t":"2"}]} | 1 2
+          g r | nestedAsStrings=true | {"g":"w"} {"r": [1, {"a":"]"}] ,"g":"x"} | w null; x [1, {"a":"]"}]
+          r_0 | ignoreElements=q,r | {"r":["a",["b"]]} | a
+          r_0 | ignoreUnknown=true | {"r":["a",null]} | a
+          r_count | ignoreUnknown=true | {"r":["a"],"r_count":"1"} | 1
+          """)
+  void readsArrays(String fields, String option, String input, String expected) {
+    assertThat(decodeRows(createSchema(fields), parseOption(option), input)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+          r_0_m r_1_m | ignoreUnknown=true | {"r":[{"m":"a"},{"m":"b"},{"m":"c"}]} | r.2
+          r_1 | ignoreUnknown=true | {"r":["a","b"]} | ignoreElements=r
+          r_0 | ignoreUnknown=false | {"r":["a","b"]} | recordsPath=r
+          r_0_0 | ignoreUnknown=true | {"r":[["a","b"]]} | r.0.1
+          t | recordsPath=r | {"t":"1","r":[{"t":"2"}]} | occurs twice
+          m | recordsPath=r | {"r":["a"]} | not an object
+          m | recordsPath=d.r | {"d":[{"r":[{"m":"a"}]}]} | d.0
+          """)
+  void refusesAnElementThatWouldBeLost(String fields, String option, String input, String cause) {
+    assertThatThrownBy(() -> decodeRows(createSchema(fields), parseOption(option), input)).isInstanceOf(FormatException.class).hasMessageContaining(cause);
+  }
+
+  @Test
+  void infersAFieldForAnArrayThatIsEmptyInTheSample() {
+    SchemaDraft draft = SchemaInference.inferSchema(Formats.JSON, "{\"alarms\":[],\"name\":\"a\"}".getBytes(StandardCharsets.UTF_8), true);
+
+    assertThat(draft.keyField()).isEqualTo("name");
+    assertThat(decodeRows(draft.schema(), draft.options(), "{\"name\":\"b\",\"alarms\":[7]}")).isEqualTo("[7] b");
+  }
+
+  @Test
+  void readsTheNonFiniteNumbersOfPrintf() {
+    Schema schema = Schema.of(new Field("note", FieldType.STRING, false), new Field("kwh", FieldType.DOUBLE, false));
+    String input = "{\"note\":\"\\\"nan\",\"kwh\":[nan,-nan,NAN,-nan(ind),inf,-inf,+INF]}";
+
+    assertThat(decodeRows(schema, Map.of("allowNonFinite", "true", "recordsPath", "kwh"), input).replace("\"nan ", "")).isEqualTo("NaN; NaN; NaN; NaN; Infinity; -Infinity; Infinity");
+    assertThatThrownBy(() -> decodeRows(schema, Map.of(), "{\"note\":\"\",\"kwh\":nan}")).hasMessageContaining("allowNonFinite");
+  }
+
+  private static Schema createSchema(String names) {
+    return new Schema(Stream.of(names.split(" ", -1)).map(name -> new Field(name, FieldType.STRING, true)).toList());
+  }
+
+  private static Map<String, String> parseOption(String option) {
+    String[] parts = option.split("=", 2);
+    return Map.of(parts[0], parts[1]);
+  }
+
+  private static String decodeRows(Schema schema, Map<String, String> options, String input) {
+    Batch batch = Formats.JSON.createDecoder(schema, DecodeOptions.parse(options)).decode(input.getBytes(StandardCharsets.UTF_8));
+    return IntStream.range(0, batch.rowCount())
+        .mapToObj(row -> IntStream.range(0, schema.size()).mapToObj(field -> String.valueOf(batch.getValue(row, field))).collect(Collectors.joining(" ")))
+        .collect(Collectors.joining("; "));
+  }
+}
