@@ -44,6 +44,7 @@ class Producer:
 
     To continue after a restart without duplicates, store `producer_id` and `next_sequence` with
     the source's position, pass both here, and send the same records in the same requests.
+    A sequence never restarts, so a source that has not stored it must take a new `producer_id`.
     """
 
     def __init__(
@@ -69,7 +70,8 @@ class Producer:
     def send_records(self, records: Iterable[Mapping[str, Value]]) -> list[Receipt]:
         """Sends `records` in one request, and returns their receipts once they are durable.
 
-        A timestamp is a datetime with a time zone, RFC 3339 text, or an int of epoch nanoseconds.
+        A timestamp is a datetime with a time zone, RFC 3339 text, or an int in the ingestor's
+        `epochUnit`, by default nanoseconds.
         """
         lines = [
             json.dumps(dict(record), default=_encode_value, allow_nan=False, separators=(",", ":"))

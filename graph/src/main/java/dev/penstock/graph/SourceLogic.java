@@ -1,5 +1,7 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.format.IngestorOptions;
+import java.util.Map;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -25,10 +27,18 @@ public final class SourceLogic {
     return GraphJson.sortProperties(logic).toString();
   }
 
+  /** Returns the decoding options that the ingestor declares for all its inputs. */
+  public static Map<String, String> readOptions(GraphNode ingestor) {
+    return IngestorOptions.readOptions(GraphJson.MAPPER.readTree(ingestor.definitionJson()).path("options"));
+  }
+
   /** Adds the properties that decide which records a message yields. They have a schema's scope. */
   static void addDecoding(JsonNode definition, ObjectNode logic) {
     if (!definition.path("format").asString("json").equals("json")) {
       logic.set("format", definition.get("format"));
+    }
+    if (!definition.path("options").isEmpty()) {
+      logic.set("ingestorOptions", GraphJson.sortProperties(definition.path("options")));
     }
     JsonNode source = definition.path("source");
     if (!source.path("options").isEmpty()) {

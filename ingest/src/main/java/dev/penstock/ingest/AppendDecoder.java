@@ -1,5 +1,8 @@
 package dev.penstock.ingest;
 
+import java.util.Set;
+import dev.penstock.core.format.IngestorOptions;
+import java.util.Map;
 import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
@@ -31,7 +34,7 @@ static final String OTHER_SCHEMA = "The records did not fit the schema when they
   /** What to append. It stands for an invalid request if there is an {@code error}. */
   record Decoded(AppendRequest request, @Nullable String error) {}
 
-  private record CachedDecoder(String format, Schema schema, Decoder decoder) {}
+  private record CachedDecoder(String format, Schema schema, Map<String, String> options, Decoder decoder) {}
 
   private final String producerId;
 private final SchemaHashCache schemaHashes = new SchemaHashCache();
@@ -53,7 +56,8 @@ private final SchemaHashCache schemaHashes = new SchemaHashCache();
       if (append.schemaHash() != 0 && append.schemaHash() != schemaHashes.getHash(target.schema())) {
         throw new FormatException(OTHER_SCHEMA);
       }
-      Decoder decoder = getDecoder(append.format(), target.schema());
+      // A producer that names the schema has already converted its values.
+Decoder decoder = getDecoder(append.format(), target.schema(), append.schemaHash() == 0 ? target.options() : Map.of());
       byte[] data = payload.array();
       batch =
           isInline
@@ -75,21 +79,20 @@ private final SchemaHashCache schemaHashes = new SchemaHashCache();
             append.sequence(),
             append.previousSequence(),
             error == null ? contentHash : ~contentHash,
-            batch),
-        error);
+            batch).withOptions(target.options()), error);
   }
 
-  private Decoder getDecoder(String format, Schema schema) {
+  private Decoder getDecoder(String format, Schema schema, Map<String, String> options) {
     if (cachedDecoder == null
         || !cachedDecoder.format.equals(format)
-        || !cachedDecoder.schema.equals(schema)) {
-      cachedDecoder = new CachedDecoder(format, schema, createDecoder(format, schema));
+        || !cachedDecoder.schema.equals(schema) || !cachedDecoder.options.equals(options)) {
+      cachedDecoder = new CachedDecoder(format, schema, options, createDecoder(format, schema, options));
     }
     return cachedDecoder.decoder;
   }
 
-  private static Decoder createDecoder(String format, Schema schema) {
-    Decoder decoder = Codecs.getDecoder(format, schema, DecodeOptions.DEFAULT);
+  private static Decoder createDecoder(String format, Schema schema, Map<String, String> options) {
+    Decoder decoder = Codecs.getDecoder(format, schema, IngestorOptions.mergeOptions(options, Map.of(), format, Set.of()));
     if (!format.equals("json")) {
       return decoder;
     }

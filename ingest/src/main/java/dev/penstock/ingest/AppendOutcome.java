@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import java.util.Map;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendResult;
@@ -9,8 +10,8 @@ sealed interface AppendOutcome {
   /** The partition's answer. */
   record Answered(AppendResult result) implements AppendOutcome {}
 
-  /** The request has not been appended, and must be decoded again under {@code schema}. */
-  record StaleSchema(Schema schema) implements AppendOutcome {}
+  /** The request has not been appended, and must be decoded again under these. */
+  record StaleSchema(Schema schema, Map<String, String> options) implements AppendOutcome {}
 
   static AppendOutcome createRefusal(Partitions.Reason reason, String detail) {
     return new Answered(new AppendResult.Refused(reason, detail, -1));

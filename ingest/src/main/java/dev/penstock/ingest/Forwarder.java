@@ -35,7 +35,7 @@ final class Forwarder {
         long contentHash,
         List<EncodedShare> otherShares,
         @Nullable Schema schema,
-        byte @Nullable [] rows)
+        byte @Nullable [] rows, Map<String, String> options)
         implements ForwardMessage {}
 
     /** The answer to a request. */
@@ -81,7 +81,7 @@ final class Forwarder {
                   request.contentHash(),
                   request.otherShares(),
                   batch == null ? null : batch.schema(),
-                  batch == null ? null : BatchCodec.encode(batch)),
+                  batch == null ? null : BatchCodec.encode(batch), request.options()),
           this::sendRequest,
           outcome -> completeRequest(requestId, outcome));
     }
@@ -127,8 +127,7 @@ final class Forwarder {
         request.previousSequence(),
         request.contentHash(),
         batch,
-        0,
-        request.otherShares());
+        0, request.otherShares()).withOptions(request.options());
   }
 
   private <T> void convert(

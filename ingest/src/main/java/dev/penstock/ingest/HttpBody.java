@@ -1,5 +1,7 @@
 package dev.penstock.ingest;
 
+import java.util.Set;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
@@ -43,7 +45,10 @@ final class HttpBody implements AutoCloseable {
 
   private final MemoryBudget memory;
   private final String format;
-  private final DecodeOptions options;
+  private final Map<String, String> parameters;
+  private final boolean hasDefaultNanos;
+  private final DecodeOptions requestOptions;
+  private final @Nullable String exactOptionsHash;
   private final @Nullable InfluxWrite influxWrite;
   private final String interpretation;
   private final boolean isCompressed;
@@ -69,23 +74,21 @@ final class HttpBody implements AutoCloseable {
                       .map(name -> Formats.getByName(name).getContentType())
                       .toList()));
     }
-    Map<String, String> parameters = new TreeMap<>(request.parameters());
+    format = found.getName();
+hasDefaultNanos = "true".equals(request.headers().apply(IngestRequest.DEFAULT_NANOS_HEADER));
+parameters = new TreeMap<>(request.parameters());
     parameters.remove("receipts");
     try {
-      DecodeOptions parsed = DecodeOptions.parse(parameters);
-      options =
-          "true".equals(request.headers().apply(IngestRequest.DEFAULT_NANOS_HEADER))
-              ? parsed.withDefaultNanos()
-              : parsed;
-    } catch (FormatException e) {
+      requestOptions = mergeOptions(Map.of());
+} catch (FormatException e) {
       throw new HttpFailure(400, String.valueOf(e.getMessage()));
     }
-    format = found.getName();
-    influxWrite = request.isInfluxWrite() ? new InfluxWrite(options, Instant.now()) : null;
+influxWrite = request.isInfluxWrite() ? new InfluxWrite(requestOptions, Instant.now()) : null;
     requiresExactSchema =
         found.equals(Formats.BINARY)
             && "true".equals(request.headers().apply("Penstock-Exact-Schema"));
-    interpretation = format + parameters;
+    exactOptionsHash = requiresExactSchema ? request.headers().apply("Penstock-Exact-Options") : null;
+interpretation = format + parameters;
     declaredBytes = parseLength(request.headers().apply("Content-Length"));
     if (declaredBytes > MAX_BYTES) {
       throw createTooLargeFailure();
@@ -146,20 +149,20 @@ final class HttpBody implements AutoCloseable {
   }
 
   /** Decodes the records, or throws {@link FormatException}. */
-  Batch decodeBatch(Schema schema) {
-    checkExactSchema(schema);
-    return decodeAcceptedBatch(schema);
+  Batch decodeBatch(IngestorRoute route) {
+    checkExactSchema(route);
+    return decodeAcceptedBatch(route.schema(), route.options());
   }
 
   /** Decodes the records as an earlier attempt did, which may have converted them. */
-  Batch decodeAcceptedBatch(Schema schema) {
-    return reserveBatch(getDecoder(schema).decodeWithinLimits(data, 0, length));
+  Batch decodeAcceptedBatch(Schema schema, Map<String, String> ingestorOptions) {
+    return reserveBatch(getDecoder(schema, ingestorOptions).decodeWithinLimits(data, 0, length));
   }
 
   /** Like {@link #decodeBatch}, but returns null beyond {@link #MAX_INLINE_BYTES}. */
-  @Nullable Batch tryDecodeInline(Schema schema) {
-    checkExactSchema(schema);
-    Batch batch = getDecoder(schema).tryDecode(data, 0, length, MAX_INLINE_BYTES);
+  @Nullable Batch tryDecodeInline(IngestorRoute route) {
+    checkExactSchema(route);
+    Batch batch = getDecoder(route.schema(), route.options()).tryDecode(data, 0, length, MAX_INLINE_BYTES);
     return batch == null ? null : reserveBatch(batch);
   }
 
@@ -173,14 +176,22 @@ final class HttpBody implements AutoCloseable {
     return requiresExactSchema;
   }
 
-  private void checkExactSchema(Schema schema) {
-    if (requiresExactSchema && !BinaryFormat.readSchema(data, 0, length).equals(schema)) {
+  private void checkExactSchema(IngestorRoute route) {
+    if (exactOptionsHash != null && !exactOptionsHash.equals(IngestorOptions.hashOptions(route.options()))) {
+      throw new FormatException("Penstock-Exact-Options is not the hash of the ingestor's options");
+    }
+    if (requiresExactSchema && !BinaryFormat.readSchema(data, 0, length).equals(route.schema())) {
       throw new FormatException(
           "The body's schema is not the ingestor's, and Penstock-Exact-Schema is true");
     }
   }
 
-  private Decoder getDecoder(Schema schema) {
+  private DecodeOptions mergeOptions(Map<String, String> ingestorOptions) {
+    DecodeOptions merged = IngestorOptions.mergeOptions(ingestorOptions, parameters, format, Set.of());
+    return hasDefaultNanos ? merged.withDefaultNanos() : merged;
+  }
+
+  private Decoder getDecoder(Schema schema, Map<String, String> ingestorOptions) {
     // A CSV body of one line has no record. One of line protocol has none if it starts as a
     // comment.
     if ((format.equals("csv") || (format.equals("influx") && length > 0 && data[0] == '#'))
@@ -188,9 +199,10 @@ final class HttpBody implements AutoCloseable {
       throw new FormatException(
           "The body has no line end, so it has no record; curl -d removes line ends, and --data-binary keeps them");
     }
-    return influxWrite == null
-        ? Codecs.getDecoder(format, schema, options)
-        : influxWrite.createDecoder(schema);
+    // A source that converts its input itself has applied the ingestor's options.
+DecodeOptions options = ingestorOptions.isEmpty() || requiresExactSchema ? requestOptions : mergeOptions(ingestorOptions);
+return influxWrite == null ? Codecs.getDecoder(format, schema, options)
+        : influxWrite.createDecoder(schema, options);
   }
 
   private Batch reserveBatch(Batch batch) {

@@ -8,24 +8,24 @@ final class HttpFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final int status;
-  private final transient @Nullable Schema schema;
+  private final transient @Nullable IngestorRoute route;
 
   HttpFailure(int status, String detail) {
     this(status, detail, null);
   }
 
-  /** Creates a failure whose response includes the ingestor's {@code schema}. */
-  HttpFailure(int status, String detail, @Nullable Schema schema) {
+  /** Creates a failure whose response includes the schema and options of {@code route}. */
+  HttpFailure(int status, String detail, @Nullable IngestorRoute route) {
     super(detail, null, false, false);
     this.status = status;
-    this.schema = schema;
+    this.route = route;
   }
 
   int getStatus() {
     return status;
   }
 
-  @Nullable Schema getSchema() {
-    return schema;
+  @Nullable IngestorRoute getRoute() {
+    return route;
   }
 }

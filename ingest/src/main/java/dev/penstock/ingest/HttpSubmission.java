@@ -100,7 +100,7 @@ final class HttpSubmission {
     long partitionId = route.firstPartitionId() + verdictIndex;
     Batch decoded;
     try {
-      decoded = isInline ? body.tryDecodeInline(route.schema()) : body.decodeBatch(route.schema());
+      decoded = isInline ? body.tryDecodeInline(route) : body.decodeBatch(route);
     } catch (FormatException e) {
       return rejectRequest(route, partitionId, e)
           .thenCompose(verdict -> followVerdict(route, null, verdict));
@@ -132,7 +132,7 @@ final class HttpSubmission {
   /** {@code shares} is null if the body is invalid under the route's schema. */
   private CompletableFuture<Appended> followVerdict(
       IngestorRoute route, @Nullable List<Share> shares, AppendOutcome verdict) {
-    if (verdict instanceof AppendOutcome.StaleSchema(var schema)) {
+    if (verdict instanceof AppendOutcome.StaleSchema schema) {
       context.routes.updateSchema(ingestorId, route.firstPartitionId(), schema);
       return retryUnder(CompletableFuture.completedFuture(route.withSchema(schema)));
     }
@@ -145,7 +145,7 @@ final class HttpSubmission {
       return CompletableFuture.supplyAsync(() -> matchFormerShares(former, layout), workers);
     }
     AppendResult.Accepted accepted = requireAccepted(verdict);
-    return shares != null && accepted.schema().equals(route.schema())
+    return shares != null && accepted.schema().equals(route.schema()) && accepted.options().equals(route.options())
         ? collectReceipts(route, shares, verdict)
         : CompletableFuture.supplyAsync(
                 () -> decodeAcceptedShares(getLayout(route), accepted), workers)
@@ -166,7 +166,7 @@ final class HttpSubmission {
 
   private List<Share> decodeAcceptedShares(PartitionLayout layout, AppendResult.Accepted accepted) {
     try {
-      return splitBatch(body.decodeAcceptedBatch(accepted.schema()), layout);
+      return splitBatch(body.decodeAcceptedBatch(accepted.schema(), accepted.options()), layout);
     } catch (FormatException _) {
       throw createConflict();
     }
@@ -187,7 +187,7 @@ final class HttpSubmission {
         .thenApply(outcome -> {
           if (outcome.isRefusal(Reason.REJECTED)) {
             if (body.requiresExactSchema()) {
-              throw new HttpFailure(400, String.valueOf(error.getMessage()), route.schema());
+              throw new HttpFailure(400, String.valueOf(error.getMessage()), route);
             }
             context.rejections.recordRejection(ingestorId, String.valueOf(error.getMessage()));
             throw new HttpFailure(400, String.valueOf(error.getMessage()));
@@ -271,9 +271,7 @@ final class HttpSubmission {
             context.routes,
             context.forwarder,
             ingestorId,
-            route.getPrimary(request.partitionId()).name(),
-            request,
-            outcome::complete);
+            route.getPrimary(request.partitionId()).name(), request.withOptions(route.options()), outcome::complete);
 
     context.loop.execute(append::start);
     return outcome;

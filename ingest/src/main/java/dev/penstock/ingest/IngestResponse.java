@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.data.Schema;
 import java.util.Collections;
 import java.util.Iterator;
@@ -34,11 +35,12 @@ public record IngestResponse(
             .put("title", title)
             .put("status", failure.getStatus())
             .put("detail", failure.getMessage());
-    Schema schema = failure.getSchema();
-    if (schema != null) {
+    IngestorRoute route = failure.getRoute();
+if (route != null) {
+route.options().forEach(problem.putObject("options")::put);
+problem.put("optionsHash", IngestorOptions.hashOptions(route.options()));
       ArrayNode fields = problem.putArray("schema");
-      schema
-          .fields()
+      route.schema().fields()
           .forEach(field ->
               fields
                   .addObject()

@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import java.util.Map;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 
@@ -14,7 +15,7 @@ public record IngestorRoute(
     Schema schema,
     String keyField,
     List<Server> primaries,
-    List<Server> replicas) {
+    List<Server> replicas, Map<String, String> options) {
   /** A data server and the {@code host:port} of its native listener. */
   public record Server(String name, String nativeAddress) {}
 
@@ -40,7 +41,7 @@ public record IngestorRoute(
     return firstPartitionId == earlier.firstPartitionId && !primaries.equals(earlier.primaries);
   }
 
-  IngestorRoute withSchema(Schema replacement) {
-    return new IngestorRoute(firstPartitionId, replacement, keyField, primaries, replicas);
+  IngestorRoute withSchema(AppendOutcome.StaleSchema current) {
+    return new IngestorRoute(firstPartitionId, current.schema(), keyField, primaries, replicas, current.options());
   }
 }

@@ -74,6 +74,6 @@ final class LocalAppender {
     return logic == null
         ? AppendOutcome.createRefusal(
             Reason.NOT_PRIMARY, "The partition does not accept records here")
-        : new AppendOutcome.StaleSchema(logic.schema());
+        : new AppendOutcome.StaleSchema(logic.schema(), logic.options());
   }
 }

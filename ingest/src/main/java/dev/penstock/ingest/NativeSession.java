@@ -281,7 +281,7 @@ final class NativeSession extends FrameHandler {
                 found.firstPartitionId(),
                 found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList(),
                 found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList(),
-                context.clusterId, Map.of()));
+                context.clusterId, found.options()));
       }
       case Lookup.NotFound _ ->
           failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);
@@ -430,11 +430,11 @@ final class NativeSession extends FrameHandler {
     }
     Frame.Append append = queued.append;
     switch (outcome) {
-      case AppendOutcome.StaleSchema(var schema) -> {
+      case AppendOutcome.StaleSchema current -> {
         IngestorRoute known = Objects.requireNonNull(route);
-        route = known.hasPartition(append.partitionId()) ? known.withSchema(schema) : known;
+        route = known.hasPartition(append.partitionId()) ? known.withSchema(current) : known;
         queueAppend(append);
-        if (!schema.equals(known.schema())) {
+        if (!current.schema().equals(known.schema())) {
           locateIngestor(getProducer().ingestorId);
         }
       }

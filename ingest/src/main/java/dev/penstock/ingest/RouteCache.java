@@ -86,7 +86,7 @@ final class RouteCache {
   }
 
   /** Records the schema that a partition's primary has reported. Thread-safe. */
-  void updateSchema(String ingestorId, long partitionId, Schema schema) {
+  void updateSchema(String ingestorId, long partitionId, AppendOutcome.StaleSchema schema) {
     routes.computeIfPresent(
         ingestorId,
         (_, route) -> route.hasPartition(partitionId) ? route.withSchema(schema) : route);
@@ -218,7 +218,7 @@ final class RouteCache {
     routes.put(
         claim.ingestorId(),
         new IngestorRoute(
-            base.firstPartitionId(), base.schema(), base.keyField(), primaries, base.replicas()));
+            base.firstPartitionId(), base.schema(), base.keyField(), primaries, base.replicas(), base.options()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

@@ -23,11 +23,11 @@ final class SchemaProbe {
   /** No producer has an empty id. */
   private static final String PRODUCER_ID = "n:";
 
-  private final Consumer<@Nullable Schema> callback;
+  private final Consumer<AppendOutcome.@Nullable StaleSchema> callback;
   private boolean finished;
 
   /** {@code callback} receives the first answer, or null after the timeout. */
-  SchemaProbe(Consumer<@Nullable Schema> callback) {
+  SchemaProbe(Consumer<AppendOutcome.@Nullable StaleSchema> callback) {
     this.callback = callback;
   }
 
@@ -51,12 +51,12 @@ final class SchemaProbe {
   }
 
   private void handleOutcome(AppendOutcome outcome) {
-    if (outcome instanceof AppendOutcome.StaleSchema(var schema)) {
+    if (outcome instanceof AppendOutcome.StaleSchema schema) {
       finishProbe(schema);
     }
   }
 
-  private void finishProbe(@Nullable Schema schema) {
+  private void finishProbe(AppendOutcome.@Nullable StaleSchema schema) {
     if (!finished) {
       finished = true;
       callback.accept(schema);

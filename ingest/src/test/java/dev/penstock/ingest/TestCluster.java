@@ -220,7 +220,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
               ? new Lookup.NotFound()
               : new Lookup.Found(
                   new IngestorRoute(
-                      firstPartitionId, schema, "meter", addresses, listDataServers()),
+                      firstPartitionId, schema, "meter", addresses, listDataServers(), Map.of()),
                   true);
       execute(() -> callback.accept(lookup));
     }

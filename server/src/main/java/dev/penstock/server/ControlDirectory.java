@@ -1,5 +1,6 @@
 package dev.penstock.server;
 
+import java.util.Map;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.ServerInfo;
@@ -47,7 +48,7 @@ public final class ControlDirectory implements ClusterDirectory {
                                     .toList(),
                                 location.replicas().stream()
                                     .map(ControlDirectory::convertServer)
-                                    .toList()),
+                                    .toList(), Map.of()),
                             control.getLeader() != null));
                   } else if (cause instanceof ControlException known
                       && known.getCode() != ControlException.Code.UNAVAILABLE) {

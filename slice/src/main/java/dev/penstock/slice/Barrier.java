@@ -1,5 +1,6 @@
 package dev.penstock.slice;
 
+import java.util.Map;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,9 @@ public record Barrier(
    * @param sourceJson what the source reads and how it decodes it; null without a source, and at
    *     feature level 1
    */
-  public record IngestorLogic(Schema schema, String keyField, @Nullable String sourceJson) {
+  public record IngestorLogic(Schema schema, String keyField, @Nullable String sourceJson, Map<String, String> options) {
     public IngestorLogic(Schema schema, String keyField) {
-      this(schema, keyField, null);
+      this(schema, keyField, null, Map.of());
     }
   }
 

@@ -119,7 +119,7 @@ public final class SchemaCommand {
                   schema:
           """
               .formatted(draft.rowCount(), nodeId, options, names[0], names[1], draft.keyField())
-          + fields + formatIngestorOptions(draft);
+          + fields;
     }
 
     private static String formatIngestorOptions(SchemaDraft draft) {

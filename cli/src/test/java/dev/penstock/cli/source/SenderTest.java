@@ -444,7 +444,7 @@ Map<String, String> options = Map.of();
     ingestor.afterRequest = () -> ingestor.schema = extended;
     Sender sender = new Sender(ingestor, file, format, Map.of("ignoreUnknown", "true"), _ -> {});
     try (CheckpointFile checkpoints = new CheckpointFile(directory, "checkpoint")) {
-      var _ = isStream ? sender.sendStream() : sender.sendFile(checkpoints, false, warnings::add);
+      var _ = isStream ? sender.sendStream() : sender.sendFile(checkpoints, false, false, warnings::add);
     }
     assertThat(ingestor.values).isEqualTo(LongStream.range(0, 30).boxed().toList());
     assertThat(ingestor.latestBatch.getValue(0, 2)).isEqualTo("east");

@@ -13,14 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class InfluxWrite {
   /** Bounds the cost of a request, since an error costs more than a line. */
   private static final int MAX_DROPPED_LINE_COUNT = 100_000;
-
-  private final DecodeOptions options;
   private final long defaultTimeNanos;
   private @Nullable FormatException firstError;
   private int droppedLineCount;
 
   public InfluxWrite(DecodeOptions options, Instant requestTime) {
-    this.options = options;
     ChronoUnit precision = options.epochUnits().precision();
     defaultTimeNanos =
         ChronoUnit.NANOS.between(
@@ -28,7 +25,7 @@ public final class InfluxWrite {
   }
 
   /** Returns a decoder that throws the first line's error only if no line is valid. */
-  public Decoder createDecoder(Schema schema) {
+  public Decoder createDecoder(Schema schema, DecodeOptions options) {
     TargetSchema target = InfluxFormat.createTarget(schema, options);
     return (data, offset, length) -> {
       firstError = null;

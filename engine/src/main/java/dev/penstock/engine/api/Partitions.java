@@ -1,5 +1,6 @@
 package dev.penstock.engine.api;
 
+import java.util.Map;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.entry.EncodedShare;
@@ -61,6 +62,7 @@ public interface Partitions {
    * @param otherShares the rows of other partitions, under the schema of {@code batch}. They are
    *     stored with it, and the request is answered once those partitions have them
    * @param verdictOffset orders the shares of one producer, also if its sequence restarts; or 0
+ * @param options the ingestor's options under which {@code batch} was decoded
    */
   record AppendRequest(
       long partitionId,
@@ -71,7 +73,13 @@ public interface Partitions {
       @Nullable Batch batch,
       long verdictRevision,
       List<EncodedShare> otherShares,
-      long verdictOffset) {
+      long verdictOffset, Map<String, String> options) {
+    /** Creates a request without {@code options}. */
+    public AppendRequest(long partitionId, String producerId, long sequence, long previousSequence, long contentHash, @Nullable Batch batch, long verdictRevision, List<EncodedShare> otherShares, long verdictOffset) {
+      this(partitionId, producerId, sequence, previousSequence, contentHash, batch, verdictRevision, otherShares, verdictOffset, Map.of());
+    }
+
+
     /** Creates a request without a {@code verdictOffset}. */
     public AppendRequest(
         long partitionId,
@@ -110,6 +118,10 @@ public interface Partitions {
       return verdictRevision > 0;
     }
 
+    public AppendRequest withOptions(Map<String, String> newOptions) {
+      return options.equals(newOptions) ? this : new AppendRequest(partitionId, producerId, sequence, previousSequence, contentHash, batch, verdictRevision, otherShares, verdictOffset, newOptions);
+    }
+
     public boolean hasOtherShares() {
       return !otherShares.isEmpty();
     }
@@ -124,10 +136,14 @@ public interface Partitions {
      * @param partitionId the request's, or that of a replaced ingestor which accepted it
      * @param schema the partition's schema at that time. If a decided batch has another one, its
      *     rows are numbered in the order of {@link SchemaFit#sourceRows}
+ * @param options those of the accepted attempt
      */
     record Accepted(
-        long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema)
-        implements AppendResult {}
+        long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema, Map<String, String> options) implements AppendResult {
+      public Accepted(long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema) {
+        this(partitionId, firstRecordNumber, rowCount, revision, schema, Map.of());
+      }
+    }
 
     /**
      * A request with other shares is durable in all partitions. A later retry gets only {@code
@@ -156,7 +172,7 @@ public interface Partitions {
     BACKPRESSURE,
     /** The request {@code previousSequence} has not been appended. Resend from there. */
     MISSING_PREDECESSOR,
-    /** The batch does not fit the current schema. Decode it again under that schema. */
+    /** The schema or the options have changed. Decode the batch again under the current ones. */
     SCHEMA_MISMATCH,
     /** The sequence was used for other content. */
     CONTENT_CONFLICT,

@@ -1,5 +1,6 @@
 package dev.penstock.engine.partition;
 
+import java.util.Map;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -112,10 +113,10 @@ final class PartitionReceipts {
     }
     Barrier.IngestorLogic logic = log.getWriter().getState().getLogic();
     for (Receipt rejection : rejections) {
-      Schema schema = producers.getContext(rejection.schemaIndex()).schema();
-      if ((logic == null || !logic.schema().equals(schema))
-          && hasMaxRejections(rejections, request.sequence(), schema)) {
-        return new AppendResult.Refused(
+      ProducerTable.ReceiptContext context = producers.getContext(rejection.schemaIndex());
+      if ((logic == null || !hasContext(rejection, logic.schema(), logic.options()))
+          && hasMaxRejections(rejections, request.sequence(), context.schema(), context.options())) {
+return new AppendResult.Refused(
             Reason.SEQUENCE_TOO_OLD,
             "Sequence %d of producer %s was rejected at least %d times under an earlier schema"
                 .formatted(request.sequence(), request.producerId(), MAX_REJECTIONS_PER_SCHEMA),
@@ -125,13 +126,13 @@ final class PartitionReceipts {
     return null;
   }
 
-  private boolean hasMaxRejections(List<Receipt> rejections, long sequence, Schema schema) {
-    return rejections.stream()
-            .filter(receipt ->
-                receipt.sequence() == sequence
-                    && producers.getContext(receipt.schemaIndex()).schema().equals(schema))
-            .count()
-        >= MAX_REJECTIONS_PER_SCHEMA;
+  private boolean hasMaxRejections(List<Receipt> rejections, long sequence, Schema schema, Map<String, String> options) {
+    return rejections.stream().filter(receipt -> receipt.sequence() == sequence && hasContext(receipt, schema, options)).count() >= MAX_REJECTIONS_PER_SCHEMA;
+  }
+
+  private boolean hasContext(Receipt receipt, Schema schema, Map<String, String> options) {
+    ProducerTable.ReceiptContext context = producers.getContext(receipt.schemaIndex());
+    return context.schema().equals(schema) && context.options().equals(options);
   }
 
   /** Returns why the server has no memory for the receipt of a new request, or null. */
@@ -182,7 +183,7 @@ final class PartitionReceipts {
   AppendResult appendRejection(AppendRequest report, Schema schema) {
     List<StateUpdate> updates = new ArrayList<>();
     List<Receipt> receipts = new ArrayList<>(producers.listReceipts(report.producerId()));
-    if (hasMaxRejections(receipts, report.sequence(), schema)) {
+    if (hasMaxRejections(receipts, report.sequence(), schema, report.options())) {
       return createRejection(report);
     }
     receipts.add(createReceipt(report, 0, 0, schema, updates));
@@ -204,7 +205,7 @@ final class PartitionReceipts {
         rowCount,
         log.getWriter().getState().getStream(log.getLogId()).barrierRevision(),
         producers.registerContext(
-            new ProducerTable.ReceiptContext(schema, ProducerTable.OWN_ORIGIN, null), updates),
+            new ProducerTable.ReceiptContext(schema, ProducerTable.OWN_ORIGIN, null, request.options()), updates),
         request.verdictOffset());
   }
 
@@ -240,7 +241,7 @@ final class PartitionReceipts {
         receipt.firstRecordNumber(),
         receipt.rowCount(),
         receipt.revision(),
-        context.schema());
+        context.schema(), context.options());
   }
 
   private AppendResult createReceiptsLost(AppendRequest request) {

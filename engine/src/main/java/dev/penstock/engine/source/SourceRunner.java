@@ -1,5 +1,6 @@
 package dev.penstock.engine.source;
 
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.connector.SourceConnection.Submission;
@@ -37,7 +38,7 @@ final class SourceRunner {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** What a connection depends on. */
-  private record Version(JsonNode source, JsonNode format, Schema schema) {}
+  private record Version(JsonNode source, JsonNode format, Schema schema, Map<String, String> options) {}
 
   /** An appended submission, whose entry lies before {@code endOffset}. */
   private record Appended(long endOffset, Runnable onDurable) {}
@@ -133,12 +134,12 @@ final class SourceRunner {
       identities = null;
       return true;
     }
-    if (logic == null || !isDeclared(logic.schema())) {
+    if (logic == null || !isDeclared(logic.schema()) || !logic.options().equals(IngestorOptions.readOptions(definition.path("options")))) {
       closeConnection();
       return false;
     }
     Version latest =
-        new Version(definition.path("source"), definition.path("format"), logic.schema());
+        new Version(definition.path("source"), definition.path("format"), logic.schema(), logic.options());
     if (!latest.equals(version)) {
       closeConnection();
       version = latest;
