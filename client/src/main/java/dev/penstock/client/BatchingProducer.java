@@ -1,8 +1,8 @@
 package dev.penstock.client;
 
-import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
+import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.ColumnBuilder;
@@ -57,7 +57,7 @@ final class BatchingProducer implements Producer {
 
   private final ProducerSession session;
   private final ProducerOptions options;
-private final SchemaHashCache schemaHashes = new SchemaHashCache();
+  private final SchemaHashCache schemaHashes = new SchemaHashCache();
 
   private final Map<Long, CompletableFuture<Void>> outstanding = new ConcurrentHashMap<>(4);
   private final Map<Integer, Partition> partitionsByIndex = new HashMap<>(2);
@@ -75,7 +75,8 @@ private final SchemaHashCache schemaHashes = new SchemaHashCache();
   @Override
   public IngestorLayout getLayout() {
     Frame.Layout layout = session.getLayout();
-    return new IngestorLayout(layout.schema(), layout.keyField(), layout.primaries().size(), layout.options());
+    return new IngestorLayout(
+        layout.schema(), layout.keyField(), layout.primaries().size(), layout.options());
   }
 
   @Override
@@ -194,7 +195,7 @@ private final SchemaHashCache schemaHashes = new SchemaHashCache();
     }
     bufferedBytes += rowBytes;
     CompletableFuture<Receipt> outcome = new CompletableFuture<>();
-buffer.addRow(record, row, rowBytes, outcome);
+    buffer.addRow(record, row, rowBytes, outcome);
     if (!isSubmissionScheduled) {
       isSubmissionScheduled = true;
       if (!session.schedule(
@@ -244,13 +245,13 @@ buffer.addRow(record, row, rowBytes, outcome);
         partition.rows = null;
       }
       sendRows(buffer, finished);
-return finished;
+      return finished;
     });
   }
 
   /** Completes {@code finished} when every row has an outcome. */
-private void sendRows(RowBuffer buffer, CompletableFuture<Void> finished) {
-CompletableFuture<Void> outcome = CompletableFuture.allOf();
+  private void sendRows(RowBuffer buffer, CompletableFuture<Void> finished) {
+    CompletableFuture<Void> outcome = CompletableFuture.allOf();
     for (Request request : encodeBatch(buffer.buildBatch())) {
       outcome =
           track(
@@ -265,7 +266,8 @@ CompletableFuture<Void> outcome = CompletableFuture.allOf();
   private CompletableFuture<Void> sendRowRequest(RowBuffer buffer, Request request) {
     CompletableFuture<Frame.Accepted> answer = new CompletableFuture<>();
     submitRequest(request, schemaHashes.getHash(buffer.getSchema()), answer);
-    return answer.thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
+    return answer
+        .thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
         .exceptionallyCompose(error -> {
           if (error.getCause() instanceof SchemaMismatchException mismatch) {
             return resendRows(buffer.convertRows(request.sourceRows, mismatch.getSchema()));
@@ -284,7 +286,7 @@ CompletableFuture<Void> outcome = CompletableFuture.allOf();
     return outcome;
   }
 
-private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
+  private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
       List<Request> requests) {
     long sizeBytes = 0;
     for (Request request : requests) {
@@ -299,13 +301,15 @@ private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
       Partition partition = getPartition(request.partitionIndex);
       closeRows(partition);
       partition.queue.addSubmission(() -> {
-        submitRequest(request, 0, outcome); return CompletableFuture.allOf();
+        submitRequest(request, 0, outcome);
+        return CompletableFuture.allOf();
       });
     }
     return outcomes;
   }
 
-  private void submitRequest(Request request, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
+  private void submitRequest(
+      Request request, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
     if (request.payload.length > Frame.MAX_PAYLOAD_BYTES) {
       outcome.completeExceptionally(
           new PenstockException(
@@ -313,7 +317,8 @@ private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
               "Payload too large: sizeBytes=%d, maxBytes=%d"
                   .formatted(request.payload.length, Frame.MAX_PAYLOAD_BYTES)));
     } else {
-      session.submitRequest(request.partitionIndex, request.format, request.payload, schemaHash, outcome);
+      session.submitRequest(
+          request.partitionIndex, request.format, request.payload, schemaHash, outcome);
     }
   }
 

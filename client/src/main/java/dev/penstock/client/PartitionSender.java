@@ -29,7 +29,11 @@ final class PartitionSender {
   private static final long DIRECT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Request(
-      long sequence, String format, byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {}
+      long sequence,
+      String format,
+      byte[] payload,
+      long schemaHash,
+      CompletableFuture<Frame.Accepted> outcome) {}
 
   private final ProducerSession session;
   private final long partitionId;
@@ -84,7 +88,8 @@ final class PartitionSender {
         : Math.min(getStallNanos(), System.nanoTime() - attemptStartNanos);
   }
 
-  void enqueue(String format, byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
+  void enqueue(
+      String format, byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
     long nowNanos = System.nanoTime();
     if (payload.length > MAX_FORWARDED_BYTES) {
       directUntilNanos = nowNanos + DIRECT_NANOS;
@@ -142,7 +147,8 @@ final class PartitionSender {
               previousSequence,
               attempt,
               request.format,
-              ByteBuffer.wrap(request.payload), request.schemaHash));
+              ByteBuffer.wrap(request.payload),
+              request.schemaHash));
     }
   }
 
@@ -151,7 +157,9 @@ final class PartitionSender {
   }
 
   void handleMismatch(Frame.SchemaMismatch mismatch) {
-    completeRequest(mismatch.sequence(), outcome -> outcome.completeExceptionally(new SchemaMismatchException(mismatch.schema())));
+    completeRequest(
+        mismatch.sequence(),
+        outcome -> outcome.completeExceptionally(new SchemaMismatchException(mismatch.schema())));
   }
 
   void handleRefused(Frame.Refused refused) {

@@ -100,7 +100,9 @@ final class ProducerSession {
   void submitRequest(
       int partitionIndex,
       String format,
-      byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
+      byte[] payload,
+      long schemaHash,
+      CompletableFuture<Frame.Accepted> outcome) {
     executeOrFail(
         outcome,
         () -> {
@@ -198,8 +200,9 @@ final class ProducerSession {
     switch (frame) {
       case Frame.Accepted accepted -> getSender(accepted.partitionId()).handleAccepted(accepted);
       case Frame.Refused refused -> getSender(refused.partitionId()).handleRefused(refused);
-      case Frame.SchemaMismatch mismatch -> getSender(mismatch.partitionId()).handleMismatch(mismatch);
-case Frame.Layout received -> applyLayout(connection.getAddress(), received);
+      case Frame.SchemaMismatch mismatch ->
+          getSender(mismatch.partitionId()).handleMismatch(mismatch);
+      case Frame.Layout received -> applyLayout(connection.getAddress(), received);
       case Frame.Failure(var status, var detail) when status == Frame.Status.UNAVAILABLE ->
           connection.closeConnection(detail);
       case Frame.Failure(var status, var detail) -> fail(status, detail);

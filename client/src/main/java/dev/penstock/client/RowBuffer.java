@@ -27,9 +27,9 @@ final class RowBuffer {
   private final List<CompletableFuture<Receipt>> outcomes = new ArrayList<>();
 
   /** The caller's values of each row, which another schema may convert differently. */
-private final List<@Nullable Object[]> sourceValues = new ArrayList<>();
+  private final List<@Nullable Object[]> sourceValues = new ArrayList<>();
 
-private long sizeBytes;
+  private long sizeBytes;
 
   RowBuffer(Schema schema) {
     this.schema = schema;
@@ -101,7 +101,11 @@ private long sizeBytes;
     return sizeBytes;
   }
 
-  void addRow(Map<String, ?> record, List<@Nullable Object> row, long rowBytes, CompletableFuture<Receipt> outcome) {
+  void addRow(
+      Map<String, ?> record,
+      List<@Nullable Object> row,
+      long rowBytes,
+      CompletableFuture<Receipt> outcome) {
     @Nullable Object[] values = new Object[row.size()];
     for (int index = 0; index < values.length; index++) {
       Field field = schema.getField(index);
@@ -109,7 +113,7 @@ private long sizeBytes;
       values[index] = field.type() == FieldType.BYTES ? row.get(index) : record.get(field.name());
     }
     sourceValues.add(values);
-rows.add(row);
+    rows.add(row);
     sizeBytes += rowBytes;
     outcomes.add(outcome);
   }
@@ -120,7 +124,9 @@ rows.add(row);
     return batch;
   }
 
-  /** Moves {@code sourceRows} to a buffer of {@code current}, and fails those that do not fit it. */
+  /**
+   * Moves {@code sourceRows} to a buffer of {@code current}, and fails those that do not fit it.
+   */
   RowBuffer convertRows(int[] sourceRows, Schema current) {
     RowBuffer converted = new RowBuffer(current);
     for (int row : sourceRows) {

@@ -1,13 +1,13 @@
 package dev.penstock.client;
 
-import dev.penstock.client.protocol.HostAddresses;
-import org.jspecify.annotations.Nullable;
-import java.net.InetAddress;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.FrameHandler;
+import dev.penstock.client.protocol.HostAddresses;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** A producer's connection to one server. Confined to the producer's I/O thread. */
 final class ServerConnection extends FrameHandler {
@@ -21,8 +21,8 @@ final class ServerConnection extends FrameHandler {
   private long unwrittenBytes;
   private boolean ready;
 
-/** The connected address, until it has answered the handshake with a layout. */
-private @Nullable InetAddress unconfirmedAddress;
+  /** The connected address, until it has answered the handshake with a layout. */
+  private @Nullable InetAddress unconfirmedAddress;
 
   private boolean locating = true;
 
@@ -75,8 +75,10 @@ private @Nullable InetAddress unconfirmedAddress;
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (context.channel().remoteAddress() instanceof InetSocketAddress remote) { unconfirmedAddress = remote.getAddress(); }
-sendFrame(hello);
+    if (context.channel().remoteAddress() instanceof InetSocketAddress remote) {
+      unconfirmedAddress = remote.getAddress();
+    }
+    sendFrame(hello);
   }
 
   @Override
@@ -85,7 +87,7 @@ sendFrame(hello);
     if (frame instanceof Frame.Layout) {
       locating = false;
       ready = true;
-unconfirmedAddress = null;
+      unconfirmedAddress = null;
     }
     session.handleFrame(this, frame);
   }
@@ -93,7 +95,9 @@ unconfirmedAddress = null;
   @Override
   protected void handleClose(String cause) {
     ready = false;
-if (unconfirmedAddress != null) { HostAddresses.reportFailure(address, unconfirmedAddress); }
+    if (unconfirmedAddress != null) {
+      HostAddresses.reportFailure(address, unconfirmedAddress);
+    }
     session.handleDisconnect(this, cause);
   }
 }

@@ -86,7 +86,8 @@ class StandbyConnectionTest {
                   ? List.of(replica.formatAddress())
                   : List.of(primary.formatAddress(), replica.formatAddress());
           sendFrame(
-              new Frame.Layout(true, 0, SCHEMA, "key", 1024, replicas.subList(0, 1), replicas, "", Map.of()));
+              new Frame.Layout(
+                  true, 0, SCHEMA, "key", 1024, replicas.subList(0, 1), replicas, "", Map.of()));
           hasSentLayout = true;
         }
       }

@@ -1,8 +1,8 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.format.IngestorOptions;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,7 +29,8 @@ public final class SourceLogic {
 
   /** Returns the decoding options that the ingestor declares for all its inputs. */
   public static Map<String, String> readOptions(GraphNode ingestor) {
-    return IngestorOptions.readOptions(GraphJson.MAPPER.readTree(ingestor.definitionJson()).path("options"));
+    return IngestorOptions.readOptions(
+        GraphJson.MAPPER.readTree(ingestor.definitionJson()).path("options"));
   }
 
   /** Adds the properties that decide which records a message yields. They have a schema's scope. */

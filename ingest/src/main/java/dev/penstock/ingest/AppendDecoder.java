@@ -1,21 +1,20 @@
 package dev.penstock.ingest;
 
-import java.util.Set;
-import dev.penstock.core.format.IngestorOptions;
-import java.util.Map;
-import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
+import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
-import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +27,20 @@ final class AppendDecoder {
   /** The largest batch that an I/O thread decodes. */
   static final int MAX_INLINE_BYTES = 1 << 20;
 
-/** The error of a request that was refused under another schema than the present one, or names one. */
-static final String OTHER_SCHEMA = "The records did not fit the schema when they first arrived";
+  /**
+   * The error of a request that was refused under another schema than the present one, or names
+   * one.
+   */
+  static final String OTHER_SCHEMA = "The records did not fit the schema when they first arrived";
 
   /** What to append. It stands for an invalid request if there is an {@code error}. */
   record Decoded(AppendRequest request, @Nullable String error) {}
 
-  private record CachedDecoder(String format, Schema schema, Map<String, String> options, Decoder decoder) {}
+  private record CachedDecoder(
+      String format, Schema schema, Map<String, String> options, Decoder decoder) {}
 
   private final String producerId;
-private final SchemaHashCache schemaHashes = new SchemaHashCache();
+  private final SchemaHashCache schemaHashes = new SchemaHashCache();
   private @Nullable CachedDecoder cachedDecoder;
 
   AppendDecoder(String producerId) {
@@ -53,11 +56,16 @@ private final SchemaHashCache schemaHashes = new SchemaHashCache();
     Batch batch;
     String error = null;
     try {
-      if (append.schemaHash() != 0 && append.schemaHash() != schemaHashes.getHash(target.schema())) {
+      if (append.schemaHash() != 0
+          && append.schemaHash() != schemaHashes.getHash(target.schema())) {
         throw new FormatException(OTHER_SCHEMA);
       }
       // A producer that names the schema has already converted its values.
-Decoder decoder = getDecoder(append.format(), target.schema(), append.schemaHash() == 0 ? target.options() : Map.of());
+      Decoder decoder =
+          getDecoder(
+              append.format(),
+              target.schema(),
+              append.schemaHash() == 0 ? target.options() : Map.of());
       byte[] data = payload.array();
       batch =
           isInline
@@ -74,25 +82,31 @@ Decoder decoder = getDecoder(append.format(), target.schema(), append.schemaHash
     }
     return new Decoded(
         new AppendRequest(
-            append.partitionId(),
-            producerId,
-            append.sequence(),
-            append.previousSequence(),
-            error == null ? contentHash : ~contentHash,
-            batch).withOptions(target.options()), error);
+                append.partitionId(),
+                producerId,
+                append.sequence(),
+                append.previousSequence(),
+                error == null ? contentHash : ~contentHash,
+                batch)
+            .withOptions(target.options()),
+        error);
   }
 
   private Decoder getDecoder(String format, Schema schema, Map<String, String> options) {
     if (cachedDecoder == null
         || !cachedDecoder.format.equals(format)
-        || !cachedDecoder.schema.equals(schema) || !cachedDecoder.options.equals(options)) {
-      cachedDecoder = new CachedDecoder(format, schema, options, createDecoder(format, schema, options));
+        || !cachedDecoder.schema.equals(schema)
+        || !cachedDecoder.options.equals(options)) {
+      cachedDecoder =
+          new CachedDecoder(format, schema, options, createDecoder(format, schema, options));
     }
     return cachedDecoder.decoder;
   }
 
   private static Decoder createDecoder(String format, Schema schema, Map<String, String> options) {
-    Decoder decoder = Codecs.getDecoder(format, schema, IngestorOptions.mergeOptions(options, Map.of(), format, Set.of()));
+    Decoder decoder =
+        Codecs.getDecoder(
+            format, schema, IngestorOptions.mergeOptions(options, Map.of(), format, Set.of()));
     if (!format.equals("json")) {
       return decoder;
     }

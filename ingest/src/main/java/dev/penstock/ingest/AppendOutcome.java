@@ -1,9 +1,9 @@
 package dev.penstock.ingest;
 
-import java.util.Map;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendResult;
+import java.util.Map;
 
 /** The outcome of an append whose batch was decoded under a schema that may be out of date. */
 sealed interface AppendOutcome {

@@ -35,7 +35,8 @@ final class Forwarder {
         long contentHash,
         List<EncodedShare> otherShares,
         @Nullable Schema schema,
-        byte @Nullable [] rows, Map<String, String> options)
+        byte @Nullable [] rows,
+        Map<String, String> options)
         implements ForwardMessage {}
 
     /** The answer to a request. */
@@ -81,7 +82,8 @@ final class Forwarder {
                   request.contentHash(),
                   request.otherShares(),
                   batch == null ? null : batch.schema(),
-                  batch == null ? null : BatchCodec.encode(batch), request.options()),
+                  batch == null ? null : BatchCodec.encode(batch),
+                  request.options()),
           this::sendRequest,
           outcome -> completeRequest(requestId, outcome));
     }
@@ -121,13 +123,15 @@ final class Forwarder {
             ? null
             : BatchCodec.decode(request.schema(), ByteBuffer.wrap(request.rows()));
     return new AppendRequest(
-        request.partitionId(),
-        request.producerId(),
-        request.sequence(),
-        request.previousSequence(),
-        request.contentHash(),
-        batch,
-        0, request.otherShares()).withOptions(request.options());
+            request.partitionId(),
+            request.producerId(),
+            request.sequence(),
+            request.previousSequence(),
+            request.contentHash(),
+            batch,
+            0,
+            request.otherShares())
+        .withOptions(request.options());
   }
 
   private <T> void convert(

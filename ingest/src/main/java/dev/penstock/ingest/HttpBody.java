@@ -1,7 +1,5 @@
 package dev.penstock.ingest;
 
-import java.util.Set;
-import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
@@ -12,6 +10,7 @@ import dev.penstock.core.format.Format;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.InfluxWrite;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.format.StrictGzipInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -75,20 +75,21 @@ final class HttpBody implements AutoCloseable {
                       .toList()));
     }
     format = found.getName();
-hasDefaultNanos = "true".equals(request.headers().apply(IngestRequest.DEFAULT_NANOS_HEADER));
-parameters = new TreeMap<>(request.parameters());
+    hasDefaultNanos = "true".equals(request.headers().apply(IngestRequest.DEFAULT_NANOS_HEADER));
+    parameters = new TreeMap<>(request.parameters());
     parameters.remove("receipts");
     try {
       requestOptions = mergeOptions(Map.of());
-} catch (FormatException e) {
+    } catch (FormatException e) {
       throw new HttpFailure(400, String.valueOf(e.getMessage()));
     }
-influxWrite = request.isInfluxWrite() ? new InfluxWrite(requestOptions, Instant.now()) : null;
+    influxWrite = request.isInfluxWrite() ? new InfluxWrite(requestOptions, Instant.now()) : null;
     requiresExactSchema =
         found.equals(Formats.BINARY)
             && "true".equals(request.headers().apply("Penstock-Exact-Schema"));
-    exactOptionsHash = requiresExactSchema ? request.headers().apply("Penstock-Exact-Options") : null;
-interpretation = format + parameters;
+    exactOptionsHash =
+        requiresExactSchema ? request.headers().apply("Penstock-Exact-Options") : null;
+    interpretation = format + parameters;
     declaredBytes = parseLength(request.headers().apply("Content-Length"));
     if (declaredBytes > MAX_BYTES) {
       throw createTooLargeFailure();
@@ -162,7 +163,8 @@ interpretation = format + parameters;
   /** Like {@link #decodeBatch}, but returns null beyond {@link #MAX_INLINE_BYTES}. */
   @Nullable Batch tryDecodeInline(IngestorRoute route) {
     checkExactSchema(route);
-    Batch batch = getDecoder(route.schema(), route.options()).tryDecode(data, 0, length, MAX_INLINE_BYTES);
+    Batch batch =
+        getDecoder(route.schema(), route.options()).tryDecode(data, 0, length, MAX_INLINE_BYTES);
     return batch == null ? null : reserveBatch(batch);
   }
 
@@ -177,7 +179,8 @@ interpretation = format + parameters;
   }
 
   private void checkExactSchema(IngestorRoute route) {
-    if (exactOptionsHash != null && !exactOptionsHash.equals(IngestorOptions.hashOptions(route.options()))) {
+    if (exactOptionsHash != null
+        && !exactOptionsHash.equals(IngestorOptions.hashOptions(route.options()))) {
       throw new FormatException("Penstock-Exact-Options is not the hash of the ingestor's options");
     }
     if (requiresExactSchema && !BinaryFormat.readSchema(data, 0, length).equals(route.schema())) {
@@ -187,7 +190,8 @@ interpretation = format + parameters;
   }
 
   private DecodeOptions mergeOptions(Map<String, String> ingestorOptions) {
-    DecodeOptions merged = IngestorOptions.mergeOptions(ingestorOptions, parameters, format, Set.of());
+    DecodeOptions merged =
+        IngestorOptions.mergeOptions(ingestorOptions, parameters, format, Set.of());
     return hasDefaultNanos ? merged.withDefaultNanos() : merged;
   }
 
@@ -200,8 +204,12 @@ interpretation = format + parameters;
           "The body has no line end, so it has no record; curl -d removes line ends, and --data-binary keeps them");
     }
     // A source that converts its input itself has applied the ingestor's options.
-DecodeOptions options = ingestorOptions.isEmpty() || requiresExactSchema ? requestOptions : mergeOptions(ingestorOptions);
-return influxWrite == null ? Codecs.getDecoder(format, schema, options)
+    DecodeOptions options =
+        ingestorOptions.isEmpty() || requiresExactSchema
+            ? requestOptions
+            : mergeOptions(ingestorOptions);
+    return influxWrite == null
+        ? Codecs.getDecoder(format, schema, options)
         : influxWrite.createDecoder(schema, options);
   }
 

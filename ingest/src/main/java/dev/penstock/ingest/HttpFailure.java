@@ -1,6 +1,5 @@
 package dev.penstock.ingest;
 
-import dev.penstock.core.data.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Ends an HTTP request with an error status. */

@@ -145,7 +145,9 @@ final class HttpSubmission {
       return CompletableFuture.supplyAsync(() -> matchFormerShares(former, layout), workers);
     }
     AppendResult.Accepted accepted = requireAccepted(verdict);
-    return shares != null && accepted.schema().equals(route.schema()) && accepted.options().equals(route.options())
+    return shares != null
+            && accepted.schema().equals(route.schema())
+            && accepted.options().equals(route.options())
         ? collectReceipts(route, shares, verdict)
         : CompletableFuture.supplyAsync(
                 () -> decodeAcceptedShares(getLayout(route), accepted), workers)
@@ -271,7 +273,9 @@ final class HttpSubmission {
             context.routes,
             context.forwarder,
             ingestorId,
-            route.getPrimary(request.partitionId()).name(), request.withOptions(route.options()), outcome::complete);
+            route.getPrimary(request.partitionId()).name(),
+            request.withOptions(route.options()),
+            outcome::complete);
 
     context.loop.execute(append::start);
     return outcome;

@@ -1,7 +1,6 @@
 package dev.penstock.ingest;
 
 import dev.penstock.core.format.IngestorOptions;
-import dev.penstock.core.data.Schema;
 import java.util.Collections;
 import java.util.Iterator;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,11 +35,13 @@ public record IngestResponse(
             .put("status", failure.getStatus())
             .put("detail", failure.getMessage());
     IngestorRoute route = failure.getRoute();
-if (route != null) {
-route.options().forEach(problem.putObject("options")::put);
-problem.put("optionsHash", IngestorOptions.hashOptions(route.options()));
+    if (route != null) {
+      route.options().forEach(problem.putObject("options")::put);
+      problem.put("optionsHash", IngestorOptions.hashOptions(route.options()));
       ArrayNode fields = problem.putArray("schema");
-      route.schema().fields()
+      route
+          .schema()
+          .fields()
           .forEach(field ->
               fields
                   .addObject()

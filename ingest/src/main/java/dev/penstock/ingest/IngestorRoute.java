@@ -1,8 +1,8 @@
 package dev.penstock.ingest;
 
-import java.util.Map;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A hint for decoding and routing an ingestor's records; the partitions have the last word.
@@ -15,7 +15,8 @@ public record IngestorRoute(
     Schema schema,
     String keyField,
     List<Server> primaries,
-    List<Server> replicas, Map<String, String> options) {
+    List<Server> replicas,
+    Map<String, String> options) {
   /** A data server and the {@code host:port} of its native listener. */
   public record Server(String name, String nativeAddress) {}
 
@@ -42,6 +43,7 @@ public record IngestorRoute(
   }
 
   IngestorRoute withSchema(AppendOutcome.StaleSchema current) {
-    return new IngestorRoute(firstPartitionId, current.schema(), keyField, primaries, replicas, current.options());
+    return new IngestorRoute(
+        firstPartitionId, current.schema(), keyField, primaries, replicas, current.options());
   }
 }

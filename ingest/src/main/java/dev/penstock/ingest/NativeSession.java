@@ -281,7 +281,8 @@ final class NativeSession extends FrameHandler {
                 found.firstPartitionId(),
                 found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList(),
                 found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList(),
-                context.clusterId, found.options()));
+                context.clusterId,
+                found.options()));
       }
       case Lookup.NotFound _ ->
           failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);
@@ -450,8 +451,10 @@ final class NativeSession extends FrameHandler {
                   accepted.rowCount(),
                   accepted.revision()));
         } else if (append.schemaHash() != 0 && error.equals(AppendDecoder.OTHER_SCHEMA)) {
-          sendFrame(new Frame.SchemaMismatch(append.partitionId(), append.sequence(), accepted.schema()));
-        } else { context.rejections.recordRejection(getProducer().ingestorId, error);
+          sendFrame(
+              new Frame.SchemaMismatch(append.partitionId(), append.sequence(), accepted.schema()));
+        } else {
+          context.rejections.recordRejection(getProducer().ingestorId, error);
           refuseAppend(append, Status.INVALID_RECORDS, error);
         }
       }

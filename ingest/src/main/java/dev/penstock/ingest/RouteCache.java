@@ -1,6 +1,5 @@
 package dev.penstock.ingest;
 
-import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.runtime.ClusterTiming;
@@ -218,7 +217,12 @@ final class RouteCache {
     routes.put(
         claim.ingestorId(),
         new IngestorRoute(
-            base.firstPartitionId(), base.schema(), base.keyField(), primaries, base.replicas(), base.options()));
+            base.firstPartitionId(),
+            base.schema(),
+            base.keyField(),
+            primaries,
+            base.replicas(),
+            base.options()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

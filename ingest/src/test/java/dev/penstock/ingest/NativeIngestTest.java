@@ -1,10 +1,8 @@
 package dev.penstock.ingest;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.penstock.client.ClientOptions;
 import dev.penstock.client.PenstockClient;
@@ -36,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client against the native listener. */
@@ -224,15 +223,23 @@ class NativeIngestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"binary, INT, 1772472600", "json, INT, 1772472600", "binary, DOUBLE, 1772472600", "json, DOUBLE, 1772472600000000001"})
-  void readsALongAsNanosAfterANumericFieldHasBecomeATimestamp(String format, FieldType formerType, long value) {
+  @CsvSource({
+    "binary, INT, 1772472600",
+    "json, INT, 1772472600",
+    "binary, DOUBLE, 1772472600",
+    "json, DOUBLE, 1772472600000000001"
+  })
+  void readsALongAsNanosAfterANumericFieldHasBecomeATimestamp(
+      String format, FieldType formerType, long value) {
     cluster.changeSchema(METER, new Field("value", formerType, false));
     Producer producer = openProducer(new ProducerOptions(format, 1 << 20));
     cluster.changeSchema(METER, new Field("value", FieldType.TIMESTAMP, false));
 
     producer.send(Map.of("meter", "m", "value", value)).join();
 
-    assertThat(cluster.getRecords()).extracting(stored -> stored.values().get("value")).containsExactly(value);
+    assertThat(cluster.getRecords())
+        .extracting(stored -> stored.values().get("value"))
+        .containsExactly(value);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.penstock.server;
 
-import java.util.Map;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.ServerInfo;
@@ -9,6 +8,7 @@ import dev.penstock.ingest.ClusterDirectory;
 import dev.penstock.ingest.IngestorRoute;
 import dev.penstock.server.api.TokenSynchronizer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -48,7 +48,8 @@ public final class ControlDirectory implements ClusterDirectory {
                                     .toList(),
                                 location.replicas().stream()
                                     .map(ControlDirectory::convertServer)
-                                    .toList(), Map.of()),
+                                    .toList(),
+                                Map.of()),
                             control.getLeader() != null));
                   } else if (cause instanceof ControlException known
                       && known.getCode() != ControlException.Code.UNAVAILABLE) {

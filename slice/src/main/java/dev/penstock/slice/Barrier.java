@@ -1,8 +1,8 @@
 package dev.penstock.slice;
 
-import java.util.Map;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,8 @@ public record Barrier(
    * @param sourceJson what the source reads and how it decodes it; null without a source, and at
    *     feature level 1
    */
-  public record IngestorLogic(Schema schema, String keyField, @Nullable String sourceJson, Map<String, String> options) {
+  public record IngestorLogic(
+      Schema schema, String keyField, @Nullable String sourceJson, Map<String, String> options) {
     public IngestorLogic(Schema schema, String keyField) {
       this(schema, keyField, null, Map.of());
     }

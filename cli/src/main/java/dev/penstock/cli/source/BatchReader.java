@@ -1,7 +1,6 @@
 package dev.penstock.cli.source;
 
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.FormatException;

@@ -1,6 +1,5 @@
 package dev.penstock.cli.source;
 
-import dev.penstock.core.data.Schema;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package dev.penstock.cli.source;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,9 @@ record Checkpoint(
     int version,
     String contentHash,
     String producerId,
-    Schema schema, @Nullable Map<String, String> options, @JsonAlias("batchCount") long sequence,
+    Schema schema,
+    @Nullable Map<String, String> options,
+    @JsonAlias("batchCount") long sequence,
     long recordCount,
     boolean complete,
     @Nullable Extent extent,
@@ -49,17 +51,20 @@ record Checkpoint(
 
   /** The records before the index {@code endRecord} that were sent under an earlier schema. */
   record Segment(Schema schema, @Nullable Map<String, String> options, long endRecord) {
-InputSchema toInputSchema() {
-return new InputSchema(schema, Objects.requireNonNullElse(options, Map.of()));
-}
-}
+    InputSchema toInputSchema() {
+      return new InputSchema(schema, Objects.requireNonNullElse(options, Map.of()));
+    }
+  }
 
   /** Returns the checkpoint of a file of which nothing has been sent. */
   static Checkpoint createEmpty(InputSchema schema, String series, boolean resending) {
     return new Checkpoint(
         VERSION,
         "",
-        "", schema.schema(), schema.options(), 0,
+        "",
+        schema.schema(),
+        schema.options(),
+        0,
         0,
         true,
         new Extent(0, 0),
@@ -67,10 +72,10 @@ return new InputSchema(schema, Objects.requireNonNullElse(options, Map.of()));
   }
 
   InputSchema toInputSchema() {
-return new InputSchema(schema, Objects.requireNonNullElse(options, Map.of()));
-}
+    return new InputSchema(schema, Objects.requireNonNullElse(options, Map.of()));
+  }
 
-Extent requireExtent() {
+  Extent requireExtent() {
     return Objects.requireNonNull(extent);
   }
 
@@ -84,7 +89,9 @@ Extent requireExtent() {
     return new Checkpoint(
         VERSION,
         contentHash,
-        producerId, schema, options,
+        producerId,
+        schema,
+        options,
         sequence,
         recordCount,
         complete,
@@ -98,12 +105,15 @@ Extent requireExtent() {
     List<Segment> segments =
         known.segments.stream()
             .map(segment ->
-                new Segment(segment.schema, segment.options, Math.min(segment.endRecord, next.firstRecord)))
+                new Segment(
+                    segment.schema, segment.options, Math.min(segment.endRecord, next.firstRecord)))
             .toList();
     return new Checkpoint(
         version,
         "",
-        nextProducerId, schema, options,
+        nextProducerId,
+        schema,
+        options,
         0,
         next.firstRecord,
         false,
@@ -115,7 +125,9 @@ Extent requireExtent() {
     return new Checkpoint(
         version,
         hash,
-        producerId, schema, options,
+        producerId,
+        schema,
+        options,
         sequence,
         recordCount,
         recordCount == totalRecordCount,
@@ -125,7 +137,16 @@ Extent requireExtent() {
 
   Checkpoint withContentHash(String hash) {
     return new Checkpoint(
-        version, hash, producerId, schema, options, sequence, recordCount, complete, extent, history);
+        version,
+        hash,
+        producerId,
+        schema,
+        options,
+        sequence,
+        recordCount,
+        complete,
+        extent,
+        history);
   }
 
   /** Sets the schema of the records that are not acknowledged. */
@@ -139,7 +160,9 @@ Extent requireExtent() {
     return new Checkpoint(
         version,
         contentHash,
-        producerId, current.schema(), current.options(),
+        producerId,
+        current.schema(),
+        current.options(),
         sequence,
         recordCount,
         complete,
@@ -153,7 +176,9 @@ Extent requireExtent() {
     return new Checkpoint(
         version,
         contentHash,
-        producerId, schema, options,
+        producerId,
+        schema,
+        options,
         sequence + 1,
         sum,
         sum == totalRecordCount,
@@ -166,7 +191,9 @@ Extent requireExtent() {
     return new Checkpoint(
         version,
         contentHash,
-        producerId, schema, options,
+        producerId,
+        schema,
+        options,
         sequence,
         recordCount,
         complete,

@@ -1,6 +1,5 @@
 package dev.penstock.cli.source;
 
-import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiException;
 import dev.penstock.client.ClientOptions;
@@ -14,6 +13,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -71,7 +71,9 @@ final class ClusterDestination implements Destination, AutoCloseable {
   }
 
   @Override
-  public void appendBatch(String producerId, long sequence, Batch batch, Map<String, String> ingestorOptions) throws IOException {
+  public void appendBatch(
+      String producerId, long sequence, Batch batch, Map<String, String> ingestorOptions)
+      throws IOException {
     body.reset();
     Formats.BINARY.createEncoder(batch.schema()).encodeBatch(batch, body);
     Map<String, String> headers =
@@ -79,7 +81,9 @@ final class ClusterDestination implements Destination, AutoCloseable {
             "Content-Type",
             Formats.BINARY.getContentType(),
             "Penstock-Exact-Schema",
-            "true", "Penstock-Exact-Options", IngestorOptions.hashOptions(ingestorOptions),
+            "true",
+            "Penstock-Exact-Options",
+            IngestorOptions.hashOptions(ingestorOptions),
             "Penstock-Producer-Id",
             producerId,
             "Penstock-Sequence",
@@ -93,7 +97,12 @@ final class ClusterDestination implements Destination, AutoCloseable {
     } catch (ApiException e) {
       if (e.getStatus() == 400) {
         Schema schema = parseSchema(e.getProblem().path("schema"));
-        throw new BatchRefusedException(String.valueOf(e.getMessage()), schema == null ? null : new InputSchema(schema, IngestorOptions.readOptions(e.getProblem().path("options"))));
+        throw new BatchRefusedException(
+            String.valueOf(e.getMessage()),
+            schema == null
+                ? null
+                : new InputSchema(
+                    schema, IngestorOptions.readOptions(e.getProblem().path("options"))));
       }
       throw e;
     }

@@ -11,9 +11,6 @@ import dev.penstock.core.format.Formats;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Files;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -39,7 +36,7 @@ final class FileSender {
   private final Consumer<String> progress;
   private final Consumer<String> warnings;
   private final SchemaFollower schemas;
-private final boolean isGrowing;
+  private final boolean isGrowing;
   private SourceFile file;
   private Checkpoint checkpoint;
   private long sentCount;
@@ -49,12 +46,14 @@ private final boolean isGrowing;
       IngestorLayout layout,
       SourceFile file,
       CheckpointFile checkpoints,
-      boolean again, boolean isGrowing, Consumer<String> progress,
+      boolean again,
+      boolean isGrowing,
+      Consumer<String> progress,
       Consumer<String> warnings) {
     this.destination = destination;
     this.layout = layout;
     this.file = file;
-this.isGrowing = isGrowing;
+    this.isGrowing = isGrowing;
     this.checkpoints = checkpoints;
     this.progress = progress;
     this.warnings = warnings;
@@ -149,9 +148,8 @@ this.isGrowing = isGrowing;
       try {
         Plan whole = checkNewExtent(new Extent(firstRecord, content.byteCount()));
         if (!needsLineEnd || !isLastLineContinued(content)) {
-          if (needsLineEnd
-              && content.terminatedByteCount() < content.byteCount()
-              ) { warnings.accept(
+          if (needsLineEnd && content.terminatedByteCount() < content.byteCount()) {
+            warnings.accept(
                 "The last line has no line end, and is sent as a record; for a file that is still being written, pass --growing.");
           }
           return whole;
@@ -172,12 +170,14 @@ this.isGrowing = isGrowing;
   }
 
   private boolean isLastLineUnfinished(Prefix content) throws IOException {
-    return content.terminatedByteCount() < content.byteCount() && (isGrowing || OpenFiles.hasWriter(file.path()));
+    return content.terminatedByteCount() < content.byteCount()
+        && (isGrowing || OpenFiles.hasWriter(file.path()));
   }
 
   /** Returns whether a writer has continued the last line since {@code content} was scanned. */
   private boolean isLastLineContinued(Prefix content) throws IOException {
-    return content.terminatedByteCount() < content.byteCount() && file.scanPrefix(content.byteCount(), List.of()).isLineContinued();
+    return content.terminatedByteCount() < content.byteCount()
+        && file.scanPrefix(content.byteCount(), List.of()).isLineContinued();
   }
 
   private long countTerminatedRecords(Prefix sent) throws IOException {
@@ -195,7 +195,9 @@ this.isGrowing = isGrowing;
   private Plan checkNewExtent(Extent extent) throws IOException {
     Plan plan =
         checkExtent(
-            checkpoint.startExtent(extent, Sender.createProducerId()).withSchema(InputSchema.of(layout)));
+            checkpoint
+                .startExtent(extent, Sender.createProducerId())
+                .withSchema(InputSchema.of(layout)));
     if (extent.firstRecord() < checkpoint.recordCount()) {
       warnings.accept(
           "Record %d was sent while its line was incomplete; the complete line is sent as a new record."
@@ -224,7 +226,9 @@ this.isGrowing = isGrowing;
           sendBatches(plan.summary);
         } catch (BatchRefusedException e) {
           saveCheckpoint(checkpoint.addBatch(0, plan.summary.recordCount()));
-          plan = checkExtent(checkpoint.withSchema(schemas.selectSchema(checkpoint.toInputSchema(), e)));
+          plan =
+              checkExtent(
+                  checkpoint.withSchema(schemas.selectSchema(checkpoint.toInputSchema(), e)));
           saveCheckpoint(plan.checkpoint);
         }
       }
@@ -250,7 +254,11 @@ this.isGrowing = isGrowing;
         if (!acknowledged.complete()) {
           next = decoder.submit(readBatch);
         }
-        destination.appendBatch(checkpoint.producerId(), checkpoint.sequence(), batch, checkpoint.toInputSchema().options());
+        destination.appendBatch(
+            checkpoint.producerId(),
+            checkpoint.sequence(),
+            batch,
+            checkpoint.toInputSchema().options());
         schemas.recordAcceptance();
         saveCheckpoint(acknowledged);
         sentCount += batch.rowCount();

@@ -1,14 +1,13 @@
 package dev.penstock.cli.source;
 
-import java.util.Set;
-import dev.penstock.core.format.IngestorOptions;
-import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.format.ZoneNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +61,20 @@ record InputOptions(@Nullable String formatName, Map<String, String> parameters)
       RecordInput input, InputSchema firstSchema, String series, long maxByteCount) {
     return new BatchReader(
         input.stream(),
-        target -> input.format().createStreamDecoders(target.schema(),
-        IngestorOptions.mergeOptions(target.options(), target.schema().indexOf(series) < 0 || target.options().containsKey("series") ? parameters : addDefaultSeries(series), input.format().getName(), Set.of())),
-firstSchema,
+        target ->
+            input
+                .format()
+                .createStreamDecoders(
+                    target.schema(),
+                    IngestorOptions.mergeOptions(
+                        target.options(),
+                        target.schema().indexOf(series) < 0
+                                || target.options().containsKey("series")
+                            ? parameters
+                            : addDefaultSeries(series),
+                        input.format().getName(),
+                        Set.of())),
+        firstSchema,
         maxByteCount);
   }
 }

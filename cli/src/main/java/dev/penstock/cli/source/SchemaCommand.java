@@ -123,9 +123,14 @@ public final class SchemaCommand {
     }
 
     private static String formatIngestorOptions(SchemaDraft draft) {
-      String options = draft.selectIngestorOptions().entrySet().stream()
-          .map(option -> "          %s: %s\n".formatted(option.getKey(), JsonMapper.shared().writeValueAsString(option.getValue())))
-          .collect(Collectors.joining());
+      String options =
+          draft.selectIngestorOptions().entrySet().stream()
+              .map(option ->
+                  "          %s: %s\n"
+                      .formatted(
+                          option.getKey(),
+                          JsonMapper.shared().writeValueAsString(option.getValue())))
+              .collect(Collectors.joining());
       return options.isEmpty() ? "" : "        options:\n" + options;
     }
   }

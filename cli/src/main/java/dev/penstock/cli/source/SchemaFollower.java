@@ -1,6 +1,5 @@
 package dev.penstock.cli.source;
 
-import dev.penstock.core.data.Schema;
 import java.io.IOException;
 
 /** Decides under which schema refused records are decoded again. Not thread-safe. */

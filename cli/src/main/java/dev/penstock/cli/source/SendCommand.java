@@ -82,7 +82,10 @@ public final class SendCommand implements Callable<Integer> {
   @Option(names = "--again", description = "Send the whole file, even if it was sent before.")
   private boolean again;
 
-  @Option(names = "--growing", description = "The file is still being written: leave a last line without a line end for a later run.")
+  @Option(
+      names = "--growing",
+      description =
+          "The file is still being written: leave a last line without a line end for a later run.")
   private boolean isGrowing;
 
   @Option(
@@ -111,7 +114,8 @@ public final class SendCommand implements Callable<Integer> {
           new Sender(destination, path, format, options, text -> printProgress(terminal, text));
       if (RecordInput.isStandardInput(path) || (Files.exists(path) && !Files.isRegularFile(path))) {
         if (isGrowing) {
-          throw new IllegalArgumentException("--growing needs a regular file, because a pipe cannot resume: " + path);
+          throw new IllegalArgumentException(
+              "--growing needs a regular file, because a pipe cannot resume: " + path);
         }
         result = sender.sendStream();
       } else {
@@ -123,7 +127,8 @@ public final class SendCommand implements Callable<Integer> {
                 ingestorId,
                 path)) {
           result =
-              sender.sendFile(checkpoints, again, isGrowing, text -> terminal.printError("warning: " + text));
+              sender.sendFile(
+                  checkpoints, again, isGrowing, text -> terminal.printError("warning: " + text));
         }
       }
     }

@@ -2,7 +2,6 @@ package dev.penstock.cli.source;
 
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
@@ -87,14 +86,17 @@ final class Sender {
   }
 
   /** Checks and sends the records that {@code checkpoints} does not record as sent. */
-  Result sendFile(CheckpointFile checkpoints, boolean again, boolean isGrowing, Consumer<String> warnings)
+  Result sendFile(
+      CheckpointFile checkpoints, boolean again, boolean isGrowing, Consumer<String> warnings)
       throws IOException {
     return new FileSender(
             destination,
             layout,
             new SourceFile(path, options, options),
             checkpoints,
-            again, isGrowing, progress,
+            again,
+            isGrowing,
+            progress,
             warnings)
         .sendFile();
   }

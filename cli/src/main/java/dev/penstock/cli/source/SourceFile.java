@@ -174,7 +174,8 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
   BatchReader createReader(RecordInput input, Checkpoint checkpoint) throws IOException {
     BatchReader reader =
         readerOptions.createReader(
-            input, checkpoint.toInputSchema(),
+            input,
+            checkpoint.toInputSchema(),
             checkpoint.requireHistory().series(),
             checkpoint.requireExtent().byteCount());
     for (Segment segment : checkpoint.requireHistory().segments()) {

@@ -60,7 +60,7 @@ class SenderTest {
   private String clusterId = "cluster-1";
   private String token = "token-1";
   private boolean isGrowing;
-private Path file;
+  private Path file;
 
   /** Deduplicates as an ingestor does, and can lose the response to an accepted request. */
   private static final class FakeIngestor implements Destination {
@@ -68,7 +68,7 @@ private Path file;
     final List<Long> values = new ArrayList<>();
     Schema schema = Schema.of(METER, new Field("value", FieldType.INT, false));
     String keyField = "meter";
-Map<String, String> options = Map.of();
+    Map<String, String> options = Map.of();
     long lostResponseSequence = -1;
     final Set<String> rejections = new HashSet<>();
     Fault beforeRequest = () -> {};
@@ -81,7 +81,9 @@ Map<String, String> options = Map.of();
     }
 
     @Override
-    public void appendBatch(String producerId, long sequence, Batch batch, Map<String, String> ingestorOptions) throws IOException {
+    public void appendBatch(
+        String producerId, long sequence, Batch batch, Map<String, String> ingestorOptions)
+        throws IOException {
       beforeRequest.inject();
       String id = producerId + "/" + sequence;
       byte[] body = BatchCodec.encode(batch);
@@ -89,7 +91,9 @@ Map<String, String> options = Map.of();
         assertThat(Arrays.equals(body, requests.get(id))).isTrue();
         return;
       }
-      if (!batch.schema().equals(schema) || !ingestorOptions.equals(options) || rejections.contains(id + Arrays.hashCode(body))) {
+      if (!batch.schema().equals(schema)
+          || !ingestorOptions.equals(options)
+          || rejections.contains(id + Arrays.hashCode(body))) {
         rejections.add(id + Arrays.hashCode(body));
         afterRequest.inject();
         throw new BatchRefusedException("invalid", null);
@@ -444,7 +448,10 @@ Map<String, String> options = Map.of();
     ingestor.afterRequest = () -> ingestor.schema = extended;
     Sender sender = new Sender(ingestor, file, format, Map.of("ignoreUnknown", "true"), _ -> {});
     try (CheckpointFile checkpoints = new CheckpointFile(directory, "checkpoint")) {
-      var _ = isStream ? sender.sendStream() : sender.sendFile(checkpoints, false, false, warnings::add);
+      var _ =
+          isStream
+              ? sender.sendStream()
+              : sender.sendFile(checkpoints, false, false, warnings::add);
     }
     assertThat(ingestor.values).isEqualTo(LongStream.range(0, 30).boxed().toList());
     assertThat(ingestor.latestBatch.getValue(0, 2)).isEqualTo("east");

@@ -1,9 +1,9 @@
 package dev.penstock.client.protocol;
 
-import java.util.Map;
 import dev.penstock.core.data.Schema;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 
 /** A message of the native protocol. {@code docs/protocol.md} specifies the encoding. */
 public sealed interface Frame {
@@ -42,7 +42,7 @@ public sealed interface Frame {
    * @param primaries the {@code host:port} of partition i, whose id is {@code firstPartitionId + i}
    * @param replicas the {@code host:port} of each server that is up and holds a partition's replica
    * @param clusterId empty from a server before release 0.3.0
- * @param options the decoding options that the ingestor declares
+   * @param options the decoding options that the ingestor declares
    */
   record Layout(
       boolean current,
@@ -52,7 +52,8 @@ public sealed interface Frame {
       long firstPartitionId,
       List<String> primaries,
       List<String> replicas,
-      String clusterId, Map<String, String> options)
+      String clusterId,
+      Map<String, String> options)
       implements Frame {}
 
   /**
@@ -61,15 +62,25 @@ public sealed interface Frame {
    * @param previousSequence the request that must be appended before this one, or -1
    * @param attempt echoed in a refusal, so that refusals of earlier attempts can be ignored
    * @param payload backed by an array
- * @param schemaHash {@link FrameCodec#hashSchema} of the only schema under which it may be accepted, or 0 for any that it fits
- */
+   * @param schemaHash {@link FrameCodec#hashSchema} of the only schema under which it may be
+   *     accepted, or 0 for any that it fits
+   */
   record Append(
       long partitionId,
       long sequence,
       long previousSequence,
       int attempt,
-      String format, ByteBuffer payload, long schemaHash) implements Frame {
-    public Append(long partitionId, long sequence, long previousSequence, int attempt, String format, ByteBuffer payload) {
+      String format,
+      ByteBuffer payload,
+      long schemaHash)
+      implements Frame {
+    public Append(
+        long partitionId,
+        long sequence,
+        long previousSequence,
+        int attempt,
+        String format,
+        ByteBuffer payload) {
       this(partitionId, sequence, previousSequence, attempt, format, payload, 0);
     }
   }
@@ -84,9 +95,9 @@ public sealed interface Frame {
       implements Frame {}
 
   /** An {@link Append} named another schema than the partition's. Its sequence is used. */
-record SchemaMismatch(long partitionId, long sequence, Schema schema) implements Frame {}
+  record SchemaMismatch(long partitionId, long sequence, Schema schema) implements Frame {}
 
-/** A sink's answer to {@link Hello}. */
+  /** A sink's answer to {@link Hello}. */
   record Ready() implements Frame {}
 
   /** Records for a sink. Deliveries on a connection are implicitly numbered from 1. */

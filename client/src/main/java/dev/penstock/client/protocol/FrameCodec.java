@@ -1,19 +1,19 @@
 package dev.penstock.client.protocol;
 
-import java.util.TreeMap;
-import java.util.Map;
-import io.netty.buffer.Unpooled;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -31,8 +31,8 @@ public final class FrameCodec {
   private static final byte READY = 8;
   private static final byte DELIVER = 9;
   private static final byte ACKNOWLEDGE = 10;
-private static final byte APPEND_EXACT = 11;
-private static final byte SCHEMA_MISMATCH = 12;
+  private static final byte APPEND_EXACT = 11;
+  private static final byte SCHEMA_MISMATCH = 12;
   private static final FieldType[] FIELD_TYPES = {
     FieldType.STRING,
     FieldType.BOOL,
@@ -116,13 +116,20 @@ private static final byte SCHEMA_MISMATCH = 12;
         output.writeInt(layout.replicas().size());
         layout.replicas().forEach(address -> writeString(output, address));
         writeString(output, layout.clusterId());
-output.writeInt(layout.options().size());
-layout.options().forEach((name, value) -> { writeString(output, name); writeString(output, value); });
+        output.writeInt(layout.options().size());
+        layout
+            .options()
+            .forEach((name, value) -> {
+              writeString(output, name);
+              writeString(output, value);
+            });
       }
       case Frame.Append append -> {
         output.writeByte(append.schemaHash() == 0 ? APPEND : APPEND_EXACT);
-if (append.schemaHash() != 0) { output.writeLong(append.schemaHash()); }
-output.writeLong(append.partitionId()).writeLong(append.sequence());
+        if (append.schemaHash() != 0) {
+          output.writeLong(append.schemaHash());
+        }
+        output.writeLong(append.partitionId()).writeLong(append.sequence());
         output.writeLong(append.previousSequence()).writeInt(append.attempt());
         writeString(output, append.format());
         output.writeBytes(append.payload().duplicate());
@@ -137,8 +144,14 @@ output.writeLong(append.partitionId()).writeLong(append.sequence());
         output.writeInt(refused.attempt()).writeByte(refused.status().ordinal());
         writeString(output, refused.detail());
       }
-      case Frame.SchemaMismatch mismatch -> writeSchema(output.writeByte(SCHEMA_MISMATCH).writeLong(mismatch.partitionId()).writeLong(mismatch.sequence()), mismatch.schema());
-case Frame.Ready _ -> output.writeByte(READY);
+      case Frame.SchemaMismatch mismatch ->
+          writeSchema(
+              output
+                  .writeByte(SCHEMA_MISMATCH)
+                  .writeLong(mismatch.partitionId())
+                  .writeLong(mismatch.sequence()),
+              mismatch.schema());
+      case Frame.Ready _ -> output.writeByte(READY);
       case Frame.Deliver deliver -> {
         writeString(output.writeByte(DELIVER), deliver.format());
         writeSchema(output, deliver.schema());
@@ -164,11 +177,13 @@ case Frame.Ready _ -> output.writeByte(READY);
               input.getLong(),
               readList(input, FrameCodec::readString),
               input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of(),
-              input.hasRemaining() ? readString(input) : "", input.hasRemaining() ? readOptions(input) : Map.of());
+              input.hasRemaining() ? readString(input) : "",
+              input.hasRemaining() ? readOptions(input) : Map.of());
       case APPEND -> readAppend(input, 0);
-case APPEND_EXACT -> readAppend(input, input.getLong());
-case SCHEMA_MISMATCH -> new Frame.SchemaMismatch(input.getLong(), input.getLong(), readSchema(input));
-case ACCEPTED ->
+      case APPEND_EXACT -> readAppend(input, input.getLong());
+      case SCHEMA_MISMATCH ->
+          new Frame.SchemaMismatch(input.getLong(), input.getLong(), readSchema(input));
+      case ACCEPTED ->
           new Frame.Accepted(
               input.getLong(), input.getLong(), input.getLong(), input.getInt(), input.getLong());
       case REFUSED ->
@@ -187,7 +202,14 @@ case ACCEPTED ->
   }
 
   private static Frame.Append readAppend(ByteBuffer input, long schemaHash) {
-    return new Frame.Append(input.getLong(), input.getLong(), input.getLong(), input.getInt(), readString(input), input.slice(), schemaHash);
+    return new Frame.Append(
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getInt(),
+        readString(input),
+        input.slice(),
+        schemaHash);
   }
 
   private static Frame.Hello readHello(ByteBuffer input) {
@@ -215,7 +237,8 @@ case ACCEPTED ->
 
   private static Map<String, String> readOptions(ByteBuffer input) {
     Map<String, String> options = new TreeMap<>();
-    readList(input, bytes -> Map.entry(readString(bytes), readString(bytes))).forEach(option -> options.put(option.getKey(), option.getValue()));
+    readList(input, bytes -> Map.entry(readString(bytes), readString(bytes)))
+        .forEach(option -> options.put(option.getKey(), option.getValue()));
     return options;
   }
 

@@ -1,6 +1,5 @@
 package dev.penstock.client.protocol;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Field;
@@ -15,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +28,15 @@ class FrameHandlerTest {
           new Frame.Failure(Frame.Status.UNAUTHORIZED, "zähler"),
           new Frame.Locate(),
           new Frame.Layout(
-              true, 2000, SCHEMA, "meter", -5, List.of("a:1", "b:2"), List.of("c:3"), "id", Map.of("epochUnit", "ms")),
+              true,
+              2000,
+              SCHEMA,
+              "meter",
+              -5,
+              List.of("a:1", "b:2"),
+              List.of("c:3"),
+              "id",
+              Map.of("epochUnit", "ms")),
           new Frame.Append(1, 2, -1, 3, "json", ByteBuffer.wrap(new byte[300])),
           new Frame.Accepted(1, 2, 3, 4, 5),
           new Frame.Refused(1, 2, 3, Frame.Status.BACKPRESSURE, "full"),

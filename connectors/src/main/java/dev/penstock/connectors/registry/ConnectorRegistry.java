@@ -105,7 +105,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
       type.read(source, "").validateSchema(source, schema);
       try {
         source.readObject("options");
-var _ = new MessageDecoders(ingestor, format, schema);
+        var _ = new MessageDecoders(ingestor, format, schema);
       } catch (FormatException e) {
         source.addProblem("options", String.valueOf(e.getMessage()));
       }

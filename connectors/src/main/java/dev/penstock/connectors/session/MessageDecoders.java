@@ -1,18 +1,16 @@
 package dev.penstock.connectors.session;
 
-import java.util.Set;
-import dev.penstock.core.format.IngestorOptions;
-import dev.penstock.connectors.PropertyReader;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.IngestorOptions;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -33,16 +31,18 @@ public final class MessageDecoders {
   private final String format;
   private final Schema schema;
   private final Map<String, String> options;
-private final Map<String, String> ingestorOptions;
-private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
+  private final Map<String, String> ingestorOptions;
+  private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
 
-  /** Throws {@link FormatException} if the options of {@code ingestor} or its source are invalid. */
+  /**
+   * Throws {@link FormatException} if the options of {@code ingestor} or its source are invalid.
+   */
   public MessageDecoders(JsonNode ingestor, String format, Schema schema) {
     this.format = format;
     this.schema = schema;
     ingestorOptions = IngestorOptions.readOptions(ingestor.path("options"));
     options = IngestorOptions.readOptions(ingestor.path("source").path("options"));
-getDecoder(Map.of());
+    getDecoder(Map.of());
   }
 
   /** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
@@ -74,6 +74,8 @@ getDecoder(Map.of());
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
     return Formats.getByName(format)
         .createDecoder(
-            schema, IngestorOptions.mergeOptions(ingestorOptions, all, format, fieldValues.keySet()).withFieldNameFallback());
+            schema,
+            IngestorOptions.mergeOptions(ingestorOptions, all, format, fieldValues.keySet())
+                .withFieldNameFallback());
   }
 }

@@ -1,7 +1,6 @@
 package dev.penstock.connectors.session;
 
 import dev.penstock.client.protocol.Share;
-import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
@@ -116,9 +115,7 @@ public final class SourceWriter<M> {
     this.headerGetter = headerGetter;
     String format = context.ingestor().path("format").asString("json");
     isJson = format.equals("json");
-    decoders =
-        new MessageDecoders(
-            context.ingestor(), format, context.schema());
+    decoders = new MessageDecoders(context.ingestor(), format, context.schema());
     hasher =
         identityFields.isEmpty()
             ? null

@@ -2,7 +2,6 @@ package dev.penstock.connectors.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.connectors.PropertyReader;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -60,7 +59,9 @@ class IdentityHasherTest {
         JsonMapper.shared()
             .valueToTree(
                 Map.of("options", Map.of("timeZone", "Europe/Berlin", "repeatedHour", "first")));
-    MessageDecoders decoders = new MessageDecoders(JsonMapper.shared().createObjectNode().set("source", source), "json", schema);
+    MessageDecoders decoders =
+        new MessageDecoders(
+            JsonMapper.shared().createObjectNode().set("source", source), "json", schema);
     Batch batch =
         decoders
             .getDecoder(Map.of())

@@ -2,7 +2,6 @@ package dev.penstock.connectors.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.connectors.PropertyReader;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -23,7 +22,11 @@ class MessageDecodersTest {
                 .toList());
     MessageDecoders decoders =
         new MessageDecoders(
-            JsonMapper.shared().createObjectNode().set("source", JsonMapper.shared().createObjectNode()), "json", wide);
+            JsonMapper.shared()
+                .createObjectNode()
+                .set("source", JsonMapper.shared().createObjectNode()),
+            "json",
+            wide);
     Decoder first = decoders.getDecoder(Map.of("f0", "first"));
     assertThat(decoders.getDecoder(Map.of("f0", "first"))).isSameAs(first);
     IntStream.range(0, 300).forEach(i -> decoders.getDecoder(Map.of("f0", "m" + i)));
@@ -35,7 +38,9 @@ class MessageDecodersTest {
     String source = "{\"options\":{\"column.kwh\":\"energy\",\"ignoreUnknown\":true}}";
     MessageDecoders decoders =
         new MessageDecoders(
-            JsonMapper.shared().createObjectNode().set("source", JsonMapper.shared().readTree(source)),
+            JsonMapper.shared()
+                .createObjectNode()
+                .set("source", JsonMapper.shared().readTree(source)),
             "json",
             Schema.of(new Field("kwh", FieldType.INT, true)));
     byte[] payload = "{\"kwh\":7}".getBytes(StandardCharsets.UTF_8);

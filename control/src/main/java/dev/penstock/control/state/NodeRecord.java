@@ -54,7 +54,8 @@ public record NodeRecord(
         : new Barrier.IngestorLogic(
             definition.outputSchema(),
             definition.getKeyField(),
-            SourceLogic.describeSource(definition), SourceLogic.readOptions(definition));
+            SourceLogic.describeSource(definition),
+            SourceLogic.readOptions(definition));
   }
 
   NodeRecord withDefinition(GraphNode newDefinition) {

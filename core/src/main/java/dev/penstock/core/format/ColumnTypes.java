@@ -1,11 +1,11 @@
 package dev.penstock.core.format;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.penstock.core.data.FieldType;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -36,8 +36,8 @@ final class ColumnTypes {
 
   private final Map<String, String> options;
 
-/** The units of all numeric times; an empty one for digits that are a date. */
-private final Set<String> epochUnits = new HashSet<>();
+  /** The units of all numeric times; an empty one for digits that are a date. */
+  private final Set<String> epochUnits = new HashSet<>();
 
   ColumnTypes(Map<String, String> options) {
     this.options = options;
@@ -120,13 +120,18 @@ private final Set<String> epochUnits = new HashSet<>();
     if (!values.stream().allMatch(value -> value.matches(".*\\d{4}.*"))) {
       options.put("dateOrder", "DMY_MDY_OR_YMD");
     } else if (orders.size() == 1 || !areTimestamps(values, Map.of("timeZone", "UTC"))) {
-      options.put("dateOrder", orders.size() == 1 ? orders.getFirst() : "DMY_OR_MDY"); }
-    values.stream().filter(PLAIN_NUMBER.asMatchPredicate()).map(TimestampParser::inferEpochUnit).forEach(epochUnits::add);
+      options.put("dateOrder", orders.size() == 1 ? orders.getFirst() : "DMY_OR_MDY");
+    }
+    values.stream()
+        .filter(PLAIN_NUMBER.asMatchPredicate())
+        .map(TimestampParser::inferEpochUnit)
+        .forEach(epochUnits::add);
     options.remove("epochUnit");
     if (epochUnits.size() == 1 && !epochUnits.contains("")) {
       options.put("epochUnit", epochUnits.iterator().next());
     }
-    return true; }
+    return true;
+  }
 
   private static String getText(JsonNode value) {
     return value.isBigDecimal() && Math.abs(value.decimalValue().scale()) < 20

@@ -48,7 +48,7 @@ public record DecodeOptions(
     boolean ignoreUnknown,
     boolean allowNonFinite,
     boolean numbersAsStrings,
-ArrayOptions arrays,
+    ArrayOptions arrays,
     Map<String, String> columns,
     Map<String, String> constants,
     Set<String> defaultedFields,
@@ -71,7 +71,10 @@ ArrayOptions arrays,
           "headerLine",
           "ignoreUnknown",
           "allowNonFinite",
-          "numbersAsStrings", "nestedAsStrings", "recordsPath", "ignoreElements");
+          "numbersAsStrings",
+          "nestedAsStrings",
+          "recordsPath",
+          "ignoreElements");
 
   public static final DecodeOptions DEFAULT = parse(Map.of());
 
@@ -94,7 +97,8 @@ ArrayOptions arrays,
    * @param nestedAsStrings whether an array or an object fills a string field with its text
    * @param ignoredPaths the arrays whose elements may fill no field
    */
-  public record ArrayOptions(@Nullable String recordsPath, boolean nestedAsStrings, List<String> ignoredPaths) {}
+  public record ArrayOptions(
+      @Nullable String recordsPath, boolean nestedAsStrings, List<String> ignoredPaths) {}
 
   /** How strictly input is read. A stored lookup table must stay readable. */
   public enum Rules {
@@ -179,11 +183,16 @@ ArrayOptions arrays,
         parseFlag(parameters, "ignoreUnknown"),
         parseFlag(parameters, "allowNonFinite"),
         parseFlag(parameters, "numbersAsStrings"),
-        new ArrayOptions(parameters.get("recordsPath"), parseFlag(parameters, "nestedAsStrings"), List.of(parameters.getOrDefault("ignoreElements", "").split(",", -1))),
+        new ArrayOptions(
+            parameters.get("recordsPath"),
+            parseFlag(parameters, "nestedAsStrings"),
+            List.of(parameters.getOrDefault("ignoreElements", "").split(",", -1))),
         selectByPrefix(parameters, COLUMN_PREFIX),
         selectByPrefix(parameters, CONSTANT_PREFIX),
         Set.copyOf(defaultedFields),
-        false, Rules.CURRENT); }
+        false,
+        Rules.CURRENT);
+  }
 
   /** Returns these options for a source whose protocol defines nanoseconds as its default. */
   public DecodeOptions withDefaultNanos() {
@@ -232,7 +241,9 @@ ArrayOptions arrays,
         headerLine,
         ignoreUnknown,
         allowNonFinite,
-        numbersAsStrings, arrays, columns,
+        numbersAsStrings,
+        arrays,
+        columns,
         constants,
         defaultedFields,
         hasFallback,

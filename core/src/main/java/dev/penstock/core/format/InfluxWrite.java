@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class InfluxWrite {
   /** Bounds the cost of a request, since an error costs more than a line. */
   private static final int MAX_DROPPED_LINE_COUNT = 100_000;
+
   private final long defaultTimeNanos;
   private @Nullable FormatException firstError;
   private int droppedLineCount;

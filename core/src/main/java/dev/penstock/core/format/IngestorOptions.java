@@ -1,13 +1,13 @@
 package dev.penstock.core.format;
 
-import tools.jackson.databind.json.JsonMapper;
-import java.util.UUID;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Combines the decoding options that an ingestor declares with those of one of its inputs. */
 public final class IngestorOptions {
@@ -16,18 +16,30 @@ public final class IngestorOptions {
   /** Returns a property {@code options} as query parameters spell it. */
   public static Map<String, String> readOptions(JsonNode options) {
     Map<String, String> parameters = new TreeMap<>();
-    options.forEachEntry((name, value) -> parameters.put(name,
-        value.isArray() ? value.valueStream().map(element -> element.asString("")).collect(Collectors.joining(",")) : value.asString("")));
+    options.forEachEntry((name, value) ->
+        parameters.put(
+            name,
+            value.isArray()
+                ? value
+                    .valueStream()
+                    .map(element -> element.asString(""))
+                    .collect(Collectors.joining(","))
+                : value.asString("")));
     return parameters;
   }
 
   /**
-   * Returns {@code declared}, overridden by {@code explicit}. A declared column or constant gives way to a value under the field's own name.
+   * Returns {@code declared}, overridden by {@code explicit}. A declared column or constant gives
+   * way to a value under the field's own name.
    *
    * @param defaultedFields the fields whose explicit constant gives way to a CSV column too
    * @throws FormatException if an option is invalid
    */
-  public static DecodeOptions mergeOptions(Map<String, String> declared, Map<String, String> explicit, String format, Set<String> defaultedFields) {
+  public static DecodeOptions mergeOptions(
+      Map<String, String> declared,
+      Map<String, String> explicit,
+      String format,
+      Set<String> defaultedFields) {
     if (declared.isEmpty()) {
       return DecodeOptions.parse(explicit, defaultedFields);
     }
@@ -35,14 +47,15 @@ public final class IngestorOptions {
     inherited.keySet().removeAll(explicit.keySet());
     // In line protocol, a line's timestamp is an epoch number, and precision applies only to it.
     boolean isLineProtocol = format.equals("influx");
-    boolean hasUnit = explicit.containsKey("epochUnit") || (explicit.containsKey("precision") && !isLineProtocol);
+    boolean hasUnit =
+        explicit.containsKey("epochUnit") || (explicit.containsKey("precision") && !isLineProtocol);
     if (hasUnit) {
       inherited.remove("epochUnit");
     }
     if (hasUnit || isLineProtocol) {
       inherited.remove("timeFormat");
     }
-DecodeOptions defaults = DecodeOptions.parse(inherited);
+    DecodeOptions defaults = DecodeOptions.parse(inherited);
     Set<String> allDefaultedFields = new HashSet<>(defaultedFields);
     allDefaultedFields.addAll(defaults.constants().keySet());
     inherited.putAll(explicit);
@@ -52,6 +65,7 @@ DecodeOptions defaults = DecodeOptions.parse(inherited);
 
   /** Returns the value of the header {@code Penstock-Exact-Options}. */
   public static String hashOptions(Map<String, String> declared) {
-    return UUID.nameUUIDFromBytes(JsonMapper.shared().writeValueAsBytes(new TreeMap<>(declared))).toString();
+    return UUID.nameUUIDFromBytes(JsonMapper.shared().writeValueAsBytes(new TreeMap<>(declared)))
+        .toString();
   }
 }

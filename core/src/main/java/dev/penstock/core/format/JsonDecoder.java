@@ -79,7 +79,10 @@ final class JsonDecoder implements StreamDecoder {
         if (end == INCOMPLETE && !last) {
           break;
         }
-        reader.readObject(position, end == INCOMPLETE ? limit : end, position - offset); } else { builder.endRow(); }
+        reader.readObject(position, end == INCOMPLETE ? limit : end, position - offset);
+      } else {
+        builder.endRow();
+      }
       position = end;
       if (state != State.IN_SEQUENCE) {
         state = state == State.START ? State.IN_SEQUENCE : State.AFTER_ELEMENT;

@@ -21,7 +21,12 @@ final class JsonFormat implements Format {
     TargetSchema target = new TargetSchema(schema, options);
     target.requireDistinctColumns();
     JsonFastPath.@Nullable Token[] predictions = JsonFastPath.createPredictions(schema);
-    return () -> new JsonDecoder(target, options.timeFormat() == null && options.arrays().recordsPath() == null ? predictions : null);
+    return () ->
+        new JsonDecoder(
+            target,
+            options.timeFormat() == null && options.arrays().recordsPath() == null
+                ? predictions
+                : null);
   }
 
   @Override

@@ -1,14 +1,13 @@
 package dev.penstock.core.format;
 
-import java.util.Objects;
-import java.util.Arrays;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.Schema;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -74,11 +73,15 @@ final class JsonObjectReader {
     } catch (JacksonException e) {
       byte[] normalized = NonFiniteTokens.normalizeTokens(data, start, end);
       if (!Arrays.equals(normalized, 0, normalized.length, data, start, end)) {
-        new JsonObjectReader(target, builder, normalized, index -> lineFinder.applyAsLong(start) + Bytes.countNewlines(normalized, 0, index))
+        new JsonObjectReader(
+                target,
+                builder,
+                normalized,
+                index -> lineFinder.applyAsLong(start) + Bytes.countNewlines(normalized, 0, index))
             .readObject(0, normalized.length, consumedLength);
         return;
       }
-String name = parser.streamReadContext().currentName();
+      String name = parser.streamReadContext().currentName();
       String context = name == null ? "" : " at or after field " + FormatException.quote(name);
       String text = new String(data, start, Math.min(end - start, 400), StandardCharsets.UTF_8);
       String cause =
@@ -121,12 +124,17 @@ String name = parser.streamReadContext().currentName();
         if (parser.currentToken() == JsonToken.START_OBJECT) {
           for (String name; (name = parser.nextName()) != null; ) {
             parser.nextToken();
-            readMember(parser, isKnownPath(path + "." + name) ? path + "." + name : name, present, start);
+            readMember(
+                parser, isKnownPath(path + "." + name) ? path + "." + name : name, present, start);
           }
         } else if (isKnownPath(path)) {
           readMember(parser, path, present, start);
         } else {
-          throw createValueError(parser, path, start, "an element that is not an object needs a field with the array's name");
+          throw createValueError(
+              parser,
+              path,
+              start,
+              "an element that is not an object needs a field with the array's name");
         }
         addRecord(present, elementStart, lengthBeforeData + elementStart);
       }
@@ -147,14 +155,15 @@ String name = parser.streamReadContext().currentName();
     builder.endRow();
   }
 
-private Fallback readFallback(JsonParser parser, String name, String column, int objectStart) {
+  private Fallback readFallback(JsonParser parser, String name, String column, int objectStart) {
     String text = parser.getString();
     try {
       return new Fallback(
           name,
           column,
           text,
-          readValue(parser, target.getSchema().getField(target.findField(column)), objectStart), null);
+          readValue(parser, target.getSchema().getField(target.findField(column)), objectStart),
+          null);
     } catch (InvalidValueException e) {
       parser.skipChildren();
       return new Fallback(name, column, text, null, e);
@@ -188,8 +197,10 @@ private Fallback readFallback(JsonParser parser, String name, String column, int
       if (parser.currentToken() == JsonToken.PROPERTY_NAME) {
         String path = prefix + parser.currentName();
         parser.nextToken();
-        readMember(parser, path, prefix.isEmpty() ? path : getFieldName(path), present, objectStart);
-      } else if (isKnownPath(prefix + index) || !skipElement(parser, prefix.substring(0, prefix.length() - 1), index, objectStart)) {
+        readMember(
+            parser, path, prefix.isEmpty() ? path : getFieldName(path), present, objectStart);
+      } else if (isKnownPath(prefix + index)
+          || !skipElement(parser, prefix.substring(0, prefix.length() - 1), index, objectStart)) {
         readMember(parser, prefix + index, present, objectStart);
       }
     }
@@ -202,8 +213,12 @@ private Fallback readFallback(JsonParser parser, String name, String column, int
       return true;
     }
     if (parser.currentToken() != JsonToken.VALUE_NULL && target.isIndexedPath(arrayPath)) {
-      throw createValueError(parser, arrayPath + "." + index, objectStart,
-          "the schema has no field for this element of the array; add one, or set the option recordsPath=%1$s for one record per element, or ignoreElements=%1$s to discard it".formatted(FormatException.escapeControls(arrayPath)));
+      throw createValueError(
+          parser,
+          arrayPath + "." + index,
+          objectStart,
+          "the schema has no field for this element of the array; add one, or set the option recordsPath=%1$s for one record per element, or ignoreElements=%1$s to discard it"
+              .formatted(FormatException.escapeControls(arrayPath)));
     }
     return false;
   }
@@ -214,25 +229,34 @@ private Fallback readFallback(JsonParser parser, String name, String column, int
 
   private boolean isKnownPath(String path) {
     String name = getFieldName(path);
-    return target.findField(name) != TargetSchema.UNKNOWN || target.isParentPath(path) || target.findReplacedColumn(path) != null || target.findReplacedColumn(name) != null;
+    return target.findField(name) != TargetSchema.UNKNOWN
+        || target.isParentPath(path)
+        || target.findReplacedColumn(path) != null
+        || target.findReplacedColumn(name) != null;
   }
 
   private void readMember(JsonParser parser, String path, boolean[] present, int objectStart) {
     readMember(parser, path, getFieldName(path), present, objectStart);
   }
 
-  private void readMember(JsonParser parser, String path, String name, boolean[] present, int objectStart) {
+  private void readMember(
+      JsonParser parser, String path, String name, boolean[] present, int objectStart) {
     boolean isField = target.findField(name) != TargetSchema.UNKNOWN;
     boolean isContainer = parser.currentToken().isStructStart();
-    String replacedColumn = target.findReplacedColumn(target.findReplacedColumn(path) == null ? name : path);
-    if (isContainer && recordsStart < 0 && path.equals(target.getOptions().arrays().recordsPath())) {
+    String replacedColumn =
+        target.findReplacedColumn(target.findReplacedColumn(path) == null ? name : path);
+    if (isContainer
+        && recordsStart < 0
+        && path.equals(target.getOptions().arrays().recordsPath())) {
       recordsStart = objectStart + (int) parser.currentTokenLocation().getByteOffset();
       parser.skipChildren();
     } else if (!isField && isContainer && target.isParentPath(path)) {
       readMembers(parser, path + ".", present, objectStart);
     } else if (!isField && replacedColumn != null) {
       fallbacks.add(readFallback(parser, path, replacedColumn, objectStart));
-    } else if (isField || parser.currentToken() != JsonToken.VALUE_NULL || !target.isParentPath(path)) {
+    } else if (isField
+        || parser.currentToken() != JsonToken.VALUE_NULL
+        || !target.isParentPath(path)) {
       readProperty(parser, isField ? name : path, present, objectStart);
     }
   }
@@ -245,17 +269,26 @@ private Fallback readFallback(JsonParser parser, String name, String column, int
       }
       parser.skipChildren();
     } catch (InvalidValueException e) {
-      throw createValueError(parser, name, objectStart, e.getReason() + (parser.currentToken() == JsonToken.START_ARRAY ? "; the option recordsPath makes a record of each element" : ""));
+      throw createValueError(
+          parser,
+          name,
+          objectStart,
+          e.getReason()
+              + (parser.currentToken() == JsonToken.START_ARRAY
+                  ? "; the option recordsPath makes a record of each element"
+                  : ""));
     }
   }
 
-  private FormatException createValueError(JsonParser parser, String name, int objectStart, String reason) {
+  private FormatException createValueError(
+      JsonParser parser, String name, int objectStart, String reason) {
     long line = lineFinder.applyAsLong(objectStart) + parser.currentTokenLocation().getLineNr() - 1;
     return FormatException.forValue(line, name, parser.getString(), reason);
   }
 
-  private @Nullable Object readValue(JsonParser parser, Field field, int objectStart) throws InvalidValueException {
-JsonToken token = parser.currentToken();
+  private @Nullable Object readValue(JsonParser parser, Field field, int objectStart)
+      throws InvalidValueException {
+    JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_NULL) {
       if (!field.optional()) {
         throw new InvalidValueException(
@@ -263,12 +296,15 @@ JsonToken token = parser.currentToken();
       }
       return null;
     }
-    if (token.isStructStart() && field.type() == FieldType.STRING && target.getOptions().arrays().nestedAsStrings()) {
+    if (token.isStructStart()
+        && field.type() == FieldType.STRING
+        && target.getOptions().arrays().nestedAsStrings()) {
       int start = objectStart + (int) parser.currentTokenLocation().getByteOffset();
       int end = objectStart + (int) parser.skipChildren().currentLocation().getByteOffset();
       return Arrays.copyOfRange(data, start, end);
     }
-    String text = parser.getString(); boolean string = token == JsonToken.VALUE_STRING;
+    String text = parser.getString();
+    boolean string = token == JsonToken.VALUE_STRING;
     boolean matches =
         switch (field.type()) {
           case STRING -> string || (token.isNumeric() && target.getOptions().numbersAsStrings());
@@ -331,7 +367,10 @@ JsonToken token = parser.currentToken();
 
   private static String describeRemedy(JsonToken token, Field field) {
     if (token.isStructStart()) {
-      return "; the option column.%s=PATH selects a nested value".formatted(field.name()) + (field.type() == FieldType.STRING ? ", and nestedAsStrings keeps all of it as text" : "");
+      return "; the option column.%s=PATH selects a nested value".formatted(field.name())
+          + (field.type() == FieldType.STRING
+              ? ", and nestedAsStrings keeps all of it as text"
+              : "");
     }
     return token.isNumeric() && field.type() == FieldType.STRING
         ? "; the option numbersAsStrings keeps its digits as text"

@@ -1,13 +1,12 @@
 package dev.penstock.core.format;
 
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -33,7 +32,7 @@ final class JsonSample {
   /** Reads {@code sample}, whose last record may be truncated unless it is {@code complete}. */
   JsonSample(byte[] sample, int start, boolean complete) {
     byte[] data = NonFiniteTokens.normalizeTokens(sample, start, sample.length);
-try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readValues(data)) {
+    try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readValues(data)) {
       while (iterator.hasNextValue()) {
         JsonNode object = iterator.nextValue();
         if (object == null || !object.isObject()) {
@@ -43,7 +42,10 @@ try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readV
       }
     } catch (JacksonException e) {
       if (complete || objects.isEmpty()) {
-        throw new FormatException("Malformed JSON in record %d: %s".formatted(objects.size() + 1, FormatException.escapeControls(e.getOriginalMessage())));
+        throw new FormatException(
+            "Malformed JSON in record %d: %s"
+                .formatted(
+                    objects.size() + 1, FormatException.escapeControls(e.getOriginalMessage())));
       }
     }
     addMembers("", objects);
@@ -70,14 +72,16 @@ try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readV
 
   private void addMembers(String prefix, List<JsonNode> containers) {
     Map<String, List<JsonNode>> membersByName = new LinkedHashMap<>();
-    BiConsumer<String, JsonNode> collector = (name, member) -> membersByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(member);
+    BiConsumer<String, JsonNode> collector =
+        (name, member) -> membersByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(member);
     for (JsonNode container : containers) {
       container.forEachEntry(collector);
       for (int index = 0; container.isArray() && index < container.size(); index++) {
         collector.accept(Integer.toString(index), container.get(index));
       }
     }
-    membersByName.forEach((name, members) -> addValues(prefix + name, members.stream().filter(member -> !member.isNull()).toList()));
+    membersByName.forEach((name, members) ->
+        addValues(prefix + name, members.stream().filter(member -> !member.isNull()).toList()));
   }
 
   /** Containers that are long, always empty or mixed with other values have no fixed paths. */
@@ -85,9 +89,15 @@ try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readV
     if (members.stream().noneMatch(JsonNode::isContainer)) {
       values.computeIfAbsent(path, _ -> new ArrayList<>()).addAll(members);
     } else if (members.stream().allMatch(JsonNode::isEmpty)
-        || members.stream().anyMatch(member -> !member.isContainer() || (member.isArray() && member.size() > MAX_ARRAY_LENGTH))) {
+        || members.stream()
+            .anyMatch(member ->
+                !member.isContainer() || (member.isArray() && member.size() > MAX_ARRAY_LENGTH))) {
       textPaths.add(path);
-      values.put(path, members.stream().map(member -> member.isContainer() ? MAPPER.stringNode(member.toString()) : member).toList());
+      values.put(
+          path,
+          members.stream()
+              .map(member -> member.isContainer() ? MAPPER.stringNode(member.toString()) : member)
+              .toList());
     } else {
       if (members.stream().anyMatch(JsonNode::isArray)) {
         indexedPaths.add(path);

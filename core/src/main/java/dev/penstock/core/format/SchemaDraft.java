@@ -1,7 +1,7 @@
 package dev.penstock.core.format;
 
-import java.util.LinkedHashMap;
 import dev.penstock.core.data.Schema;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -19,11 +19,19 @@ public record SchemaDraft(
     Map<String, String> options,
     List<String> warnings,
     int rowCount) {
-  /** Returns the options that suit every input: no placeholder, column position or permission to discard. */
+  /**
+   * Returns the options that suit every input: no placeholder, column position or permission to
+   * discard.
+   */
   public Map<String, String> selectIngestorOptions() {
     Map<String, String> selected = new LinkedHashMap<>(options);
     selected.remove("ignoreUnknown");
-    selected.entrySet().removeIf(option -> option.getValue().matches(option.getKey().startsWith("column.") ? "#\\d.*" : "[A-Z_]+"));
+    selected
+        .entrySet()
+        .removeIf(option ->
+            option
+                .getValue()
+                .matches(option.getKey().startsWith("column.") ? "#\\d.*" : "[A-Z_]+"));
     return selected;
   }
 }

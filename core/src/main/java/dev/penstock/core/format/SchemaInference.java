@@ -112,12 +112,16 @@ public final class SchemaInference {
     sample.getValues().forEach((path, values) -> addJsonField(path, values, sample));
     for (String path : sample.getTextPaths()) {
       options.put("nestedAsStrings", "true");
-      warnings.add("%s is kept as JSON text, because it is long, empty or of varying type. The option recordsPath makes a record of each element of an array.".formatted(FormatException.quote(path)));
+      warnings.add(
+          "%s is kept as JSON text, because it is long, empty or of varying type. The option recordsPath makes a record of each element of an array."
+              .formatted(FormatException.quote(path)));
     }
     for (String path : sample.getIndexedPaths()) {
-      warnings.add("%s has fields for the indexes in the sample, so a longer array is refused. The option recordsPath makes a record of each element.".formatted(FormatException.quote(path)));
+      warnings.add(
+          "%s has fields for the indexes in the sample, so a longer array is refused. The option recordsPath makes a record of each element."
+              .formatted(FormatException.quote(path)));
     }
-return sample.getRowCount();
+    return sample.getRowCount();
   }
 
   private void addJsonField(String path, List<JsonNode> values, JsonSample sample) {
@@ -131,7 +135,8 @@ return sample.getRowCount();
     }
     FieldType type = types.inferJsonType(path.substring(path.lastIndexOf('.') + 1), values);
     addField(
-        new Field(name, type, values.size() < sample.getRowCount()), values.stream().map(JsonNode::asString).toList());
+        new Field(name, type, values.size() < sample.getRowCount()),
+        values.stream().map(JsonNode::asString).toList());
     if (sample.getTextPaths().contains(path)) {
       measurementNames.add(name);
     }

@@ -1,12 +1,12 @@
 package dev.penstock.core.format;
 
-import java.util.Objects;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -30,8 +30,8 @@ final class TargetSchema {
   /** The paths, with underscores for dots, of the JSON containers that may hold a field. */
   private final Set<String> parentPaths = new HashSet<>();
 
-/** Those of them that hold a field under an index, or hold the records. */
-private final Set<String> indexedPaths = new HashSet<>();
+  /** Those of them that hold a field under an index, or hold the records. */
+  private final Set<String> indexedPaths = new HashSet<>();
 
   TargetSchema(Schema schema, DecodeOptions options) {
     this(schema, options, schema);
@@ -77,7 +77,9 @@ private final Set<String> indexedPaths = new HashSet<>();
           if (end + 1 < name.length() && Character.isDigit(name.charAt(end + 1))) {
             indexedPaths.add(parent);
           }
-        } } }
+        }
+      }
+    }
     String recordsPath = Objects.requireNonNullElse(options.arrays().recordsPath(), "");
     for (int end = recordsPath.indexOf('.'); end > 0; end = recordsPath.indexOf('.', end + 1)) {
       indexedPaths.add(recordsPath.substring(0, end).replace('.', '_'));

@@ -35,7 +35,9 @@ final class TimestampParser {
   private static final long NANOS_PER_MICROSECOND = 1000;
   private static final String OUT_OF_RANGE =
       "expected whole nanoseconds between 1677-09-22 and 2262-04-11";
-  private static final Pattern RFC_3339 = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)");
+  private static final Pattern RFC_3339 =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)");
 
   private static final Pattern EPOCH = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
   private static final Pattern BASIC =
@@ -84,9 +86,12 @@ final class TimestampParser {
     return count > 0 && getEpochUnitNanos(count, PREFERRED_NANOS) != 1;
   }
 
-  /** Returns the value of {@code epochUnit} that is inferred for {@code text}, or an empty string. */
+  /**
+   * Returns the value of {@code epochUnit} that is inferred for {@code text}, or an empty string.
+   */
   static String inferEpochUnit(String text) {
-    if (!EPOCH.matcher(text).matches() || (CompactTimes.expandDigits(text) != null && !hasSecondReading(text))) {
+    if (!EPOCH.matcher(text).matches()
+        || (CompactTimes.expandDigits(text) != null && !hasSecondReading(text))) {
       return "";
     }
     return switch ((int) inferUnitNanos(new BigDecimal(text.replace(',', '.')).longValue())) {
@@ -136,7 +141,7 @@ final class TimestampParser {
     try {
       if (options.timeFormat() != null) {
         return parseWithPattern(text, options.timeFormat(), options, clock);
-}
+      }
       boolean numeric = EPOCH.matcher(text).matches();
       if (numeric && options.epochUnits().getUnit() != null) {
         return parseEpoch(text, options);
@@ -207,7 +212,9 @@ final class TimestampParser {
   }
 
   /** Complete RFC 3339 text, which the clients write for a typed time, needs no pattern. */
-  private static long parseWithPattern(String text, String pattern, DecodeOptions options, @Nullable SeriesClock clock) throws InvalidValueException {
+  private static long parseWithPattern(
+      String text, String pattern, DecodeOptions options, @Nullable SeriesClock clock)
+      throws InvalidValueException {
     TimePatterns.ParsedTime time;
     try {
       time = TimePatterns.parseTime(text, pattern);
@@ -217,9 +224,10 @@ final class TimestampParser {
       }
       throw e;
     }
-    ZoneId zone = time.zone() == null || (options.usesInitialRules() && !(time.zone() instanceof ZoneOffset))
-                ? options.timeZone()
-                : ZoneNames.resolveZone(text, time.local(), time.zone(), options.timeZone());
+    ZoneId zone =
+        time.zone() == null || (options.usesInitialRules() && !(time.zone() instanceof ZoneOffset))
+            ? options.timeZone()
+            : ZoneNames.resolveZone(text, time.local(), time.zone(), options.timeZone());
     return resolveLocalTime(time.local(), zone, options, clock);
   }
 
@@ -239,7 +247,8 @@ final class TimestampParser {
     LocalDateTime local = addTime(parseDate(parts, options.dateOrder()), parts);
     String offset = parts.group("offset");
     if (offset != null) {
-      if (options.rules() == DecodeOptions.Rules.CURRENT && mayBeInterval(text, parts, local, options.timeZone())) {
+      if (options.rules() == DecodeOptions.Rules.CURRENT
+          && mayBeInterval(text, parts, local, options.timeZone())) {
         throw new InvalidValueException(
             ("%s may be the end of an interval or a UTC offset; keep one time of an interval, or for an offset set the"
                     + " option timeZone to its zone or timeFormat to a pattern such as yyyy-MM-dd HH:mmXXX")
@@ -278,7 +287,7 @@ final class TimestampParser {
     return !isWesternOffset(endHour, endMinute) || (!hasSeconds && parts.group("half") == null);
   }
 
-private static long resolveLocalTime(
+  private static long resolveLocalTime(
       LocalDateTime local,
       @Nullable ZoneId zone,
       DecodeOptions options,

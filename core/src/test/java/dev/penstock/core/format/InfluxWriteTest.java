@@ -62,6 +62,8 @@ class InfluxWriteTest {
   }
 
   private Batch decodeText(String text) {
-    return write.createDecoder(SCHEMA, DecodeOptions.parse(Map.of("precision", "s"))).decode(text.getBytes(StandardCharsets.UTF_8));
+    return write
+        .createDecoder(SCHEMA, DecodeOptions.parse(Map.of("precision", "s")))
+        .decode(text.getBytes(StandardCharsets.UTF_8));
   }
 }

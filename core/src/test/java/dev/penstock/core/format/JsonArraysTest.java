@@ -18,7 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class JsonArraysTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           g m e_wh | recordsPath=r | {"r":[{"m":"a","e":{"wh":"1"}},{"m":"b"}],"g":"x"} | x a 1; x b null
           g m | recordsPath=d.r | {"g":"x","d":{"r":[{"m":"a"}]}} {"d":{"r":[]}} {"g":"y","d":{"r":{"m":"b"}}} | x a; y b
           g m | recordsPath=r | {"g":"x","m":"a"} | x a
@@ -34,7 +37,10 @@ class JsonArraysTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           r_0_m r_1_m | ignoreUnknown=true | {"r":[{"m":"a"},{"m":"b"},{"m":"c"}]} | r.2
           r_1 | ignoreUnknown=true | {"r":["a","b"]} | ignoreElements=r
           r_0 | ignoreUnknown=false | {"r":["a","b"]} | recordsPath=r
@@ -44,28 +50,42 @@ class JsonArraysTest {
           m | recordsPath=d.r | {"d":[{"r":[{"m":"a"}]}]} | d.0
           """)
   void refusesAnElementThatWouldBeLost(String fields, String option, String input, String cause) {
-    assertThatThrownBy(() -> decodeRows(createSchema(fields), parseOption(option), input)).isInstanceOf(FormatException.class).hasMessageContaining(cause);
+    assertThatThrownBy(() -> decodeRows(createSchema(fields), parseOption(option), input))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining(cause);
   }
 
   @Test
   void infersAFieldForAnArrayThatIsEmptyInTheSample() {
-    SchemaDraft draft = SchemaInference.inferSchema(Formats.JSON, "{\"alarms\":[],\"name\":\"a\"}".getBytes(StandardCharsets.UTF_8), true);
+    SchemaDraft draft =
+        SchemaInference.inferSchema(
+            Formats.JSON, "{\"alarms\":[],\"name\":\"a\"}".getBytes(StandardCharsets.UTF_8), true);
 
     assertThat(draft.keyField()).isEqualTo("name");
-    assertThat(decodeRows(draft.schema(), draft.options(), "{\"name\":\"b\",\"alarms\":[7]}")).isEqualTo("[7] b");
+    assertThat(decodeRows(draft.schema(), draft.options(), "{\"name\":\"b\",\"alarms\":[7]}"))
+        .isEqualTo("[7] b");
   }
 
   @Test
   void readsTheNonFiniteNumbersOfPrintf() {
-    Schema schema = Schema.of(new Field("note", FieldType.STRING, false), new Field("kwh", FieldType.DOUBLE, false));
+    Schema schema =
+        Schema.of(
+            new Field("note", FieldType.STRING, false), new Field("kwh", FieldType.DOUBLE, false));
     String input = "{\"note\":\"\\\"nan\",\"kwh\":[nan,-nan,NAN,-nan(ind),inf,-inf,+INF]}";
 
-    assertThat(decodeRows(schema, Map.of("allowNonFinite", "true", "recordsPath", "kwh"), input).replace("\"nan ", "")).isEqualTo("NaN; NaN; NaN; NaN; Infinity; -Infinity; Infinity");
-    assertThatThrownBy(() -> decodeRows(schema, Map.of(), "{\"note\":\"\",\"kwh\":nan}")).hasMessageContaining("allowNonFinite");
+    assertThat(
+            decodeRows(schema, Map.of("allowNonFinite", "true", "recordsPath", "kwh"), input)
+                .replace("\"nan ", ""))
+        .isEqualTo("NaN; NaN; NaN; NaN; Infinity; -Infinity; Infinity");
+    assertThatThrownBy(() -> decodeRows(schema, Map.of(), "{\"note\":\"\",\"kwh\":nan}"))
+        .hasMessageContaining("allowNonFinite");
   }
 
   private static Schema createSchema(String names) {
-    return new Schema(Stream.of(names.split(" ", -1)).map(name -> new Field(name, FieldType.STRING, true)).toList());
+    return new Schema(
+        Stream.of(names.split(" ", -1))
+            .map(name -> new Field(name, FieldType.STRING, true))
+            .toList());
   }
 
   private static Map<String, String> parseOption(String option) {
@@ -74,9 +94,15 @@ class JsonArraysTest {
   }
 
   private static String decodeRows(Schema schema, Map<String, String> options, String input) {
-    Batch batch = Formats.JSON.createDecoder(schema, DecodeOptions.parse(options)).decode(input.getBytes(StandardCharsets.UTF_8));
+    Batch batch =
+        Formats.JSON
+            .createDecoder(schema, DecodeOptions.parse(options))
+            .decode(input.getBytes(StandardCharsets.UTF_8));
     return IntStream.range(0, batch.rowCount())
-        .mapToObj(row -> IntStream.range(0, schema.size()).mapToObj(field -> String.valueOf(batch.getValue(row, field))).collect(Collectors.joining(" ")))
+        .mapToObj(row ->
+            IntStream.range(0, schema.size())
+                .mapToObj(field -> String.valueOf(batch.getValue(row, field)))
+                .collect(Collectors.joining(" ")))
         .collect(Collectors.joining("; "));
   }
 }

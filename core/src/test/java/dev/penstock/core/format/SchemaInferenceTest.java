@@ -135,8 +135,11 @@ class SchemaInferenceTest {
         """
             .formatted(Collections.nCopies(17, 0));
     SchemaDraft draft = infer(Formats.JSON, text, true);
-    assertThat(draft.warnings()).satisfiesExactly(first -> assertThat(first).startsWith("'wave' is kept as JSON text"), second -> assertThat(second).startsWith("'energy.phases' has fields"));
-assertThat(draft.options()).doesNotContainKey("ignoreUnknown");
+    assertThat(draft.warnings())
+        .satisfiesExactly(
+            first -> assertThat(first).startsWith("'wave' is kept as JSON text"),
+            second -> assertThat(second).startsWith("'energy.phases' has fields"));
+    assertThat(draft.options()).doesNotContainKey("ignoreUnknown");
     Batch batch =
         Formats.JSON
             .createDecoder(draft.schema(), DecodeOptions.parse(draft.options()))
@@ -144,7 +147,8 @@ assertThat(draft.options()).doesNotContainKey("ignoreUnknown");
     assertThat(Samples.toJsonLines(batch).getFirst())
         .isEqualTo(
             "{\"meter\":\"m1\",\"eui\":\"18000000000000000017\",\"power_factor\":\"NaN\",\"energy_total\":16.5,\"energy_phases_0\":1,\"energy_phases_1\":2,\"wave\":null}");
-assertThat(batch.getValue(1, draft.schema().indexOf("wave"))).isEqualTo(Collections.nCopies(17, 0).toString());
+    assertThat(batch.getValue(1, draft.schema().indexOf("wave")))
+        .isEqualTo(Collections.nCopies(17, 0).toString());
   }
 
   @Test

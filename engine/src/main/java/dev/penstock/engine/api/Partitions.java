@@ -1,12 +1,12 @@
 package dev.penstock.engine.api;
 
-import java.util.Map;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.slice.Barrier;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,7 @@ public interface Partitions {
    * @param otherShares the rows of other partitions, under the schema of {@code batch}. They are
    *     stored with it, and the request is answered once those partitions have them
    * @param verdictOffset orders the shares of one producer, also if its sequence restarts; or 0
- * @param options the ingestor's options under which {@code batch} was decoded
+   * @param options the ingestor's options under which {@code batch} was decoded
    */
   record AppendRequest(
       long partitionId,
@@ -73,12 +73,31 @@ public interface Partitions {
       @Nullable Batch batch,
       long verdictRevision,
       List<EncodedShare> otherShares,
-      long verdictOffset, Map<String, String> options) {
+      long verdictOffset,
+      Map<String, String> options) {
     /** Creates a request without {@code options}. */
-    public AppendRequest(long partitionId, String producerId, long sequence, long previousSequence, long contentHash, @Nullable Batch batch, long verdictRevision, List<EncodedShare> otherShares, long verdictOffset) {
-      this(partitionId, producerId, sequence, previousSequence, contentHash, batch, verdictRevision, otherShares, verdictOffset, Map.of());
+    public AppendRequest(
+        long partitionId,
+        String producerId,
+        long sequence,
+        long previousSequence,
+        long contentHash,
+        @Nullable Batch batch,
+        long verdictRevision,
+        List<EncodedShare> otherShares,
+        long verdictOffset) {
+      this(
+          partitionId,
+          producerId,
+          sequence,
+          previousSequence,
+          contentHash,
+          batch,
+          verdictRevision,
+          otherShares,
+          verdictOffset,
+          Map.of());
     }
-
 
     /** Creates a request without a {@code verdictOffset}. */
     public AppendRequest(
@@ -119,7 +138,19 @@ public interface Partitions {
     }
 
     public AppendRequest withOptions(Map<String, String> newOptions) {
-      return options.equals(newOptions) ? this : new AppendRequest(partitionId, producerId, sequence, previousSequence, contentHash, batch, verdictRevision, otherShares, verdictOffset, newOptions);
+      return options.equals(newOptions)
+          ? this
+          : new AppendRequest(
+              partitionId,
+              producerId,
+              sequence,
+              previousSequence,
+              contentHash,
+              batch,
+              verdictRevision,
+              otherShares,
+              verdictOffset,
+              newOptions);
     }
 
     public boolean hasOtherShares() {
@@ -136,11 +167,18 @@ public interface Partitions {
      * @param partitionId the request's, or that of a replaced ingestor which accepted it
      * @param schema the partition's schema at that time. If a decided batch has another one, its
      *     rows are numbered in the order of {@link SchemaFit#sourceRows}
- * @param options those of the accepted attempt
+     * @param options those of the accepted attempt
      */
     record Accepted(
-        long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema, Map<String, String> options) implements AppendResult {
-      public Accepted(long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema) {
+        long partitionId,
+        long firstRecordNumber,
+        int rowCount,
+        long revision,
+        Schema schema,
+        Map<String, String> options)
+        implements AppendResult {
+      public Accepted(
+          long partitionId, long firstRecordNumber, int rowCount, long revision, Schema schema) {
         this(partitionId, firstRecordNumber, rowCount, revision, schema, Map.of());
       }
     }

@@ -358,7 +358,8 @@ public final class Partition {
       queued
           .callback()
           .accept(new AppendResult.Refused(Reason.MISSING_PREDECESSOR, detail, lastSequence));
-    } else if (!request.isDecided() && (!hasCurrentSchema || (logic != null && !logic.options().equals(request.options())))) {
+    } else if (!request.isDecided()
+        && (!hasCurrentSchema || (logic != null && !logic.options().equals(request.options())))) {
       String detail = "The schema of " + log.getItem().nodeId() + " has changed";
       respondAfterCommit(
           request,

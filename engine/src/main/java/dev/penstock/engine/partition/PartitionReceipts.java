@@ -1,6 +1,5 @@
 package dev.penstock.engine.partition;
 
-import java.util.Map;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -17,6 +16,7 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,8 +115,9 @@ final class PartitionReceipts {
     for (Receipt rejection : rejections) {
       ProducerTable.ReceiptContext context = producers.getContext(rejection.schemaIndex());
       if ((logic == null || !hasContext(rejection, logic.schema(), logic.options()))
-          && hasMaxRejections(rejections, request.sequence(), context.schema(), context.options())) {
-return new AppendResult.Refused(
+          && hasMaxRejections(
+              rejections, request.sequence(), context.schema(), context.options())) {
+        return new AppendResult.Refused(
             Reason.SEQUENCE_TOO_OLD,
             "Sequence %d of producer %s was rejected at least %d times under an earlier schema"
                 .formatted(request.sequence(), request.producerId(), MAX_REJECTIONS_PER_SCHEMA),
@@ -126,8 +127,13 @@ return new AppendResult.Refused(
     return null;
   }
 
-  private boolean hasMaxRejections(List<Receipt> rejections, long sequence, Schema schema, Map<String, String> options) {
-    return rejections.stream().filter(receipt -> receipt.sequence() == sequence && hasContext(receipt, schema, options)).count() >= MAX_REJECTIONS_PER_SCHEMA;
+  private boolean hasMaxRejections(
+      List<Receipt> rejections, long sequence, Schema schema, Map<String, String> options) {
+    return rejections.stream()
+            .filter(
+                receipt -> receipt.sequence() == sequence && hasContext(receipt, schema, options))
+            .count()
+        >= MAX_REJECTIONS_PER_SCHEMA;
   }
 
   private boolean hasContext(Receipt receipt, Schema schema, Map<String, String> options) {
@@ -205,7 +211,9 @@ return new AppendResult.Refused(
         rowCount,
         log.getWriter().getState().getStream(log.getLogId()).barrierRevision(),
         producers.registerContext(
-            new ProducerTable.ReceiptContext(schema, ProducerTable.OWN_ORIGIN, null, request.options()), updates),
+            new ProducerTable.ReceiptContext(
+                schema, ProducerTable.OWN_ORIGIN, null, request.options()),
+            updates),
         request.verdictOffset());
   }
 
@@ -241,7 +249,8 @@ return new AppendResult.Refused(
         receipt.firstRecordNumber(),
         receipt.rowCount(),
         receipt.revision(),
-        context.schema(), context.options());
+        context.schema(),
+        context.options());
   }
 
   private AppendResult createReceiptsLost(AppendRequest request) {

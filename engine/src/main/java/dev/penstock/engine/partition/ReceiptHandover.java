@@ -420,7 +420,8 @@ final class ReceiptHandover {
               return new ProducerTable.ReceiptContext(
                   own.schema(),
                   own.originId() == ProducerTable.OWN_ORIGIN ? request.deletedId() : own.originId(),
-                  own.formerLayout() != null || hasSameLayout ? own.formerLayout() : layout, own.options());
+                  own.formerLayout() != null || hasSameLayout ? own.formerLayout() : layout,
+                  own.options());
             });
       }
     }

@@ -1,12 +1,12 @@
 package dev.penstock.engine.source;
 
-import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.connector.SourceConnection.Submission;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate;
@@ -38,7 +38,8 @@ final class SourceRunner {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** What a connection depends on. */
-  private record Version(JsonNode source, JsonNode format, Schema schema, Map<String, String> options) {}
+  private record Version(
+      JsonNode source, JsonNode format, Schema schema, Map<String, String> options) {}
 
   /** An appended submission, whose entry lies before {@code endOffset}. */
   private record Appended(long endOffset, Runnable onDurable) {}
@@ -134,12 +135,15 @@ final class SourceRunner {
       identities = null;
       return true;
     }
-    if (logic == null || !isDeclared(logic.schema()) || !logic.options().equals(IngestorOptions.readOptions(definition.path("options")))) {
+    if (logic == null
+        || !isDeclared(logic.schema())
+        || !logic.options().equals(IngestorOptions.readOptions(definition.path("options")))) {
       closeConnection();
       return false;
     }
     Version latest =
-        new Version(definition.path("source"), definition.path("format"), logic.schema(), logic.options());
+        new Version(
+            definition.path("source"), definition.path("format"), logic.schema(), logic.options());
     if (!latest.equals(version)) {
       closeConnection();
       version = latest;

@@ -42,7 +42,10 @@ public final class ProducerTable {
    * @param formerLayout that partition's layout, if it is not the layout of this one
    */
   public record ReceiptContext(
-      Schema schema, long originId, @Nullable PartitionLayout formerLayout, Map<String, String> options) {}
+      Schema schema,
+      long originId,
+      @Nullable PartitionLayout formerLayout,
+      Map<String, String> options) {}
 
   /** The receipts of one request are adjacent. Only a former layout gives it more than one. */
   private static final class Window {
@@ -170,7 +173,8 @@ public final class ProducerTable {
   }
 
   void putSchema(StateUpdate.ReceiptSchema update) {
-    contexts.putIfAbsent(update.index(), new ReceiptContext(update.schema(), OWN_ORIGIN, null, Map.of()));
+    contexts.putIfAbsent(
+        update.index(), new ReceiptContext(update.schema(), OWN_ORIGIN, null, Map.of()));
   }
 
   void putOrigin(StateUpdate.ReceiptOrigin update) {
@@ -183,7 +187,8 @@ public final class ProducerTable {
   void putLayout(StateUpdate.ReceiptLayout update) {
     ReceiptContext old = getContext(update.schemaIndex());
     contexts.put(
-        update.schemaIndex(), new ReceiptContext(old.schema(), old.originId(), update.layout(), old.options()));
+        update.schemaIndex(),
+        new ReceiptContext(old.schema(), old.originId(), update.layout(), old.options()));
   }
 
   void addReceipt(String windowId, Receipt receipt, long nowNanos) {

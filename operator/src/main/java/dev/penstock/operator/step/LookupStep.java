@@ -1,7 +1,5 @@
 package dev.penstock.operator.step;
 
-import dev.penstock.operator.InvalidDefinitionException;
-import java.util.function.Function;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Field;
@@ -10,6 +8,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.FormatException;
+import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.expression.Expression;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.KeyIndex;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sets fields from the matching row of a table. */
@@ -67,11 +67,21 @@ record LookupStep(
     }
     columns.addFirst(new Field(keyColumn, key.getType(), false));
     DecodeOptions options = parseOptions(property.getChild("options"));
-    Function<DecodeOptions.Rules, TableCache.Handle> finder = rules -> tables.findTable(property.getChild("table"), new Schema(columns), options.withRules(rules), compilation.getPipeline());
+    Function<DecodeOptions.Rules, TableCache.Handle> finder =
+        rules ->
+            tables.findTable(
+                property.getChild("table"),
+                new Schema(columns),
+                options.withRules(rules),
+                compilation.getPipeline());
     TableCache.Handle handle;
     LookupTables.Table table;
     try {
-      handle = finder.apply(compilation.isInitialVersion() ? DecodeOptions.Rules.INITIAL : DecodeOptions.Rules.CURRENT);
+      handle =
+          finder.apply(
+              compilation.isInitialVersion()
+                  ? DecodeOptions.Rules.INITIAL
+                  : DecodeOptions.Rules.CURRENT);
       table = handle.loadTable();
     } catch (InvalidDefinitionException e) {
       if (isPlanned || compilation.isInitialVersion()) {
@@ -81,7 +91,7 @@ record LookupStep(
       handle = finder.apply(DecodeOptions.Rules.WITHOUT_INTERVALS);
       table = handle.loadTable();
     }
-// Stored revisions may have such a field, which is null in all their outputs.
+    // Stored revisions may have such a field, which is null in all their outputs.
     if (isPlanned && !table.file().unmatchedFields().isEmpty()) {
       String name = table.file().unmatchedFields().getFirst();
       throw (name.equals(keyColumn) ? property.getChild("table") : fields.getChild(name))
