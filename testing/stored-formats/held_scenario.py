@@ -1,4 +1,4 @@
-"""Pipelines with backlogs around windows, sorts and shared sinks, for write_archive.py and HeldRecordUpgradeTest."""
+"""Pipelines with backlogs around windows, sorts and shared sinks, for write_archive.py ."""
 
 # The archive stores this address, and nothing listens there until the backlogs are collected.
 SINK_ADDRESS = ("127.0.0.2", 18411)

@@ -41,6 +41,7 @@ public final class ControlState {
   final ReceiptHolders receiptHolders = new ReceiptHolders(recorder);
   final ChangeHistory history = new ChangeHistory(recorder);
   final AccessTable access = new AccessTable(recorder);
+  private final List<PlainIdClaim> plainIdClaims = new ArrayList<>();
   final AppliedEntries appliedEntries = new AppliedEntries();
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
@@ -76,6 +77,11 @@ public final class ControlState {
   /** Returns null unless a declared loss may have shortened a log of the node. */
   public @Nullable LogRecovery findRecovery(long nodeKey) {
     return recoveries.get(nodeKey);
+  }
+
+  /** Returns a mutable list, which is empty once the state is converted. */
+  public List<PlainIdClaim> getPlainIdClaims() {
+    return plainIdClaims;
   }
 
   public AppliedEntries getAppliedEntries() {

@@ -78,7 +78,7 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     }
 
     /** A repair that moves the segment to a destination has accepted the order there. */
-    Segment withVersion(Version newVersion) {
+    public Segment withVersion(Version newVersion) {
       List<String> others =
           overtakenAt.stream()
               .filter(destination -> !destination.equals(newVersion.destination()))

@@ -90,7 +90,7 @@ public final class FlowTable {
     return idsByNode.get(nodeKey);
   }
 
-  Set<FlowId> getIdsByIngestor(long ingestorKey) {
+  public Set<FlowId> getIdsByIngestor(long ingestorKey) {
     return idsByIngestor.get(ingestorKey);
   }
 

@@ -44,6 +44,7 @@ final class RevisionEditor {
       return;
     }
     if (commit.redirectBacklog()
+        && commit.ordersAliases()
         && RedirectOrder.findConflict(state, commit.delta(), null) != null) {
       return;
     }

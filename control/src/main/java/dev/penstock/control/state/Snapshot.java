@@ -30,6 +30,7 @@ public record Snapshot(
     List<Report.GatePassed> gateTimes,
     Map<String, Token> tokensByHash,
     Map<Long, AuditRecord> auditRecords,
+    List<PlainIdClaim> plainIdClaims,
     List<SinkUse> sinkUses,
     long[] expiredChangeIdFilter,
     List<ReceiptHolders.ReceiptHolder> receiptHolders) {
@@ -56,6 +57,7 @@ public record Snapshot(
     Map<String, Token> tokens = state.access.getTokensByHash();
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
 
+    List<PlainIdClaim> plainIdClaims = List.copyOf(state.getPlainIdClaims());
     List<SinkUse> sinkUses = state.sinkUses.copyUses();
     List<ReceiptHolders.ReceiptHolder> receiptHolders = List.copyOf(state.receiptHolders.getAll());
     long[] expiredChangeIdFilter = state.history.expiredIds.getFilter();
@@ -73,6 +75,7 @@ public record Snapshot(
             gateTimes,
             tokens,
             auditRecords,
+            plainIdClaims,
             sinkUses,
             expiredChangeIdFilter,
             receiptHolders);
@@ -96,6 +99,7 @@ public record Snapshot(
     state.access.restoreTokens(tokensByHash);
     auditRecords.forEach(state.access::addAuditRecord);
 
+    state.getPlainIdClaims().addAll(plainIdClaims);
     sinkUses.forEach(state.sinkUses::putUse);
     receiptHolders.forEach(state.receiptHolders::add);
   }

@@ -62,10 +62,77 @@ public final class CommandReplay {
   }
 
   private static void applyCommand(ControlState state, Command command) {
-    int featureLevel = state.getFeatureLevel();
-    CommandApplier.applyCommand(state, command);
-    if (featureLevel == 1 && state.getFeatureLevel() > 1) {
+    switch (command) {
+      case Command.CommitChange commit -> applyCommit(state, command, commit);
+      case Command.CommitSourceChange change -> applyCommit(state, command, change.commit());
+      case Command.Administer administration -> applyAdminCommand(state, administration);
+      case Command.RecordProgress progress -> {
+        progress.retiredSegments().forEach(new RepairedIds(state)::addFormerSegment);
+        CommandApplier.applyCommand(state, command);
+      }
+      default -> CommandApplier.applyCommand(state, command);
+    }
+  }
+
+  private static void applyCommit(
+      ControlState state, Command command, Command.CommitChange commit) {
+    Runnable apply = () -> CommandApplier.applyCommand(state, command);
+    if (commit.redirectBacklog()) {
+      new RepairedIds(state).runRepair(false, apply);
+    } else {
+      apply.run();
+    }
+  }
+
+  private static void applyAdminCommand(ControlState state, Command.Administer stored) {
+    boolean isFirstLevel = state.getFeatureLevel() == 1;
+    AdminCommand command = convertCommand(stored.command(), isFirstLevel);
+    Runnable apply =
+        () ->
+            CommandApplier.applyCommand(
+                state,
+                new Command.Administer(
+                    stored.commandId(),
+                    stored.author(),
+                    stored.epochNanos(),
+                    command,
+                    stored.ordersAliases(),
+                    stored.keepsReceipts()));
+    switch (command) {
+      case AdminCommand.RedirectBacklog _ -> new RepairedIds(state).runRepair(false, apply);
+      case AdminCommand.ReprocessBacklog _ -> new RepairedIds(state).runRepair(true, apply);
+      default -> apply.run();
+    }
+    if (isFirstLevel && state.getFeatureLevel() > 1) {
       StateConverter.markSegmentsConsumed(state);
     }
+  }
+
+  /** Adds the properties that this release requires, and removes those that level 1 ignored. */
+  private static AdminCommand convertCommand(AdminCommand command, boolean isFirstLevel) {
+    return switch (command) {
+      case AdminCommand.RedirectBacklog redirect ->
+          new AdminCommand.RedirectBacklog(
+              redirect.nodeId(),
+              redirect.beforeRevision(),
+              redirect.destination(),
+              redirect.sinkJson(),
+              isFirstLevel ? null : redirect.limits(),
+              "");
+      case AdminCommand.ReprocessBacklog reprocess ->
+          new AdminCommand.ReprocessBacklog(
+              reprocess.nodeId(),
+              reprocess.beforeRevision(),
+              isFirstLevel || reprocess.limits() == null ? null : reprocess.limits().withHold(0),
+              reprocess.consumedNumbers(),
+              reprocess.allowMixedRevisions(),
+              reprocess.firstRevision(),
+              true,
+              "");
+      case AdminCommand.DiscardBacklog discard when isFirstLevel ->
+          new AdminCommand.DiscardBacklog(
+              discard.nodeId(), discard.beforeRevision(), discard.positions());
+      default -> command;
+    };
   }
 }

@@ -35,6 +35,7 @@ public final class StateConverter {
       markSegmentsConsumed(state);
     }
     raiseTaskGenerations(state);
+    state.getPlainIdClaims().clear();
     DecisionApplier.applyUpdate(
         state, new TableUpdate.SetIdentity(TARGET_FEATURE_LEVEL, state.getHistoryId()));
     return state;

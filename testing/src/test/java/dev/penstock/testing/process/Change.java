@@ -21,6 +21,8 @@ final class Change {
   private final TestCluster cluster;
   private final String id = UUID.randomUUID().toString();
   private final ArrayNode operations = JsonMapper.shared().createArrayNode();
+  private final ObjectNode request =
+      JsonMapper.shared().createObjectNode().put("id", id).set("operations", operations);
   private final List<Consumer<Long>> revisionListeners = new ArrayList<>();
 
   Change(TestCluster cluster) {
@@ -41,6 +43,11 @@ final class Change {
     return this;
   }
 
+  Change setOption(String name, boolean value) {
+    request.put(name, value);
+    return this;
+  }
+
   void addRevisionListener(Consumer<Long> listener) {
     revisionListeners.add(listener);
   }
@@ -51,8 +58,6 @@ final class Change {
 
   /** Submits the change until it is active, and returns its document. */
   JsonNode commit() {
-    ObjectNode request =
-        JsonMapper.shared().createObjectNode().put("id", id).set("operations", operations);
     List<JsonNode> documents = new ArrayList<>();
     waitUntil(
         "change " + id + " is active",

@@ -36,7 +36,11 @@ final class RecordingSink implements AutoCloseable {
   private final Map<String, CompletableFuture<Mode>> stalls = new ConcurrentHashMap<>();
 
   RecordingSink() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+    this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  RecordingSink(InetSocketAddress address) throws IOException {
+    server = HttpServer.create(address, 1024);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext("/", this::handleRequest);
     server.start();

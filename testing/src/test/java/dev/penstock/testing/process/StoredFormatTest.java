@@ -13,6 +13,8 @@ import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import dev.penstock.server.config.DataDirectory;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
@@ -23,7 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -35,12 +39,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Opens data directories that earlier releases wrote. A failure means that a stored format has
  * changed incompatibly. {@code docs/upgrades.md} says how to write an archive.
  */
 final class StoredFormatTest {
+  /** The sink address in the graph of {@code held_scenario.py}. */
+  private static final InetSocketAddress HELD_SINK_ADDRESS =
+      new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 18411);
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
@@ -84,16 +93,47 @@ final class StoredFormatTest {
   void givesTheAnswersAndOutputsOfTheReleaseThatWroteTheFiles(String archive) throws IOException {
     restoreDataDirectories(archive);
     assertThat(findFile("data-1", "log-.*\\.v1")).isNotEmptyFile();
-    JsonNode expected =
-        JsonMapper.shared()
-            .readTree(cluster.getDataDirectory("data-1").resolveSibling("expected.json"));
+    JsonNode expected = readExpectedAnswers();
     cluster.startAll();
 
-    assertStoredAnswers(expected);
-    try (RecordingSink sink = new RecordingSink()) {
-      redirectBacklogs(sink, List.of("in", "totals", "windows", "buffer", "bulk"));
-      expected.path("backlogs").forEachEntry((input, rows) -> assertBacklog(sink, input, rows));
-      assertStateContinues(sink);
+    assertStoredPipelineContinues(expected);
+  }
+
+  /** The first start is killed, so the second one continues a partial upgrade. */
+  @Test
+  void continuesTheBacklogsAroundWindowsAndSorts() throws IOException {
+    restoreDataDirectories("0.3.0.zip");
+    JsonNode expected = readExpectedAnswers();
+    JsonNode held = expected.path("held");
+    cluster.startAll();
+    LocalCluster.stop(cluster.directory);
+    try (RecordingSink sink = new RecordingSink(HELD_SINK_ADDRESS)) {
+      cluster.startAll();
+      assertStoredPipelineContinues(expected);
+      held.path("storedRows")
+          .forEachEntry((path, rows) ->
+              assertHeldRows(sink, path, rows.valueStream(), UnaryOperator.identity()));
+      try (ApiClient api = cluster.openApi()) {
+        for (JsonNode request : held.path("requests")) {
+          api.post(request.path("path").asString(), request.path("body"));
+        }
+      }
+      held.path("laterRows")
+          .forEachEntry((path, rows) ->
+              assertHeldRows(
+                  sink,
+                  path,
+                  Stream.concat(
+                      held.path("storedRows").path(path).valueStream(), rows.valueStream()),
+                  StoredFormatTest::removeIdentity));
+      waitUntil(
+          "every change has retired",
+          () ->
+              cluster
+                  .getDocument("/v1/changes")
+                  .path("changes")
+                  .valueStream()
+                  .allMatch(change -> change.path("state").asString().equals("retired")));
     }
   }
 
@@ -117,8 +157,54 @@ final class StoredFormatTest {
     assertStartIsRefused("data-2", "Unsupported log format", "version=2, supportedVersion=1");
   }
 
+  private JsonNode readExpectedAnswers() throws IOException {
+    return JsonMapper.shared()
+        .readTree(cluster.getDataDirectory("data-1").resolveSibling("expected.json"));
+  }
+
+  private void assertStoredPipelineContinues(JsonNode expected) throws IOException {
+    assertStoredAnswers(expected);
+    try (RecordingSink sink = new RecordingSink()) {
+      redirectBacklogs(sink, List.of("in", "totals", "windows", "buffer", "bulk"));
+      expected.path("backlogs").forEachEntry((input, rows) -> assertBacklog(sink, input, rows));
+      assertStateContinues(sink);
+    }
+  }
+
+  /** The sinks that a record reaches on several paths have no order between those. */
+  private static void assertHeldRows(
+      RecordingSink sink,
+      String path,
+      Stream<JsonNode> expectedRows,
+      UnaryOperator<Map<String, String>> project) {
+    groupByKey(expectedRows)
+        .forEach((key, rows) -> {
+          List<Map<String, String>> received = waitForRows(sink, path, key, rows.size());
+          assertThat(received).as(path).extracting(row -> row.get("_id")).doesNotHaveDuplicates();
+          var actual = assertThat(received.stream().map(project)).as(path);
+          List<Map<String, String>> expected = rows.stream().map(project).toList();
+          if (Set.of("both", "shared").contains(path)) {
+            actual.containsExactlyInAnyOrderElementsOf(expected);
+          } else {
+            actual.containsExactlyElementsOf(expected);
+          }
+        });
+  }
+
+  /** A row that was not in a log yet gets its id and its revision from this release. */
+  private static Map<String, String> removeIdentity(Map<String, String> row) {
+    Map<String, String> fields = new TreeMap<>(row);
+    fields.keySet().removeAll(Set.of("_id", "_revision"));
+    return fields;
+  }
+
   private void assertStoredAnswers(JsonNode expected) throws IOException {
-    assertThat(cluster.getDocument("/v1/graph")).isEqualTo(expected.path("graph"));
+    JsonNode graph = cluster.getDocument("/v1/graph");
+    assertThat(graph.path("revision").asLong())
+        .as("the revision of the upgrade")
+        .isEqualTo(expected.path("graph").path("revision").asLong() + 1);
+    assertThat(((ObjectNode) graph).set("revision", expected.path("graph").path("revision")))
+        .isEqualTo(expected.path("graph"));
     assertThat(cluster.getDocument("/v1/dead-letters?node=stored.checked").path("records"))
         .isEqualTo(expected.path("deadLetters"));
     try (ApiClient api = cluster.openApi()) {
@@ -147,24 +233,30 @@ final class StoredFormatTest {
   }
 
   private void redirectBacklogs(RecordingSink sink, List<String> inputs) {
-    Change change = new Change(cluster);
+    Change change =
+        new Change(cluster).setOption("redirectBacklog", false).setOption("keepWindows", true);
     inputs.forEach(input -> StoredCluster.putEmitter(change, input, sink.getUrl(input)));
     change.commit();
     for (String input : inputs) {
-      cluster.runConfirmed("backlog redirect " + getEmitterId(input));
+      cluster.runConfirmed("backlog redirect --id-suffix= " + getEmitterId(input));
       cluster.runConfirmed("resume " + getEmitterId(input));
     }
   }
 
   private static void assertBacklog(RecordingSink sink, String path, JsonNode expectedRows) {
+    groupByKey(expectedRows.valueStream())
+        .forEach(
+            (key, rows) -> assertThat(waitForRows(sink, path, key, rows.size())).isEqualTo(rows));
+  }
+
+  private static Map<String, List<Map<String, String>>> groupByKey(Stream<JsonNode> rows) {
     Map<String, List<Map<String, String>>> rowsByKey = new TreeMap<>();
-    for (JsonNode row : expectedRows) {
+    for (JsonNode row : rows.toList()) {
       Map<String, String> fields = new TreeMap<>();
       row.forEachEntry((name, value) -> fields.put(name, value.asString("")));
       rowsByKey.computeIfAbsent(fields.get("key"), _ -> new ArrayList<>()).add(fields);
     }
-    rowsByKey.forEach(
-        (key, rows) -> assertThat(waitForRows(sink, path, key, rows.size())).isEqualTo(rows));
+    return rowsByKey;
   }
 
   private void assertStateContinues(RecordingSink sink) throws IOException {
