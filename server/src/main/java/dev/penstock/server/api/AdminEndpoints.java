@@ -1,6 +1,6 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
@@ -9,6 +9,7 @@ import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.Hashes;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.server.response.Documents;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,19 +1,23 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import com.google.common.primitives.Longs;
 import dev.penstock.control.api.AdminCommand;
-import dev.penstock.control.api.EmitterHold;
-import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.graph.Planner;
 import dev.penstock.graph.SecretBinding;
-import dev.penstock.slice.SliceItem;
+import dev.penstock.server.inspection.BacklogCounter;
+import dev.penstock.server.inspection.ClusterSample;
+import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.inspection.InputCursors;
+import dev.penstock.server.inspection.NodeStatus;
+import dev.penstock.server.repair.BacklogRepair;
+import dev.penstock.server.repair.RepairedTasks;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -33,10 +37,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class BacklogEndpoints {
   private static final int MAX_BODY_BYTES = 4 << 20;
 
-  private final RepairServices services;
+  private final ClusterServices services;
+  private final NodeCalls nodeCalls;
 
-  BacklogEndpoints(RepairServices services) {
+  BacklogEndpoints(ClusterServices services) {
     this.services = services;
+    nodeCalls = new NodeCalls(services.control());
   }
 
   List<Endpoint> getEndpoints() {
@@ -75,7 +81,7 @@ final class BacklogEndpoints {
   private void commitFences(Call call) {
     boolean isFenced;
     try {
-      isFenced = new RepairedTasks(services, services.getRepairableFlows(call)).commitFences();
+      isFenced = new RepairedTasks(services, nodeCalls.getRepairableFlows(call)).commitFences();
     } catch (HttpProblem problem) {
       // Any other status means that the repaired node has retired.
       isFenced = problem.getStatus() < 500;
@@ -88,7 +94,7 @@ final class BacklogEndpoints {
   }
 
   private void getBacklog(Call call) {
-    NodeFlows flows = services.getRepairableFlows(call);
+    NodeFlows flows = nodeCalls.getRepairableFlows(call);
     NodePlacement placement = awaitResult(services.control().getNode(flows.node().nodeId()));
     BacklogCounter backlog = new BacklogCounter(services, flows, placement);
     ObjectNode document =
@@ -167,7 +173,7 @@ final class BacklogEndpoints {
     if (parts.length < 2 || !parts[0].matches("\\d{1,18}")) {
       throw body.createProblem("end", "the 'end' of the node's backlog");
     }
-    RepairServices.requireUnchanged(
+    NodeCalls.requireUnchanged(
         new AdminCommand.RepairLimits(Long.parseLong(parts[0]), List.of()), flows);
     String text = parts[1];
     Map<Long, Long> positions = new TreeMap<>();
@@ -217,7 +223,7 @@ final class BacklogEndpoints {
     new CommandRequest(services.control(), call, call.readOptionalBody(MAX_BODY_BYTES))
         .runCommand(() ->
             new AdminCommand.PauseEmitter(
-                services.getRepairableFlows(call).node().nodeId(), paused));
+                nodeCalls.getRepairableFlows(call).node().nodeId(), paused));
   }
 
   /**
@@ -225,7 +231,7 @@ final class BacklogEndpoints {
    */
   private static AdminCommand.RepairLimits checkPreconditions(
       Call call, RequestObject body, NodeFlows flows) {
-    AdminCommand.RepairLimits limits = RepairServices.checkLimits(call, body, flows);
+    AdminCommand.RepairLimits limits = NodeCalls.checkLimits(call, body, flows);
     if (body.has("destinations")) {
       List<String> expected = body.getStrings("destinations", "a list of destinations");
       for (NodeFlows.Segment segment : flows.segments()) {
@@ -245,7 +251,7 @@ final class BacklogEndpoints {
   }
 
   private AdminCommand createRedirect(Call call, RequestObject body) {
-    NodeFlows flows = services.getEmitterFlows(call);
+    NodeFlows flows = nodeCalls.getEmitterFlows(call);
     AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     long beforeRevision = readBeforeRevision(body, flows);
     if (flows.removed() && !body.has("sink")) {
@@ -256,36 +262,12 @@ final class BacklogEndpoints {
         body.has("sink")
             ? body.getValue("sink", JsonNode::isObject, "an object")
             : JsonMapper.shared().readTree(Objects.requireNonNull(flows.node().sink()).sinkJson());
-    Planner planner = new Planner(services.compiler(), services.connectors());
-    for (NodeFlows.Segment segment : flows.segments()) {
-      String problem =
-          segment.isClosedBy(beforeRevision)
-              ? planner.findSinkProblem(segment.node(), sink.toString())
-              : null;
-      if (problem != null) {
-        throw new HttpProblem(
-            400,
-            "The sink cannot take the backlog of revision "
-                + segment.openRevision()
-                + ": "
-                + problem);
-      }
-    }
+    BacklogRepair repair =
+        new BacklogRepair(
+            services, flows, beforeRevision, body.getFlag("allowReorder"), body.findIdSuffix());
+    repair.requireCompatibleSink(sink);
     requireGrantedSecrets(call, flows, sink);
-    String destination = services.connectors().getDestination(sink);
-    if (!body.getFlag("allowReorder")) {
-      limits =
-          limits.withHold(
-              ReorderCheck.requireOrder(
-                  services, flows, destination, segment -> segment.isClosedBy(beforeRevision)));
-    }
-    return new AdminCommand.RedirectBacklog(
-        flows.node().nodeId(),
-        beforeRevision,
-        destination,
-        sink.toString(),
-        limits,
-        body.findIdSuffix());
+    return repair.prepareRedirect(limits, sink);
   }
 
   /** A token with scopes may use a secret only as its pipelines already do. */
@@ -311,46 +293,16 @@ final class BacklogEndpoints {
   }
 
   private AdminCommand createReprocess(Call call, RequestObject body) {
-    NodeFlows flows = services.getRepairableFlows(call);
+    NodeFlows flows = nodeCalls.getRepairableFlows(call);
     AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     long beforeRevision = readBeforeRevision(body, flows);
-    RepairedTasks tasks = new RepairedTasks(services, flows);
-    long firstRevision = tasks.findFirstRevision();
-    GraphNode.Sink sink = flows.node().sink();
-    if (sink != null && !flows.removed() && !body.getFlag("allowReorder")) {
-      List<Long> ingestorKeys =
-          flows.flows().stream().map(flow -> flow.getIngestor().nodeKey()).toList();
-      limits =
-          limits.withHold(
-              ReorderCheck.requireOrder(
-                  services,
-                  flows,
-                  sink.destination(),
-                  segment ->
-                      segment.isClosedBy(beforeRevision)
-                          && ingestorKeys.contains(segment.ingestorKey())));
-    }
-    Map<Long, Long> consumedNumbers = Map.of();
-    if (flows.isStatelessJunction()) {
-
-      EmitterHold hold = awaitResult(services.control().holdEmitter(flows.node().nodeId()));
-      limits = limits.withHold(hold.holdId());
-      consumedNumbers = HeldConsumers.findRecordNumbers(hold.flows(), tasks.readHeldLanes());
-    }
-
-    return new AdminCommand.ReprocessBacklog(
-        flows.node().nodeId(),
-        beforeRevision,
-        limits,
-        consumedNumbers,
-        body.getFlag("allowMixedRevisions"),
-        firstRevision,
-        body.getFlag("allowReorder"),
-        body.findIdSuffix());
+    return new BacklogRepair(
+            services, flows, beforeRevision, body.getFlag("allowReorder"), body.findIdSuffix())
+        .prepareReprocess(limits, body.getFlag("allowMixedRevisions"));
   }
 
   private AdminCommand createDiscard(Call call, RequestObject body) {
-    NodeFlows flows = services.getRepairableFlows(call);
+    NodeFlows flows = nodeCalls.getRepairableFlows(call);
     AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     String nodeId = flows.node().nodeId();
     if (!body.getFlag("all")) {
@@ -371,7 +323,7 @@ final class BacklogEndpoints {
     return new AdminCommand.DiscardBacklog(
         nodeId,
         flows.revision(),
-        body.has("end") ? parseEnd(body, flows) : readEndPositions(flows),
+        body.has("end") ? parseEnd(body, flows) : BacklogRepair.readEndPositions(services, flows),
         true,
         limits,
         readStartPositions(body, flows));
@@ -390,17 +342,6 @@ final class BacklogEndpoints {
 
     return new InputCursors(services.inspector(), flows)
         .findStartPositions(flows.getStatelessJunctionKeys());
-  }
-
-  private Map<Long, Long> readEndPositions(NodeFlows flows) {
-    Map<Long, Long> positions = new TreeMap<>();
-    for (FlowGraph flow : flows.flows()) {
-      for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
-        var bounds = new LogReader(services.inspector(), partition).readBounds();
-        positions.put(partition.logId(), bounds.getEndPosition());
-      }
-    }
-    return positions;
   }
 
   /** Returns {@code beforeRevision}, by default the current one, if it selects a segment. */

@@ -3,6 +3,8 @@ package dev.penstock.server.api;
 import dev.penstock.control.api.Token;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.Suggestions;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

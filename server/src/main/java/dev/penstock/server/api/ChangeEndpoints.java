@@ -1,6 +1,6 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
@@ -10,6 +10,9 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.GraphLimits;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
+import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +33,7 @@ final class ChangeEndpoints {
   private final ControlClient control;
   private final Inspector inspector;
 
-  ChangeEndpoints(RepairServices services) {
+  ChangeEndpoints(ClusterServices services) {
 
     inspector = services.inspector();
     control = services.control();
@@ -52,13 +55,13 @@ final class ChangeEndpoints {
     switch (change.state()) {
       case PLANNED ->
           call.sendJson(
-              Documents.renderChange(
+              ChangeDocuments.renderChange(
                   change,
                   change.plan() == null
                       ? Map.of()
                       : StateEffectDocuments.readTables(change.plan(), control, inspector)));
-      case ACTIVE, RETIRED -> call.sendJson(Documents.renderChange(change));
-      case COMMITTED -> call.sendJson(202, Documents.renderChange(change));
+      case ACTIVE, RETIRED -> call.sendJson(ChangeDocuments.renderChange(change));
+      case COMMITTED -> call.sendJson(202, ChangeDocuments.renderChange(change));
       case PREPARING ->
           throw new HttpProblem(
               503, "The change is still being prepared; repeat the request with the same id");
@@ -181,7 +184,8 @@ final class ChangeEndpoints {
 
   private void getChange(Call call) {
     call.sendJson(
-        Documents.renderChange(awaitResult(control.getChange(call.context().pathParam("id")))));
+        ChangeDocuments.renderChange(
+            awaitResult(control.getChange(call.context().pathParam("id")))));
   }
 
   private void getHistory(Call call) {
@@ -199,7 +203,7 @@ final class ChangeEndpoints {
             filter.equals(HistoryFilter.ALL)
                 ? control.getHistory(before, limit)
                 : control.searchHistory(before, limit, filter))
-        .forEach(change -> changes.add(Documents.renderChange(change)));
+        .forEach(change -> changes.add(ChangeDocuments.renderChange(change)));
     call.sendJson(document);
   }
 }

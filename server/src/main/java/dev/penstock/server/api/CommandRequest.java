@@ -1,9 +1,11 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;

@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.runtime.system.ThreadPriority;
+import dev.penstock.server.response.HttpProblem;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;

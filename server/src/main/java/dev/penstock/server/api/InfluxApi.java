@@ -2,6 +2,7 @@ package dev.penstock.server.api;
 
 import dev.penstock.ingest.IngestRequest;
 import dev.penstock.ingest.IngestResponse;
+import dev.penstock.server.response.HttpProblem;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;

@@ -1,10 +1,13 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
+import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.preview.Preview;
+import dev.penstock.server.response.HttpProblem;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -19,10 +22,10 @@ final class PreviewEndpoint {
   private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
-  private final RepairServices services;
+  private final ClusterServices services;
   private final EvaluationPool pool = new EvaluationPool("preview", THREAD_COUNT);
 
-  PreviewEndpoint(RepairServices services) {
+  PreviewEndpoint(ClusterServices services) {
     this.services = services;
   }
 

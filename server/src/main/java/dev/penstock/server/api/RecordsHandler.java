@@ -4,6 +4,7 @@ import dev.penstock.control.api.Token;
 import dev.penstock.ingest.IngestRequest;
 import dev.penstock.ingest.IngestResponse;
 import dev.penstock.ingest.Upload;
+import dev.penstock.server.response.HttpProblem;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;

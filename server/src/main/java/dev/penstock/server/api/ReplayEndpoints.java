@@ -1,41 +1,43 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodeFlows;
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
-import dev.penstock.graph.NodeKind;
+import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.inspection.DeadLetterReader;
+import dev.penstock.server.replay.LetterPages;
+import dev.penstock.server.replay.Redelivery;
+import dev.penstock.server.replay.Replay;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Replays retained records and dead letters, and purges dead letters. */
 final class ReplayEndpoints {
   private static final int MAX_BODY_BYTES = 1 << 20;
-  private static final int MAX_DECODED_BYTES = 16 << 20;
+
   private static final int MAX_TEXT_LENGTH = 64;
   private static final int THREAD_COUNT = 4;
   private static final long DEFAULT_RECORDS_PER_SECOND = 50_000;
 
-  private final RepairServices services;
+  private final ClusterServices services;
+  private final NodeCalls nodeCalls;
   private final DeadLetterReader letters;
   private final EvaluationPool pool = new EvaluationPool("replay", THREAD_COUNT);
 
-  ReplayEndpoints(RepairServices services) {
+  ReplayEndpoints(ClusterServices services) {
     this.services = services;
+    nodeCalls = new NodeCalls(services.control());
     letters = new DeadLetterReader(services.control(), services.inspector());
   }
 
@@ -49,7 +51,7 @@ final class ReplayEndpoints {
   private void replayRecords(Call call) throws IOException {
     call.allowParameters("dryRun");
     boolean dryRun = call.getFlag("dryRun");
-    NodeFlows flows = services.getEmitterFlows(call);
+    NodeFlows flows = nodeCalls.getEmitterFlows(call);
     RequestObject body =
         call.readBody(
             MAX_BODY_BYTES,
@@ -63,8 +65,8 @@ final class ReplayEndpoints {
             "idSuffix",
             "next");
     Replay.Request request = readRequest(body, flows.revision());
-    RepairServices.checkLimits(call, body, flows);
-    requireRunning(flows);
+    NodeCalls.checkLimits(call, body, flows);
+    Redelivery.requireRunning(flows);
     flows.flows().forEach(flow -> Redelivery.requireStateless(flow.nodes()));
     Redelivery.requireUnpaused(
         services.control(), flows.flows().stream().flatMap(flow -> flow.nodes().stream()));
@@ -88,7 +90,7 @@ final class ReplayEndpoints {
                 replay.restoreRanges(next);
               }
               if (!dryRun) {
-                services.auditAction(call, body, action);
+                nodeCalls.auditAction(call, body, action);
                 replay.runStep();
               }
               return replay.renderProgress();
@@ -128,7 +130,7 @@ final class ReplayEndpoints {
   }
 
   private void replayLetters(Call call) throws IOException {
-    String nodeId = RepairServices.getNodeId(call);
+    String nodeId = NodeCalls.getNodeId(call);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "after", "idSuffix");
     long offset = readOffset(body, "after", 0);
     call.sendJson(
@@ -136,94 +138,39 @@ final class ReplayEndpoints {
             pool.submit(() -> {
               Inspector.DeadLetterPage page = letters.readPage(nodeId, offset);
               if (page.records().isEmpty() && offset == 0) {
-                requireRunning(services.getNodeFlows(call));
+                Redelivery.requireRunning(nodeCalls.getNodeFlows(call));
               }
               Redelivery redelivery = new Redelivery(services);
               AtomicBoolean isAudited = new AtomicBoolean();
               Runnable delivery =
                   () -> {
                     if (!isAudited.getAndSet(true)) {
-                      services.auditAction(call, body, "replay the dead letters of " + nodeId);
+                      nodeCalls.auditAction(call, body, "replay the dead letters of " + nodeId);
                     }
                     redelivery.deliverOutputs();
                   };
-              evaluateLetters(
-                  call, nodeId, page.records(), body.findIdSuffix(), redelivery, delivery);
+              LetterPages.evaluateLetters(
+                  services,
+                  id -> call.requireScope(NodeIds.getPipeline(id)),
+                  nodeId,
+                  page.records(),
+                  body.findIdSuffix(),
+                  redelivery,
+                  delivery);
               delivery.run();
               return redelivery.renderCounts().put("next", Long.toString(page.nextOffset()));
             })));
   }
 
-  /** Runs each letter through the node that wrote it, which may have another id by now. */
-  private void evaluateLetters(
-      Call call,
-      String nodeId,
-      List<RecordFailure> failures,
-      @Nullable String idSuffix,
-      Redelivery redelivery,
-      Runnable onFull) {
-    NodeSuccessors successors =
-        new NodeSuccessors(
-            services.control(),
-            failures.stream().mapToLong(RecordFailure::revision).min().orElse(0));
-    Consumer<String> scopeCheck = id -> call.requireScope(NodeIds.getPipeline(id));
-    failures.stream()
-        .collect(
-            Collectors.groupingBy(
-                failure ->
-                    successors.findCurrentId(failure.writerKey(), nodeId, failure.revision()),
-                LinkedHashMap::new,
-                Collectors.toList()))
-        .forEach((currentId, group) -> {
-          scopeCheck.accept(currentId);
-          NodeFlows flows = awaitResult(services.control().getNodeFlows(currentId));
-          requireRunning(flows);
-          LetterReplay replay =
-              new LetterReplay(services, flows, successors, scopeCheck, idSuffix, redelivery);
-          List<List<RecordFailure>> parts =
-              flows.node().kind() == NodeKind.INGESTOR
-                  ? splitLetters(group, flows.node().outputSchema().size())
-                  : List.of(group);
-          for (List<RecordFailure> part : parts) {
-            replay.evaluateLetters(part);
-            if (parts.size() > 1 && redelivery.isFull()) {
-              onFull.run();
-            }
-          }
-        });
-  }
-
-  /**
-   * A source's letter holds a message, in which every two characters may become a row of all
-   * fields.
-   */
-  static List<List<RecordFailure>> splitLetters(List<RecordFailure> failures, int fieldCount) {
-    List<List<RecordFailure>> parts = new ArrayList<>();
-    long partBytes = 0;
-    for (RecordFailure failure : failures) {
-      long decodedBytes =
-          LetterReplay.describesMessage(failure.dataJson())
-              ? failure.dataJson().length() / 2L * fieldCount * Long.BYTES
-              : 0;
-      partBytes += decodedBytes;
-      if (parts.isEmpty() || partBytes > MAX_DECODED_BYTES) {
-        parts.add(new ArrayList<>());
-        partBytes = decodedBytes;
-      }
-      parts.getLast().add(failure);
-    }
-    return parts;
-  }
-
   /** Needs no node, because dead letters outlive it. */
   private void purgeLetters(Call call) throws IOException {
-    String nodeId = RepairServices.getNodeId(call);
+    String nodeId = NodeCalls.getNodeId(call);
     String server = letters.locateLetters(nodeId);
     RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "before");
     if (body.has("before")) {
       // The range is fixed, so a repetition deletes nothing more.
       long endOffset = readOffset(body, "before", 0);
-      services.auditAction(
+      nodeCalls.auditAction(
           call, body, "purge the dead letters of " + nodeId + " before " + endOffset);
       awaitResult(services.inspector().purgeDeadLetters(server, nodeId, endOffset));
     } else {
@@ -244,7 +191,7 @@ final class ReplayEndpoints {
     if (request.isCommitted()) {
       return;
     }
-    services.auditAction(call, body, "purge the dead letters of " + nodeId);
+    nodeCalls.auditAction(call, body, "purge the dead letters of " + nodeId);
     awaitResult(
         services
             .inspector()
@@ -265,15 +212,5 @@ final class ReplayEndpoints {
                     "the 'next' of a page of dead letters")
                 .stringValue())
         : defaultOffset;
-  }
-
-  private static void requireRunning(NodeFlows flows) {
-    if (flows.removed() || flows.paused()) {
-      throw new HttpProblem(
-          409,
-          "Cannot replay: "
-              + flows.node().nodeId()
-              + (flows.removed() ? " is removed" : " is paused; resume it first"));
-    }
   }
 }

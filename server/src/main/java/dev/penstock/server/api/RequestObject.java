@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.IdSuffixes;
 import dev.penstock.graph.Suggestions;
+import dev.penstock.server.response.HttpProblem;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

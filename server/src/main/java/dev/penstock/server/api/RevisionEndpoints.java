@@ -1,6 +1,6 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
@@ -14,6 +14,8 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.Operations;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,7 +63,8 @@ final class RevisionEndpoints {
             "/v1/revisions/{revision}",
             Permission.READ,
             call ->
-                call.sendJson(Documents.renderChange(getChange(call.getPathNumber("revision"))))),
+                call.sendJson(
+                    ChangeDocuments.renderChange(getChange(call.getPathNumber("revision"))))),
         Endpoint.get("/v1/revisions/{revision}/rollback", Permission.READ, this::draftRollback),
         Endpoint.get("/v1/revisions/{revision}/revert", Permission.READ, this::draftRevert));
   }

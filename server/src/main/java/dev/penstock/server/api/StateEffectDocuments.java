@@ -7,6 +7,8 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StateStore.TableUsage;
+import dev.penstock.server.inspection.ClusterSample;
+import dev.penstock.server.response.Documents;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

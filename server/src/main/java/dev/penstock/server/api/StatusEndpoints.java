@@ -1,6 +1,6 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlClient;
@@ -9,6 +9,14 @@ import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.server.inspection.ClusterSample;
+import dev.penstock.server.inspection.DeadLetterReader;
+import dev.penstock.server.inspection.NodeHealth;
+import dev.penstock.server.inspection.NodeStatus;
+import dev.penstock.server.inspection.NodeStatuses;
+import dev.penstock.server.inspection.UsageReport;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

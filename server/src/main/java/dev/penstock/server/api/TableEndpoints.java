@@ -2,6 +2,7 @@ package dev.penstock.server.api;
 
 import dev.penstock.graph.GraphJson;
 import dev.penstock.operator.TableHashes;
+import dev.penstock.server.response.HttpProblem;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.util.List;

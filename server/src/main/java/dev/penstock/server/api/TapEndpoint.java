@@ -1,6 +1,6 @@
 package dev.penstock.server.api;
 
-import static dev.penstock.server.api.Futures.awaitResult;
+import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
@@ -11,6 +11,11 @@ import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
+import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.inspection.KeySelector;
+import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.HttpProblem;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -43,19 +48,21 @@ final class TapEndpoint {
   private static final int MAX_KEY_LOG_COUNT = 64;
   private static final int MAX_INPUT_RECORD_COUNT = 4000;
 
-  private final RepairServices services;
+  private final ClusterServices services;
+  private final NodeCalls nodeCalls;
   private final EvaluationPool pool =
       new EvaluationPool("tap", THREAD_COUNT, Duration.ofSeconds(10));
 
-  TapEndpoint(RepairServices services) {
+  TapEndpoint(ClusterServices services) {
     this.services = services;
+    nodeCalls = new NodeCalls(services.control());
   }
 
   void getSample(Call call) {
     call.allowParameters("after", "limit", "key");
     int limit = call.getLimit(DEFAULT_LIMIT, MAX_LIMIT);
     long afterMicros = Objects.requireNonNullElse(call.findNumber("after"), 0L);
-    NodeFlows flows = services.getNodeFlows(call);
+    NodeFlows flows = nodeCalls.getNodeFlows(call);
     if (flows.removed()) {
       throw new HttpProblem(409, "Cannot tap " + flows.node().nodeId() + ": it is removed");
     }

@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.server.response.Documents;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,0 +1,75 @@
+package dev.penstock.server.inspection;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.server.response.HttpProblem;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Counts the records of deleted or disconnected ingestors that wait in the logs of other nodes.
+ * Their partitions may no longer exist, so only those logs' entries show their revisions. Blocks;
+ * confined to one thread.
+ */
+final class FormerInputCounter {
+  /** The revision of each record number, so that a record in several logs counts once. */
+  private final Map<Long, RangeMap<Long, Long>> revisionsByPartition = new HashMap<>();
+
+  private boolean isComplete;
+
+  FormerInputCounter(Inspector inspector, List<InputCursors.Cursor> cursors) {
+    isComplete = cursors.stream().allMatch(cursor -> cursor.backlog().range() != null);
+    cursors.stream()
+        .filter(cursor -> cursor.backlog().range() != null)
+        .collect(Collectors.groupingBy(InputCursors.Cursor::log))
+        .forEach((log, logCursors) -> {
+          try {
+            isComplete &=
+                InputCursors.scanEntries(
+                    new LogReader(inspector, log),
+                    logCursors,
+                    entry -> addEntry(logCursors, entry));
+          } catch (HttpProblem _) {
+            isComplete = false;
+          }
+        });
+  }
+
+  /** Returns false if the counts are only lower bounds. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Counts a partition's waiting records in {@code segment}, from {@code firstNumber} on. */
+  long countRecords(NodeFlows.Segment segment, long partitionId, long firstNumber) {
+    return getRevisions(partitionId)
+        .subRangeMap(Range.atLeast(firstNumber))
+        .asMapOfRanges()
+        .entrySet()
+        .stream()
+        .filter(entry -> segment.containsRevision(entry.getValue()))
+        .mapToLong(entry -> entry.getKey().upperEndpoint() - entry.getKey().lowerEndpoint())
+        .sum();
+  }
+
+  private void addEntry(List<InputCursors.Cursor> cursors, LogReader.Entry entry) {
+    long endNumber = entry.header().mark().nextRecordNumber();
+    for (InputCursors.Cursor cursor : cursors) {
+      long firstNumber =
+          Math.max(cursor.backlog().nextRecordNumber(), entry.getOrigin().firstRecordNumber());
+      if (cursor.containsEntry(entry) && firstNumber < endNumber) {
+        getRevisions(cursor.getKey().partitionId())
+            .put(Range.closedOpen(firstNumber, endNumber), entry.getOrigin().revision());
+      }
+    }
+  }
+
+  private RangeMap<Long, Long> getRevisions(long partitionId) {
+    return revisionsByPartition.computeIfAbsent(partitionId, _ -> TreeRangeMap.create());
+  }
+}

@@ -1,0 +1,248 @@
+package dev.penstock.server.inspection;
+
+import static dev.penstock.server.response.Futures.awaitResult;
+
+import dev.penstock.core.data.Origin;
+import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.EntryBody;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.feed.EntrySlices;
+import dev.penstock.operator.Junction;
+import dev.penstock.slice.SliceItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records that one log still holds, from its primary. Blocks; confined to one thread. */
+public final class LogReader {
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int PROBE_BYTES = 16 << 10;
+  private static final int MAX_TAIL_BYTES = 4 << 20;
+  private static final int FIRST_TAIL_ENTRY_COUNT = 2;
+
+  /** An entry with records or a barrier. */
+  public record Entry(StreamHeader header, byte[] payload) {
+    public Origin getOrigin() {
+      return header.origin();
+    }
+
+    public long getOffset() {
+      return header.mark().nextOffset() - 1;
+    }
+
+    /** Returns the number of the ingestor's records that precede the entry in its stream. */
+    public long getPrecedingRecordCount() {
+      return header.mark().getRecordCount() - getRecordCount();
+    }
+
+    /** Returns the number of the ingestor's records from which the entry derives. */
+    public long getRecordCount() {
+      return header.mark().nextRecordNumber() - header.origin().firstRecordNumber();
+    }
+  }
+
+  private final Inspector inspector;
+  private final SliceItem.Location log;
+  private final EntryBody.Decoder decoder = new EntryBody.Decoder();
+  private final Map<String, CompletableFuture<Inspector.EntryPage>> boundsByReplica =
+      new TreeMap<>();
+
+  public LogReader(Inspector inspector, SliceItem.Location log) {
+    this(inspector, log, List.of());
+  }
+
+  /** Also reads the entries before the primary's first one that one of {@code replicas} has. */
+  public LogReader(Inspector inspector, SliceItem.Location log, List<String> replicas) {
+    replicas.forEach(
+        server -> boundsByReplica.put(server, inspector.readReplica(server, log.logId(), 0, 0)));
+    this.inspector = inspector;
+    this.log = log;
+  }
+
+  public static List<Entry> getEntries(Inspector.EntryPage page) {
+    return page.payloads().stream()
+        .map(payload -> new Entry(EntryFormat.readHeader(payload), payload))
+        .toList();
+  }
+
+  public Inspector.EntryPage readBounds() {
+    return read(0, 0);
+  }
+
+  public Inspector.EntryPage readPage(long offset) {
+    return read(offset, PAGE_BYTES);
+  }
+
+  /** Returns the entry's records, divided as for a task so that the same size limits apply. */
+  public List<Junction.Output> decodeRecords(Entry entry) {
+    Junction.Output output = decoder.decode(entry.payload(), entry.getOrigin());
+    if (output == null || entry.getOrigin().partitionId() != log.logId()) {
+      return output == null ? List.of() : List.of(output);
+    }
+    return EntrySlices.splitRecords(
+            entry.header(), output.records(), EngineLimits.DEFAULT.sliceBytes())
+        .stream()
+        .map(records -> new Junction.Output(records, null, List.of()))
+        .toList();
+  }
+
+  /** Returns the first stream entry in {@code [offset, endOffset)}, or null. */
+  public @Nullable Entry findFirstEntry(long offset, long endOffset) {
+    for (long next = offset; next < endOffset; ) {
+      Inspector.EntryPage page = read(next, PROBE_BYTES);
+      if (!page.payloads().isEmpty()) {
+        Entry first = getEntries(page).getFirst();
+        return first.getOffset() < endOffset ? first : null;
+      }
+      next = page.nextOffset() > next ? page.nextOffset() : endOffset;
+    }
+    return null;
+  }
+
+  /**
+   * Returns a partition's first entry with {@code isReached}, which holds for all later ones, or
+   * null.
+   */
+  public @Nullable Entry searchEntry(Inspector.EntryPage bounds, Predicate<Origin> isReached) {
+    return searchEntries(bounds, entry -> isReached.test(entry.getOrigin()));
+  }
+
+  /** Returns a partition's first entry that ends after {@code recordNumber}, or null. */
+  @Nullable Entry searchRecord(Inspector.EntryPage bounds, long recordNumber) {
+    return searchEntries(bounds, entry -> entry.header().mark().nextRecordNumber() > recordNumber);
+  }
+
+  private @Nullable Entry searchEntries(Inspector.EntryPage bounds, Predicate<Entry> isReached) {
+    Entry found = null;
+    for (long low = bounds.startOffset(), high = bounds.endOffset(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      Entry entry = findFirstEntry(middle, high);
+      if (entry != null && !isReached.test(entry)) {
+        low = entry.getOffset() + 1;
+      } else {
+        found = entry != null ? entry : found;
+        high = middle;
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Returns the newest records, oldest first: at most {@code maxRecordCount}, and none before an
+   * entry that fails {@code isRecent}.
+   */
+  public List<Junction.Output> readTail(int maxRecordCount, Predicate<Origin> isRecent) {
+    return readTail(maxRecordCount, isRecent, null);
+  }
+
+  /** Like the other {@code readTail}, but returns and counts only the rows of {@code key}. */
+  public List<Junction.Output> readTail(
+      int maxRecordCount, Predicate<Origin> isRecent, @Nullable KeySelector key) {
+    ArrayDeque<Junction.Output> tail = new ArrayDeque<>();
+    Inspector.EntryPage bounds = readBounds();
+    int remainingCount = maxRecordCount;
+    long sizeBytes = 0;
+    long endOffset = bounds.endOffset();
+    for (long entryCount = FIRST_TAIL_ENTRY_COUNT;
+        endOffset > bounds.startOffset();
+        entryCount *= 2) {
+      long startOffset = Math.max(bounds.startOffset(), endOffset - entryCount);
+      List<Entry> entries = readRange(startOffset, endOffset);
+      for (Entry entry : entries.reversed()) {
+        if (remainingCount == 0
+            || sizeBytes > MAX_TAIL_BYTES
+            || !isRecent.test(entry.getOrigin())) {
+          return List.copyOf(tail);
+        }
+        for (Junction.Output output : decodeRecords(entry).reversed()) {
+          if (remainingCount > 0 && sizeBytes <= MAX_TAIL_BYTES) {
+            tail.addFirst(
+                selectLastRows(
+                    key == null ? output : selectRows(output, key.selectRows(output.records())),
+                    remainingCount));
+            remainingCount -= tail.getFirst().records().getRowCount();
+            sizeBytes += output.records().batch().getSizeBytes();
+          }
+        }
+      }
+      endOffset = remainingCount == 0 ? 0 : startOffset;
+    }
+    return List.copyOf(tail);
+  }
+
+  /**
+   * Returns the entries in {@code [offset, endOffset)}, or the first {@link #MAX_TAIL_BYTES} of
+   * them.
+   */
+  private List<Entry> readRange(long offset, long endOffset) {
+    List<Entry> entries = new ArrayList<>();
+    long sizeBytes = 0;
+    for (long next = offset; next < endOffset && sizeBytes <= MAX_TAIL_BYTES; ) {
+      Inspector.EntryPage page = readPage(next);
+      for (Entry entry : getEntries(page)) {
+        if (entry.getOffset() < endOffset) {
+          entries.add(entry);
+          sizeBytes += entry.payload().length;
+        }
+      }
+      next = page.nextOffset() > next ? page.nextOffset() : endOffset;
+    }
+    return entries;
+  }
+
+  private static Junction.Output selectLastRows(Junction.Output output, int maxRowCount) {
+    int rowCount = output.records().getRowCount();
+    return rowCount <= maxRowCount
+        ? output
+        : selectRows(output, IntStream.range(rowCount - maxRowCount, rowCount).toArray());
+  }
+
+  private static Junction.Output selectRows(Junction.Output output, int[] rows) {
+    byte[] routes = output.routes() == null ? null : new byte[rows.length];
+    for (int i = 0; routes != null && i < rows.length; i++) {
+      routes[i] = Objects.requireNonNull(output.routes())[rows[i]];
+    }
+    return new Junction.Output(output.records().selectRows(rows, rows.length), routes, List.of());
+  }
+
+  private Inspector.EntryPage read(long offset, int maxBytes) {
+    Inspector.EntryPage primary =
+        awaitResult(inspector.readEntries(log.primary(), log.logId(), offset, maxBytes));
+    String replica =
+        offset < primary.startOffset() ? findOldestReplica(primary.startOffset()) : null;
+    if (replica == null) {
+      return primary;
+    }
+    Inspector.EntryPage page =
+        awaitResult(inspector.readReplica(replica, log.logId(), offset, maxBytes));
+    return new Inspector.EntryPage(
+        page.startOffset(),
+        primary.head(),
+        primary.endOffset(),
+        page.nextOffset(),
+        page.payloads(),
+        primary.deletedOffsets());
+  }
+
+  /** Returns the replica with the most entries that directly precede {@code endOffset}, or null. */
+  private @Nullable String findOldestReplica(long endOffset) {
+    TreeMap<Long, String> replicasByStart = new TreeMap<>();
+    boundsByReplica.forEach((server, request) ->
+        request
+            .handle((bounds, _) -> Optional.ofNullable(bounds))
+            .join()
+            .filter(bounds -> bounds.startOffset() < endOffset && bounds.endOffset() >= endOffset)
+            .ifPresent(bounds -> replicasByStart.put(bounds.startOffset(), server)));
+    return replicasByStart.isEmpty() ? null : replicasByStart.firstEntry().getValue();
+  }
+}
