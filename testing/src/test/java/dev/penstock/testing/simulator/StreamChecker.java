@@ -66,13 +66,13 @@ final class StreamChecker {
     Map<List<Object>, RunHistory.Output> outputsById = new HashMap<>();
     for (RunHistory.Output output : outputs) {
       RunHistory.Output first =
-          outputsById.putIfAbsent(List.of(output.destination(), output.id()), output);
+          outputsById.putIfAbsent(List.of(StreamNames.getSink(output), output.id()), output);
       if (first == null) {
         Row row = history.decodeOutput(output);
         rows.add(row);
         rowsByReceiver
             .computeIfAbsent(
-                new Receiver("sink" + output.destination(), 0, row.getMeter()),
+                new Receiver("sink" + StreamNames.getSink(output), 0, row.getMeter()),
                 _ -> new ArrayList<>())
             .add(row);
         if (row.windowIndex() == 0) {

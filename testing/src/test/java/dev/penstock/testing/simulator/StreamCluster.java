@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,12 +52,15 @@ final class StreamCluster {
 
   final StreamHistory history;
 
+  final StreamNames names = new StreamNames();
+
   /** The changes and commands so far, with their times. */
   final List<String> actionLog = new ArrayList<>();
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Map<Integer, NodePlacement> ingestors = new HashMap<>();
+  private final Set<String> junctionIds = new TreeSet<>();
   private final Map<String, Long> sequencesByProducer = new HashMap<>();
 
   /** Starts the servers, and waits until {@code graph} is active. */
@@ -63,46 +68,102 @@ final class StreamCluster {
     this.cluster = cluster;
     simulation = cluster.simulation;
     history = new StreamHistory(features);
-    ScriptedCluster script = new ScriptedCluster(cluster);
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(5));
     applyGraph(graph);
-    for (int index : graph.listIngestorIndexes()) {
-      ingestors.put(index, script.getNode(NodeSpec.getNodeId(index)));
-    }
   }
 
   /** Submits {@code graph}, and waits until it is active. */
   void applyGraph(StreamGraph graph) {
-    long revision = history.getLastRevision();
-    submitGraph(graph, false, () -> {});
-    simulation.runUntil(() -> history.getLastRevision() > revision, CONVERGENCE_TIMEOUT);
+    CompletableFuture<Void> activation = new CompletableFuture<>();
+    submitGraph(graph, false, () -> activation.complete(null));
+    simulation.runUntil(activation::isDone, CONVERGENCE_TIMEOUT);
   }
 
-  /** Submits the change that leads to {@code graph}. The previous change must be active. */
+  /**
+   * Submits the change that leads to {@code graph}. The previous change must be active, and a
+   * replaced ingestor must have no request in flight.
+   */
   void submitGraph(StreamGraph graph, boolean keepsWindows, Runnable onActive) {
-    long revision = history.getLastRevision() + 1;
-    Map<Integer, StreamNode> edits = graph.findEdits(history.graphs.getLast());
+    StreamGraph base = history.graphs.getLast();
+    Map<Integer, StreamNode> edits = graph.findEdits(base);
     List<Operation> operations = new ArrayList<>(List.of(new Operation.AllowStateReset()));
-    edits.forEach((index, node) ->
-        operations.add(
-            node == null
-                ? Operation.delete(NodeSpec.getNodeId(index))
-                : Operation.put(
-                    NodeSpec.getNodeId(index), node.toDefinitionJson(history.features))));
+    edits.forEach((index, node) -> {
+      if (node == null || node.replacesIngestor(base.nodes.get(index))) {
+        operations.add(Operation.delete(names.getNodeId(index)));
+        ingestors.remove(index);
+      }
+      if (node != null) {
+        operations.add(createPut(node, ""));
+      }
+    });
     if (keepsWindows) {
       operations.add(new Operation.KeepWindows());
     }
     if (keepsWindows || history.features.contains(StreamFeature.KEEPING_STEPS)) {
-      history.keepingRevisions.add(revision);
+      history.keepingRevisions.add(history.getLastRevision() + 1);
     }
-    String requestId =
-        logAction("revision=" + revision + (keepsWindows ? " keepWindows " : " ") + edits);
+    submitChange((keepsWindows ? "keepWindows " : "") + edits, operations, graph, onActive);
+  }
+
+  void submitRename(StreamNode node, Runnable onActive) {
+    StreamGraph graph = history.graphs.getLast();
+    String oldId = names.getNodeId(node.index());
+    names.renameNode(node.index());
+    List<Operation> operations =
+        new ArrayList<>(List.of(Operation.delete(oldId), createPut(node, oldId)));
+    graph
+        .findNodes(consumer -> consumer.readsNode(node.index()))
+        .forEach(consumer -> operations.add(createPut(consumer, "")));
+    history.renamingRevisions.add(history.getLastRevision() + 1);
+    submitChange("rename " + oldId, operations, graph, onActive);
+  }
+
+  /** Moves the sink of {@code emitter}, which no other emitter has had, with its backlog. */
+  void submitRedirect(StreamNode emitter, Runnable onActive) {
+    names.moveSink(emitter.parameter());
+    submitChange(
+        "redirect " + emitter.index(),
+        List.of(createPut(emitter, ""), new Operation.RedirectBacklog()),
+        history.graphs.getLast(),
+        onActive);
+  }
+
+  private Operation createPut(StreamNode node, String renamedFrom) {
+    String nodeId = names.getNodeId(node.index());
+    if (node.isJunction()) {
+      junctionIds.add(nodeId);
+    }
+    return new Operation.Put(
+        nodeId, node.toDefinitionJson(history.features, names), false, renamedFrom);
+  }
+
+  private void submitChange(
+      String description, List<Operation> operations, StreamGraph graph, Runnable onActive) {
+    long revision = history.getLastRevision() + 1;
+    String requestId = logAction("revision=" + revision + " " + description);
     cluster.submitUntilActive(
         new ChangeRequest(requestId, "operator", "", null, null, false, operations),
         view -> {
           RunChecker.requireEqual("P6: revision of " + requestId, revision, view.revision());
           history.graphs.add(graph);
-          onActive.run();
+          locateIngestors(onActive);
         });
+  }
+
+  private void locateIngestors(Runnable onDone) {
+    history.graphs.getLast().listIngestorIndexes().stream()
+        .filter(index -> !ingestors.containsKey(index))
+        .findFirst()
+        .ifPresentOrElse(
+            index ->
+                cluster.call(
+                    member -> member.control().getNode(names.getNodeId(index)),
+                    placement -> {
+                      ingestors.put(index, placement);
+                      locateIngestors(onDone);
+                    }),
+            onDone);
   }
 
   /** Returns a request id for {@code action}. */
@@ -180,7 +241,7 @@ final class StreamCluster {
     for (long revision : listUnretiredRevisions()) {
       violations.put("A change does not retire", "revision=" + revision);
     }
-    for (String nodeId : listJunctionIds()) {
+    for (String nodeId : junctionIds) {
       for (RecordFailure letter : cluster.readDeadLetters(nodeId)) {
         violations.putIfAbsent("P1: a punctual record is a dead letter", nodeId + " has " + letter);
       }
@@ -198,14 +259,6 @@ final class StreamCluster {
     return cluster.await(member -> member.control().getHistory(Long.MAX_VALUE, 1000)).stream()
         .filter(change -> change.state() != ChangeView.State.RETIRED)
         .map(ChangeView::revision)
-        .toList();
-  }
-
-  private List<String> listJunctionIds() {
-    return history.graphs.stream()
-        .flatMap(graph -> graph.findNodes(StreamNode::isJunction).stream())
-        .map(node -> NodeSpec.getNodeId(node.index()))
-        .distinct()
         .toList();
   }
 }

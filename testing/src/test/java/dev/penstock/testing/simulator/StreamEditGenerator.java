@@ -91,7 +91,9 @@ final class StreamEditGenerator {
   }
 
   private void applyAnyEdit(int additionPercentage) {
-    if (random.nextInt(100) < additionPercentage) {
+    if (features.contains(StreamFeature.INGESTOR_REPLACEMENT) && random.nextInt(12) == 0) {
+      putNode(StreamNode.createIngestor(pick(graph.listIngestorIndexes()), random.nextInt(1, 4)));
+    } else if (random.nextInt(100) < additionPercentage) {
       addNodes();
     } else {
       editNode();

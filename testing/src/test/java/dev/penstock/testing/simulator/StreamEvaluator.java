@@ -95,7 +95,7 @@ final class StreamEvaluator {
 
   private static Delivery toDelivery(Row row) {
     return new Delivery(
-        NodeSpec.getIndex(row.output().nodeId()), row.output().destination(), row.path());
+        NodeSpec.getIndex(row.output().nodeId()), StreamNames.getSink(row.output()), row.path());
   }
 
   private Results evaluateSource(RecordClass records, int sourceIndex, long revision) {

@@ -34,6 +34,12 @@ enum StreamFeature {
   SCHEMA_EDITS(30),
   /** Keys become idle during the load. */
   SHORT_IDLE_TIMEOUT(15),
+  /** Changes rename nodes with {@code renamedFrom}. */
+  RENAMES(25),
+  /** Changes move sinks to other addresses with {@code redirectBacklog}. */
+  REDIRECTS(25),
+  /** Changes replace ingestors while their sources are idle. */
+  INGESTOR_REPLACEMENT(25),
   /** Operators pause and resume emitters and junctions. */
   PAUSES(30),
   /** Junctions and relays have a small {@code maxBacklog}. */
@@ -63,6 +69,10 @@ enum StreamFeature {
     if (features.contains(KEPT_WINDOWS) || features.contains(KEEPING_STEPS)) {
       // keepWindows is refused if the required fields of a window's input change.
       features.remove(SCHEMA_EDITS);
+    }
+    if (features.contains(PAUSES)) {
+      // A resume would miss a renamed node.
+      features.remove(RENAMES);
     }
     return features;
   }

@@ -79,6 +79,8 @@ final class StreamHistory {
   /** The revisions whose change has {@code keepWindows}. */
   final Set<Long> keepingRevisions = new HashSet<>();
 
+  final Set<Long> renamingRevisions = new HashSet<>();
+
   /** In the send order of each meter. */
   final List<Reading> readings = new ArrayList<>();
 

@@ -141,6 +141,13 @@ record StreamNode(
     return new StreamNode(index, kind, inputs, parameter, logic, newPin);
   }
 
+  /**
+   * Returns whether this node is an ingestor that must be deleted and put again after {@code old}.
+   */
+  boolean replacesIngestor(StreamNode old) {
+    return kind == Kind.INGESTOR && old != null && old.parameter != parameter;
+  }
+
   boolean isEmitter() {
     return kind == Kind.EMITTER;
   }
@@ -204,7 +211,7 @@ record StreamNode(
     return "." + logic.version + (logic.hasCounter ? "#" : "");
   }
 
-  String toDefinitionJson(Set<StreamFeature> features) {
+  String toDefinitionJson(Set<StreamFeature> features, StreamNames names) {
     List<String> properties = new ArrayList<>();
     properties.add(
         switch (kind) {
@@ -213,7 +220,8 @@ record StreamNode(
                   .formatted(parameter, StreamCluster.SCHEMA_JSON);
           case REPLICATED_RELAY -> "`kind`: `relay`, `durability`: `replicated`";
           case JUNCTION -> "`kind`: `junction`, `steps`: " + formatSteps(features);
-          case EMITTER -> "`kind`: `emitter`, `sink`: " + NodeSpec.formatSink(parameter);
+          case EMITTER ->
+              "`kind`: `emitter`, `sink`: " + NodeSpec.formatSink(names.getAddress(parameter));
         });
     if (logic.route != Selector.ALL) {
       properties.add(
@@ -224,7 +232,7 @@ record StreamNode(
       properties.add(
           "`inputs`: "
               + inputs.stream()
-                  .map(input -> "`" + NodeSpec.getNodeId(input.index()) + formatRoute(input) + "`")
+                  .map(input -> "`" + names.getNodeId(input.index()) + formatRoute(input) + "`")
                   .toList());
       if (!isEmitter() && features.contains(StreamFeature.SMALL_BACKLOGS)) {
         properties.add("`maxBacklog`: `8KiB`");

@@ -1,6 +1,8 @@
 package dev.penstock.testing.simulator;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,7 +66,26 @@ final class StreamRules {
             .flatMap(node -> node.listDestinations().stream())
             .collect(Collectors.toSet());
     return isInScope(revision, windowIndex)
-        || changesDestinations(revision, windowIndex, formerDestinations);
+        || changesDestinations(revision, windowIndex, formerDestinations)
+        || editsBypassedPath(revision, windowIndex);
+  }
+
+  /** Returns whether a change edits the way from a window to a destination that has had another. */
+  private boolean editsBypassedPath(long revision, int windowIndex) {
+    StreamGraph graph = history.getGraph(revision);
+    Set<String> bypassed = new HashSet<>();
+    for (StreamGraph earlier : history.graphs.subList(0, (int) revision + 1)) {
+      StreamGraph bypasses = new StreamGraph(earlier.nodes.values());
+      bypasses.nodes.computeIfPresent(windowIndex, (_, window) -> window.withInputs(List.of()));
+      graph.listIngestorIndexes().stream()
+          .filter(index -> graph.isUpstream(index, graph.nodes.get(windowIndex)))
+          .forEach(index -> bypassed.addAll(bypasses.findDestinations(index)));
+    }
+    return graph.findDownstream(windowIndex).stream()
+        .filter(node -> !Collections.disjoint(node.listDestinations(), bypassed))
+        .anyMatch(node ->
+            graph.listIngestorIndexes().stream()
+                .anyMatch(index -> editsFlow(revision, index, node.index())));
   }
 
   /** Returns whether a change edits a sort step, or has a stateful step behind it in scope. */
@@ -84,9 +105,9 @@ final class StreamRules {
                             : node.isStateful() && graph.isUpstream(sortIndex, node))
                     .stream())
             .anyMatch(node ->
-                node.hasWindow()
-                    ? maySplit(revision, node.index())
-                    : isInScope(revision, node.index()));
+                history.renamingRevisions.contains(revision)
+                    || isInScope(revision, node.index())
+                    || (node.hasWindow() && maySplit(revision, node.index())));
   }
 
   /** The consumers of a split window are in scope too. */

@@ -27,6 +27,8 @@ final class StreamRun {
   private final int disorderMask;
   private final int maxSendGapMillis;
   private int runningClientCount;
+  private int pendingRequestCount;
+  private boolean areSourcesSuspended;
   private boolean isStopped;
 
   private StreamRun(long seed) {
@@ -99,6 +101,11 @@ final class StreamRun {
     scheduleClient(
         maxSendGapMillis,
         () -> {
+          if (areSourcesSuspended) {
+            scheduleRequest(sourceIndex, sourceCount);
+            return;
+          }
+          pendingRequestCount++;
           int ingestorIndex =
               features.contains(StreamFeature.SHARED_KEYS)
                   ? random.nextInt(sourceCount)
@@ -122,7 +129,10 @@ final class StreamRun {
               "source" + sourceIndex,
               ingestorIndex,
               samples,
-              () -> scheduleRequest(sourceIndex, sourceCount));
+              () -> {
+                pendingRequestCount--;
+                scheduleRequest(sourceIndex, sourceCount);
+              });
         });
   }
 
@@ -131,21 +141,63 @@ final class StreamRun {
       runningClientCount--;
       return;
     }
-    List<StreamGraph> graphs = clients.history.graphs;
     scheduleClient(
-        graphs.size() > 2 && random.nextInt(4) == 0 ? 20 : maxGapMillis,
-        () ->
-            clients.submitGraph(
-                generator.editGraph(graphs.subList(1, graphs.size())),
-                features.contains(StreamFeature.KEPT_WINDOWS) && random.nextBoolean(),
-                () -> scheduleChanges(changeCount - 1, maxGapMillis)));
+        clients.history.getLastRevision() > 1 && random.nextInt(4) == 0 ? 20 : maxGapMillis,
+        () -> submitChange(() -> scheduleChanges(changeCount - 1, maxGapMillis)));
+  }
+
+  private void submitChange(Runnable onActive) {
+    StreamNode node = pickNode();
+    List<StreamGraph> graphs = clients.history.graphs;
+    if (features.contains(StreamFeature.REDIRECTS) && hasOwnSink(node)) {
+      clients.submitRedirect(node, onActive);
+    } else if (features.contains(StreamFeature.RENAMES)
+        && !node.inputs().isEmpty()
+        && random.nextInt(3) == 0) {
+      clients.submitRename(node, onActive);
+    } else {
+      submitGraph(generator.editGraph(graphs.subList(1, graphs.size())), onActive);
+    }
+  }
+
+  /** Returns whether {@code emitter} and its sink have had only each other, without a gap. */
+  private boolean hasOwnSink(StreamNode emitter) {
+    return emitter.isEmitter()
+        && clients.history.graphs.stream()
+            .map(graph ->
+                graph.findNodes(node ->
+                    node.isEmitter()
+                        && (node.index() == emitter.index()
+                            || node.parameter() == emitter.parameter())))
+            .dropWhile(List::isEmpty)
+            .allMatch(nodes ->
+                nodes.size() == 1
+                    && nodes.getFirst().index() == emitter.index()
+                    && nodes.getFirst().parameter() == emitter.parameter());
+  }
+
+  private void submitGraph(StreamGraph graph, Runnable onActive) {
+    areSourcesSuspended =
+        graph.nodes.values().stream()
+            .anyMatch(node -> node.replacesIngestor(getGraph().nodes.get(node.index())));
+    if (areSourcesSuspended && pendingRequestCount > 0) {
+      scheduleWithin(10, () -> submitGraph(graph, onActive));
+      return;
+    }
+    clients.submitGraph(
+        graph,
+        features.contains(StreamFeature.KEPT_WINDOWS) && random.nextBoolean(),
+        () -> {
+          areSourcesSuspended = false;
+          onActive.run();
+        });
   }
 
   private void schedulePause() {
     scheduleClient(
         3000,
         () -> {
-          String nodeId = NodeSpec.getNodeId(pickNode().index());
+          String nodeId = clients.names.getNodeId(pickNode().index());
           setPaused(
               nodeId,
               true,
