@@ -79,6 +79,7 @@ interface NodeStatus {
   deadLetterCount?: number;
   error?: string;
   duplicateCount: number;
+  reorderedCount: number;
   problem?: Health;
   inputRecords: number;
   outputRecords: number;

@@ -863,6 +863,7 @@ components:
         failureCount: {type: integer}
         deadLetterCount: {type: integer}
         duplicateCount: {type: integer}
+        reorderedCount: {type: integer}
         warning: {type: string}
         problem:
           description: Only in /v1/status.

@@ -93,6 +93,8 @@ export class Inspector {
         "Dead letters":
           status.deadLetterCount === undefined ? "unknown" : formatNumber(status.deadLetterCount),
       }),
+      status.reorderedCount > 0 &&
+        createElement("p.muted", `It has released ${formatCount(status.reorderedCount, "record")} out of order.`),
       status.duplicateCount > 0 &&
         createElement("p.muted", `It has dropped ${formatCount(status.duplicateCount, "repetition")}.`),
       createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),

@@ -66,6 +66,10 @@ public final class StatusCommand extends ApiCommand {
       if (!problem.isMissingNode()) {
         terminal.printLine("! " + id + ": " + problem.asString());
       }
+      if (node.path("reorderedCount").asLong(0) > 0) {
+        terminal.printLine(
+            "  " + id + ": released " + node.path("reorderedCount") + " record(s) out of order");
+      }
       if (node.path("duplicateCount").asLong(0) > 0) {
         terminal.printLine(
             "  " + id + ": dropped " + node.path("duplicateCount") + " repetition(s)");

@@ -119,6 +119,7 @@ public interface Inspector {
    * @param inputLogIds the logs whose {@link LogUsage#backlogs} hold this task's backlog
    * @param sinkErrors the failure that an emitter is retrying, for each destination that has one
    * @param duplicateCount the messages and records that a source has dropped as repetitions
+   * @param reorderedCount the records that a sort has passed on after a newer one of their key
    * @param warning a risk or loss at an external system that does not stop the task
    * @param heldLanes the lanes that a pause or a hold has stopped
    */
@@ -134,6 +135,7 @@ public interface Inspector {
       @Nullable String error,
       Map<String, String> sinkErrors,
       long duplicateCount,
+      long reorderedCount,
       @Nullable String warning,
       List<LaneProgress> heldLanes,
       @Nullable Baseline baseline) {
@@ -160,6 +162,7 @@ public interface Inspector {
           inputLogIds,
           error,
           Map.of(),
+          0,
           0,
           null,
           List.of(),

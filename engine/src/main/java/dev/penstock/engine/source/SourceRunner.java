@@ -111,6 +111,7 @@ final class SourceRunner {
         error == null ? handover.findError(log.getLogId()) : error,
         Map.of(),
         duplicateCount + (connection == null ? 0 : connection.getDuplicateCount()),
+        0,
         connection == null ? null : connection.getWarning(),
         List.of(),
         null);

@@ -112,6 +112,7 @@ final class Task {
         error,
         output.getSinkErrors(),
         0,
+        counters.reorderedCount,
         output.getWarning(),
         lanes.values().stream()
             .filter(lane -> item.repair().paused() || lane.isPaused())

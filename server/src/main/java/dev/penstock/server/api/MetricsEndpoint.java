@@ -149,6 +149,11 @@ final class MetricsEndpoint {
         Inspector.TaskStatus::duplicateCount,
         Double::sum);
     tasks.append(
+        "penstock_node_reordered_records_total",
+        "Records that a sort has passed on after a newer one of their key.",
+        Inspector.TaskStatus::reorderedCount,
+        Double::sum);
+    tasks.append(
         "penstock_node_warning",
         "1 while a node warns of a risk or loss at an external system.",
         task -> task.warning() == null ? 0 : 1,

@@ -80,6 +80,7 @@ public final class NodeStatus {
     Set<String> warnings = new LinkedHashSet<>();
     long failureCount = 0;
     long duplicateCount = 0;
+    long reorderedCount = 0;
     for (int i = 0; i < node.instances().size(); i++) {
       NodePlacement.Instance instance = node.instances().get(i);
       ObjectNode entry = instances.addObject().put("primary", instance.primary());
@@ -96,6 +97,7 @@ public final class NodeStatus {
       if (task != null) {
         failureCount += task.failureCount();
         duplicateCount += task.duplicateCount();
+        reorderedCount += task.reorderedCount();
         if (task.warning() != null) {
           warnings.add(task.warning());
         }
@@ -106,7 +108,10 @@ public final class NodeStatus {
     }
     putBacklog(document);
     putDeadLetterCount(document);
-    document.put("failureCount", failureCount).put("duplicateCount", duplicateCount);
+    document
+        .put("failureCount", failureCount)
+        .put("duplicateCount", duplicateCount)
+        .put("reorderedCount", reorderedCount);
     if (!warnings.isEmpty()) {
       document.put("warning", String.join("; ", warnings));
     }
