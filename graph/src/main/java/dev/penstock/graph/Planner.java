@@ -27,25 +27,19 @@ public final class Planner {
   private final JunctionCompiler compiler;
   private final Connectors connectors;
   private final int featureLevel;
-  private final long revision;
   private final Map<String, Restoration> restorations;
-  private final Map<String, String> removedTables;
 
   /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE, Long.MAX_VALUE, Map.of(), Map.of());
+    this(compiler, connectors, Integer.MAX_VALUE, Map.of());
   }
 
   private Planner(
       JunctionCompiler compiler,
       Connectors connectors,
       int featureLevel,
-      long revision,
-      Map<String, Restoration> restorations,
-      Map<String, String> removedTables) {
-    this.removedTables = removedTables;
+      Map<String, Restoration> restorations) {
     this.restorations = restorations;
-    this.revision = revision;
     this.compiler = compiler;
     this.connectors = connectors;
     this.featureLevel = featureLevel;
@@ -53,27 +47,12 @@ public final class Planner {
 
   /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
   public Planner withFeatureLevel(int level) {
-    return new Planner(compiler, connectors, level, revision, restorations, removedTables);
-  }
-
-  /** Returns a planner for the change that becomes {@code newRevision}. */
-  public Planner withRevision(long newRevision) {
-    return new Planner(
-        compiler, connectors, featureLevel, newRevision, restorations, removedTables);
+    return new Planner(compiler, connectors, level, restorations);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
-    return new Planner(
-        compiler, connectors, featureLevel, revision, newRestorations, removedTables);
-  }
-
-  /**
-   * Returns a planner whose added emitters continue these results of {@link
-   * FormerFields#describeRemovals}.
-   */
-  public Planner withRemovedTables(Map<String, String> jsonByNodeId) {
-    return new Planner(compiler, connectors, featureLevel, revision, restorations, jsonByNodeId);
+    return new Planner(compiler, connectors, featureLevel, newRestorations);
   }
 
   public int getFeatureLevel() {

@@ -21,12 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -35,7 +30,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -295,7 +289,9 @@ final class KafkaReader implements SessionThread.Body {
         consumer.assign(names.keySet());
         Set<TopicPartition> reachable = new HashSet<>(names.keySet());
         reachable.removeAll(leaderless);
-        seekToOffsets(findStartOffsets(reachable), true);
+        StartOffsetFinder finder =
+            new StartOffsetFinder(settings, session, admin, submittedOffsets, names, this::addGap);
+        seekToOffsets(finder.findStartOffsets(consumer, reachable), true);
         if (hasNewPartition) {
           // The group shows that it is in use before any message is read.
           writer.commitPositions(session, Map.of());
@@ -339,99 +335,6 @@ final class KafkaReader implements SessionThread.Body {
         writer.submitMessages(session, update, true, () -> {});
         submittedOffsets.applyUpdate(update);
       }
-    }
-
-    /**
-     * A commit names no topic id, so the group may have the offset of a deleted topic. If the
-     * consumer read its epoch, it would ignore all metadata of the new topic as stale.
-     */
-    private Map<TopicPartition, OffsetAndMetadata> fetchGroupOffsets() throws Exception {
-      var spec = new ListConsumerGroupOffsetsSpec().topicPartitions(positionNames.keySet());
-      var offsets =
-          session.waitFor(
-              admin
-                  .listConsumerGroupOffsets(
-                      Map.of(settings.group(), spec),
-                      new ListConsumerGroupOffsetsOptions().requireStable(true))
-                  .partitionsToOffsetAndMetadata());
-      // A partition without an offset maps to null, and one with an error is omitted.
-      if (!offsets.keySet().containsAll(positionNames.keySet())) {
-        throw new IllegalStateException(
-            "Kafka has not returned the offset of every partition: group=" + settings.group());
-      }
-      return offsets;
-    }
-
-    private Map<TopicPartition, OffsetAndMetadata> findStartOffsets(Set<TopicPartition> partitions)
-        throws Exception {
-      Map<TopicPartition, OffsetAndMetadata> groupOffsets = fetchGroupOffsets();
-      Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
-      var ends =
-          session.waitFor(
-              admin
-                  .listOffsets(
-                      partitions.stream()
-                          .collect(
-                              Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
-                      new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-                  .all());
-      Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-      Set<String> knownTopics =
-          partitions.stream()
-              .filter(partition -> findKnownOffset(partition, groupOffsets.get(partition)) != null)
-              .map(TopicPartition::topic)
-              .collect(Collectors.toSet());
-      ends.forEach((partition, end) -> {
-        OffsetAndMetadata start = findKnownOffset(partition, groupOffsets.get(partition));
-        OffsetAndMetadata beginning =
-            new OffsetAndMetadata(Objects.requireNonNull(beginnings.get(partition)));
-        if (start == null) {
-          start =
-              settings.startsAtEnd()
-                      && !knownTopics.contains(partition.topic())
-                      && !submittedOffsets.hasTopic(partition.topic())
-                  ? new OffsetAndMetadata(end.offset(), end.leaderEpoch(), "")
-                  : beginning;
-        } else if (start.leaderEpoch().orElse(-1) > end.leaderEpoch().orElse(Integer.MAX_VALUE)) {
-          // A topic without an id was created again if Kafka has also deleted the group's offset.
-          if (KafkaPositions.hasTopicId(Objects.requireNonNull(positionNames.get(partition)))
-              || groupOffsets.get(partition) != null) {
-            throw new IllegalStateException(
-                "A broker reports a stale leader epoch: partition=%s, leaderEpoch=%d, expectedLeaderEpoch=%d"
-                    .formatted(
-                        partition,
-                        end.leaderEpoch().orElseThrow(),
-                        start.leaderEpoch().orElseThrow()));
-          }
-          addGap(partition, start.offset(), beginning.offset());
-          start = beginning;
-        }
-        offsets.put(partition, start);
-      });
-      return offsets;
-    }
-
-    /** Returns the ingestor's own offset or else the group's, or null if neither applies. */
-    private @Nullable OffsetAndMetadata findKnownOffset(
-        TopicPartition partition, @Nullable OffsetAndMetadata group) {
-      String name = Objects.requireNonNull(positionNames.get(partition));
-      OffsetAndMetadata own = submittedOffsets.findOffset(name);
-      if (group == null) {
-        return own;
-      }
-      boolean isOfThisLog =
-          KafkaPositions.isSameLog(name, group.metadata().replace(FINAL_SUFFIX, ""));
-      if (isOfThisLog && group.metadata().endsWith(FINAL_SUFFIX)) {
-        // Another ingestor may have read further while this one had no source.
-        return own == null || isAfter(group, own) ? group : own;
-      }
-      if (own == null && isOfThisLog) {
-        throw new IllegalStateException(
-            ("Another ingestor reads with group=%s, or was removed before it committed its last offsets."
-                    + " Use another group, or reset the group's offsets to read again from there: partition=%s, offset=%d")
-                .formatted(settings.group(), partition, group.offset()));
-      }
-      return own != null || group.metadata().startsWith(KafkaPositions.PREFIX) ? own : group;
     }
 
     /** Continues at the nearest offset that exists, after retention or a truncation. */

@@ -4,11 +4,18 @@ import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings;
 import java.net.InetSocketAddress;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -44,6 +51,30 @@ record PostgresSettings(
         sink.readBoolean("allowRounding"),
         resetColumns,
         AccessSettings.read(sink));
+  }
+
+  Connection connect(String password, Duration timeout) throws SQLException {
+    Properties properties = new Properties();
+    properties.put("user", access.username());
+    properties.put("password", password); // Even if empty: otherwise the driver reads ~/.pgpass.
+    properties.put("ApplicationName", "penstock");
+    properties.put("socketTimeout", Long.toString(timeout.toSeconds()));
+    properties.put("connectTimeout", Long.toString(Math.min(10, timeout.toSeconds())));
+    properties.put("tcpKeepAlive", "true");
+    properties.put("socketFactory", FailoverSocketFactory.class.getName());
+    properties.put("sslmode", access.tls() ? "verify-full" : "disable");
+    properties.put("sslfactory", TrustedSocketFactory.class.getName());
+    if (access.trustedCertificates() != null) {
+      properties.put(TrustedSocketFactory.CERTIFICATES_PROPERTY, access.trustedCertificates());
+    }
+    String host = address.getHostString();
+    String url =
+        "jdbc:postgresql://%s:%d/%s"
+            .formatted(
+                host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host,
+                address.getPort(),
+                URLEncoder.encode(database, StandardCharsets.UTF_8));
+    return Objects.requireNonNull(new Driver().connect(url, properties));
   }
 
   static String quoteIdentifier(String name) {

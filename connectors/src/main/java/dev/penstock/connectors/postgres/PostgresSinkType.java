@@ -68,8 +68,7 @@ public final class PostgresSinkType implements SinkType {
     } catch (IllegalArgumentException _) {
       return List.of(); // The registry reports unreadable secrets.
     }
-    try (Connection connection =
-        PostgresWriter.connect(settings, password, ExternalChecker.MAX_DURATION)) {
+    try (Connection connection = settings.connect(password, ExternalChecker.MAX_DURATION)) {
       TargetTable table = TargetTable.read(connection, settings.quoteTable());
       List<Problem> problems = new ArrayList<>();
       table.listMismatches(schema).forEach(text -> problems.add(new Problem("sink.table", text)));

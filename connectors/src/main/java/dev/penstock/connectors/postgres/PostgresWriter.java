@@ -12,9 +12,7 @@ import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URLEncoder;
 import java.net.UnknownHostException;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -27,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -37,7 +34,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.util.PSQLWarning;
@@ -143,7 +139,7 @@ final class PostgresWriter implements SessionSink.Writer {
     InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
     Connection connection;
     try {
-      connection = connect(settings, session.getPassword(), settings.access().timeout());
+      connection = settings.connect(session.getPassword(), settings.access().timeout());
     } catch (SQLException e) {
       recycler.recordFailure(e);
       reportServerFailure(address, e);
@@ -157,32 +153,6 @@ final class PostgresWriter implements SessionSink.Writer {
       throw e;
     }
     return new PostgresWriter(session, connection, settings, address, backends, recycler);
-  }
-
-  static Connection connect(PostgresSettings settings, String password, Duration timeout)
-      throws SQLException {
-    Properties properties = new Properties();
-    properties.put("user", settings.access().username());
-    properties.put("password", password); // Even if empty: otherwise the driver reads ~/.pgpass.
-    properties.put("ApplicationName", "penstock");
-    properties.put("socketTimeout", Long.toString(timeout.toSeconds()));
-    properties.put("connectTimeout", Long.toString(Math.min(10, timeout.toSeconds())));
-    properties.put("tcpKeepAlive", "true");
-    properties.put("socketFactory", FailoverSocketFactory.class.getName());
-    properties.put("sslmode", settings.access().tls() ? "verify-full" : "disable");
-    properties.put("sslfactory", TrustedSocketFactory.class.getName());
-    if (settings.access().trustedCertificates() != null) {
-      properties.put(
-          TrustedSocketFactory.CERTIFICATES_PROPERTY, settings.access().trustedCertificates());
-    }
-    String host = settings.address().getHostString();
-    String url =
-        "jdbc:postgresql://%s:%d/%s"
-            .formatted(
-                host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host,
-                settings.address().getPort(),
-                URLEncoder.encode(settings.database(), StandardCharsets.UTF_8));
-    return Objects.requireNonNull(new Driver().connect(url, properties));
   }
 
   @Override

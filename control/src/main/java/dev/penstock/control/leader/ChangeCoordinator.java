@@ -11,7 +11,6 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.PlannedEdit;
-import dev.penstock.graph.FormerFields;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
@@ -315,11 +314,7 @@ final class ChangeCoordinator {
     Command.CommitChange commit =
         new Command.CommitChange(
             progress.copyActivations(),
-            new ChangeRecord(
-                attempt.contentHash,
-                view,
-                FormerFields.describeRemovals(plan.baseGraph(), plan.delta(), view.revision()),
-                plan.endedIdPeriods()),
+            new ChangeRecord(attempt.contentHash, view, plan.endedIdPeriods()),
             plan.delta(),
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),

@@ -97,9 +97,7 @@ final class ChangePlanner {
             .environment
             .planner()
             .withFeatureLevel(context.state.getFeatureLevel())
-            .withRestorations(context.state.getHistory().findRestorations(request.operations()))
-            .withRemovedTables(context.state.getHistory().findRemovedTables())
-            .withRevision(base.revision() + 1);
+            .withRestorations(context.state.getHistory().findRestorations(request.operations()));
     Consumer<Outcome> onPlanned =
         outcome ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);

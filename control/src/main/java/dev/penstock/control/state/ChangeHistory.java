@@ -126,13 +126,6 @@ public final class ChangeHistory {
     return restorations;
   }
 
-  /** Returns the latest retained {@link ChangeRecord#removedTables} of each node id. */
-  public Map<String, String> findRemovedTables() {
-    Map<String, String> latest = new HashMap<>();
-    committed.values().forEach(change -> latest.putAll(change.removedTables()));
-    return latest;
-  }
-
   private Stream<PlanSummary.NodeDiff> streamDiffs(String nodeId) {
     return streamDiffs().filter(diff -> diff.node().equals(nodeId));
   }

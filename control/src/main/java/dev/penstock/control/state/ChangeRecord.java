@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.PlanSummary;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,27 +10,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentHash the hash of the operations, which detects the reuse of an id
  * @param view the change without its gate times, and never in state {@code RETIRED}
- * @param removedTables by node id, the fields that each removed emitter has written to PostgreSQL
- *     tables
  * @param endedIdPeriods null if the change was refused, or committed by release 0.3.0 or an earlier
  *     one
  */
 public record ChangeRecord(
-    String contentHash,
-    ChangeView view,
-    Map<String, String> removedTables,
-    @Nullable EndedIdPeriods endedIdPeriods) {
+    String contentHash, ChangeView view, @Nullable EndedIdPeriods endedIdPeriods) {
   /** What a list element costs beside its text. */
   private static final int ELEMENT_SIZE = 64;
 
   public ChangeRecord(String contentHash, ChangeView view) {
-    this(contentHash, view, Map.of(), null);
+    this(contentHash, view, null);
   }
 
   /** Returns about how many bytes the change occupies. Its progress does not alter the result. */
   long estimateSize() {
-    long size =
-        view.message().length() + removedTables.values().stream().mapToLong(String::length).sum();
+    long size = view.message().length();
     PlanSummary plan = view.plan();
     if (plan != null) {
       for (PlanSummary.NodeDiff diff : plan.diff()) {
@@ -61,7 +54,6 @@ public record ChangeRecord(
     return new ChangeRecord(
         contentHash,
         view.withProgress(state, activeNanos, List.of(), maxPauseNanos),
-        removedTables,
         endedIdPeriods);
   }
 }

@@ -244,6 +244,22 @@ class InfluxTest {
   }
 
   @Test
+  void storesBothPartsOfASplitWindowInOneSeriesAlthoughTheirTimesAreEqual() throws Exception {
+    createWindowPipeline("split", "2h", NO_STEP, "steps");
+    sendReadingsAtMinutes("split", IntStream.of(0));
+    createWindowPipeline("split", "2h", Map.of("filter", "kwh > 0.0"), "steps");
+    String body =
+        """
+        {"meter": "m", "time": "2026-03-02T08:00:00Z", "kwh": 2}
+        {"meter": "m", "time": "2026-03-02T18:00:00Z", "kwh": 0}
+        """;
+    assertThat(cluster.postRecords("split.in", 2, body).statusCode()).isEqualTo(200);
+
+    waitUntilCount("split", 2);
+    assertThat(influx.queryRows("split", "SHOW SERIES")).hasSize(1);
+  }
+
+  @Test
   void acceptsTheWritesOfInfluxClients() throws Exception {
     createPipeline("clients", READING, NO_STEP);
     String token = cluster.getClusterFile().token();
