@@ -188,7 +188,7 @@ final class StreamEffects {
     }
     NodeLogic.HoldingStep before = Objects.requireNonNull(old.getLogic().holdingStep());
     NodeLogic.HoldingStep after = Objects.requireNonNull(node.getLogic().holdingStep());
-    return before.isSort() || after.isSort()
+    return (before.isSort() || after.isSort())
         ? !before.equals(after)
         : !before.timeField().equals(after.timeField());
   }
