@@ -102,7 +102,7 @@ class GraphCommandsTest {
             new Response(503, "{}"),
             new Response(200, "{'state':'active','revision':4}")));
 
-    assertThat(runOnCluster("apply", "--yes", "-f", writeFile(FILE))).isZero();
+    assertThat(runOnCluster("apply", "--yes", "--force", "-f", writeFile(FILE))).isZero();
 
     Request commit = requests.get(3);
     assertThat(commit.body().path("planHash").asString()).isEqualTo("h");
@@ -126,8 +126,28 @@ class GraphCommandsTest {
   }
 
   @Test
+  void commitsNothingAfterAnIncompletePreview() throws IOException {
+    responses.addAll(
+        List.of(
+            new Response(200, GRAPH),
+            new Response(200, PLAN),
+            new Response(
+                200, "{'complete':false,'notes':['128 of 129 ingestors'],'refusals':[]}")));
+
+    assertThat(runOnCluster("apply", "--yes", "-f", writeFile(FILE))).isEqualTo(1);
+
+    assertThat(requests).hasSize(3);
+    assertThat(out.toString()).contains("128 of 129 ingestors");
+    assertThat(err.toString()).contains("--force");
+  }
+
+  @Test
   void commitsNothingWithoutConfirmation() throws IOException {
-    responses.addAll(List.of(new Response(200, GRAPH), new Response(200, PLAN)));
+    responses.addAll(
+        List.of(
+            new Response(200, GRAPH),
+            new Response(200, PLAN),
+            new Response(200, "{'complete':true}")));
     InputStream original = System.in;
     System.setIn(new ByteArrayInputStream(new byte[0]));
     try {
@@ -139,7 +159,7 @@ class GraphCommandsTest {
     assertThat(requests)
         .map(Request::uri)
         .containsExactly(
-            "/v1/graph?pipeline=p", "/v1/changes?dryRun=true", "/v1/previews?timeoutMillis=3000");
+            "/v1/graph?pipeline=p", "/v1/changes?dryRun=true", "/v1/previews?timeoutMillis=10000");
     assertThat(err.toString()).contains("--yes");
   }
 

@@ -122,6 +122,12 @@ public final class LogReader {
     return searchEntries(bounds, entry -> entry.header().mark().nextRecordNumber() > recordNumber);
   }
 
+  /** Returns a partition's first entry from {@code start} on that has records, or null. */
+  public @Nullable Entry searchRecordsFrom(Inspector.EntryPage bounds, Entry start) {
+    return searchEntries(
+        bounds, entry -> entry.header().mark().getRecordCount() > start.getPrecedingRecordCount());
+  }
+
   private @Nullable Entry searchEntries(Inspector.EntryPage bounds, Predicate<Entry> isReached) {
     Entry found = null;
     for (long low = bounds.startOffset(), high = bounds.endOffset(); low < high; ) {

@@ -145,7 +145,10 @@ public final class Replay {
       FlowGraph flow, LogReader reader, Inspector.EntryPage bounds, long firstRevision) {
     long ingestorKey = flow.getIngestor().nodeKey();
     for (long revision : getIds(flow).listUnknownRevisions(ingestorKey, firstRevision)) {
-      LogReader.Entry entry = reader.searchEntry(bounds, origin -> origin.revision() >= revision);
+      LogReader.Entry start =
+          reader.searchEntry(
+              bounds, origin -> origin.revision() >= revision && request.hasStarted(origin));
+      LogReader.Entry entry = start == null ? null : reader.searchRecordsFrom(bounds, start);
       if (entry != null && !request.hasEnded(entry.getOrigin())) {
         var _ = getIds(flow).restoreSuffixes(ingestorKey, entry.getOrigin().revision());
       }
@@ -260,6 +263,7 @@ public final class Replay {
     long nextNumber = range.firstNumber();
     for (LogReader.Entry entry : LogReader.getEntries(page)) {
       if (entry.getOffset() < range.endOffset()
+          && entry.getRecordCount() > 0
           && request.hasStarted(entry.getOrigin())
           && !request.hasEnded(entry.getOrigin())) {
         nextNumber = replayEntry(flow, entry, reader.decodeRecords(entry), nextNumber);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
-import dev.penstock.graph.PlanSummary;
+import dev.penstock.control.api.ControlException;
 import dev.penstock.ingest.ClusterDirectory.Authorization;
 import dev.penstock.server.ControlDirectory;
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -144,17 +145,17 @@ class AuthorizationTest {
   }
 
   @Test
-  void refusesAStateResetThatReachesAnotherPipeline() throws Exception {
-    PlanSummary plan =
-        new PlanSummary(
-            "h",
-            List.of(
-                new PlanSummary.NodeDiff("south.sum", PlanSummary.Action.EDIT, "{}", "{}", true)),
-            List.of(),
-            List.of());
+  void passesTheScopesToTheLeaderAndReturnsItsRefusal() throws Exception {
+    List<String> scopes = new CopyOnWriteArrayList<>();
     api.answerWith(
         "submitChange",
-        _ -> ChangeEndpointsTest.createChange(ChangeView.State.PLANNED, plan, null));
+        arguments -> {
+          scopes.addAll(((ChangeRequest) arguments[0]).scopes());
+          return ChangeEndpointsTest.createChange(
+              ChangeView.State.REFUSED,
+              null,
+              new ChangeView.Refusal(ControlException.Code.FORBIDDEN, "south.sum", List.of()));
+        });
 
     assertThat(
             api.send(
@@ -164,6 +165,7 @@ class AuthorizationTest {
                     CHANGE.replace("'id'", "'resetState':true,'id'"))
                 .status())
         .isEqualTo(403);
+    assertThat(scopes).containsExactly("north");
   }
 
   @Test

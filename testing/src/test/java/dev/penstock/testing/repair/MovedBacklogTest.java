@@ -8,6 +8,7 @@ import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,26 +104,37 @@ final class MovedBacklogTest {
   }
 
   @Test
-  void refusesToDivideASortBetweenEmittersOfOneSinkWithoutAPreview() throws IOException {
+  void keepsTheOrderOfASortThatTwoEmittersOfOneSinkDivide() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "split");
-    String steps = "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 1s}}";
-    Path file = Path.of(pipeline.writeGraph(steps, "split"));
-    String graph = Files.readString(file);
-    String second = graph.substring(graph.indexOf("      out:")).replace("out:", "second:");
-    String filter =
-        "      even: {kind: junction, inputs: [step], steps: [{filter: value % 2 == 0}]}\n";
-    String[] command = {"apply", "--yes", "--preview-timeout=0", "-f", file.toString()};
-    Files.writeString(file, graph + second);
-    pipeline.runJson(command);
+    String graph =
+        """
+        pipelines:
+          split:
+            nodes:
+              source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+              step:
+                kind: junction
+                inputs: [source]
+                steps: [{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 1s, idleTimeout: 1s}}]
+                routes: [{name: even, when: value %% 2 == 0}]
+              even: {kind: emitter, inputs: ["step:even"], sink: {type: http, url: "%1$s"}}
+              odd: {kind: emitter, inputs: ["step:default"], sink: {type: http, url: "%1$s"}}
+        """
+            .formatted(sink.getUrl("split"));
+    pipeline.runJson(
+        "apply",
+        "--yes",
+        "-f",
+        Files.writeString(directory.resolve("split.yaml"), graph).toString());
 
-    Files.writeString(file, graph + filter + second.replace("[step]", "[even]"));
-    assertThat(pipeline.runCommand(command).err()).contains("without a common order", "--force");
-    pipeline.runJson("apply", "--yes", "--force", "-f", file.toString());
+    pipeline.sendValues(1, 70);
 
-    Files.writeString(file, Files.readString(file).replace("== 0", "== 1"));
-    assertThat(pipeline.runJson(command).path("diff"))
-        .as("an edit of an accepted graph")
-        .hasSize(1);
+    waitUntil(() -> assertThat(sink.getValues("split", "value")).hasSize(70));
+    assertThat(
+            sink.getValues("split", "value").stream()
+                .collect(Collectors.groupingBy(value -> value % 7))
+                .values())
+        .allSatisfy(values -> assertThat(values).isSorted());
   }
 
   @Test

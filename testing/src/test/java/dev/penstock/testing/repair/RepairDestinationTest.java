@@ -204,6 +204,34 @@ final class RepairDestinationTest {
   }
 
   @Test
+  void asksForASuffixOnceAnEmitterReadsTheRouteOfAnother() throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(
+        "{'op':'put','node':'%s.split','definition':{'kind':'junction','inputs':['source'],'routes':[{'name':'low','when':'value < 5'}]}}"
+            .formatted(name),
+        formatEmitter("low", "split:low", name),
+        formatEmitter("out", "split:default", name));
+    String id = sendRecord(1);
+    applyOperations(formatEmitter("out", "step", name));
+
+    replayWithSuffix("out", "/scaled");
+
+    assertThat(listOutputs()).containsExactly(id + "=1", id + "/scaled=10");
+  }
+
+  @Test
+  void replaysWithTheSuffixThatANewEmitterDeclares() throws IOException {
+    pipeline.applyGraph(SCALE, name);
+    String id = sendRecord(1);
+    applyOperations(
+        formatEmitter("raw", "source", name).replace("'kind'", "'idSuffix':'/raw','kind'"));
+
+    replayEmitter("raw");
+
+    assertThat(listOutputs()).containsExactly(id + "=10", id + "/raw=1");
+  }
+
+  @Test
   void replaysWithASuffixWhereAnotherEmitterHasReplayed() throws IOException {
     pipeline.applyGraph(SCALE, "trial");
     String id = sendRecord(0);

@@ -264,7 +264,7 @@ class RepairTest {
     pipeline.applyGraph(PASS, "reprocessed");
     List<String> ids = pipeline.sendValues(0, 3);
     pipeline.applyGraph("{set: {value: 60 / value}}", "reprocessed");
-    pipeline.runJson("backlog", "reprocess", "reprocess.out", "--yes");
+    pipeline.runJson("backlog", "reprocess", "reprocess.out", "--yes", "--allow-reorder");
     pipeline.runJson("pause", "reprocess.out", "--yes");
     waitForPause("reprocess.out");
     sink.setStatus("reprocessed", 200);
