@@ -89,8 +89,7 @@ public final class DataPlane implements SliceConsumer {
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
     tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits, storeWorker);
-    sources =
-        new LocalSources(loop, network, partitions, connectors, reports, links::getFeatureLevel);
+    sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);
     logService = logServiceFactory.apply(logs);

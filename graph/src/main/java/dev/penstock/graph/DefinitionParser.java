@@ -4,6 +4,8 @@ import dev.penstock.core.Durations;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.IngestorOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -69,7 +71,14 @@ final class DefinitionParser {
     return switch (kind) {
       case INGESTOR ->
           List.of(
-              "key", "schema", "partitions", "maxBacklog", "producerExpiry", "source", "format");
+              "key",
+              "schema",
+              "partitions",
+              "maxBacklog",
+              "producerExpiry",
+              "options",
+              "source",
+              "format");
       case RELAY -> List.of("inputs", "durability", "maxBacklog");
       case JUNCTION -> List.of("inputs", "steps", "routes", "resetState", "maxBacklog");
       case EMITTER -> List.of("inputs", "idSuffix", "sink", "format", "tags", "onReject");
@@ -134,6 +143,9 @@ final class DefinitionParser {
         "replicated".equals(readChoice("durability", List.of("derived", "replicated")));
     int partitionCount = readPartitionCount();
     checkProducerExpiry();
+    if (schema != null && json.has("options")) {
+      checkOptions(schema);
+    }
     JsonNode resetState = json.path("resetState");
     if (!resetState.isMissingNode() && !resetState.isBoolean()) {
       addProblem("resetState", "Expected true or false, but found " + resetState);
@@ -318,6 +330,14 @@ final class DefinitionParser {
         "maxBacklog",
         "Expected a size of at least 1KiB, such as 512MiB or 2GB, but found " + value);
     return DEFAULT_MAX_BACKLOG_BYTES;
+  }
+
+  private void checkOptions(Schema schema) {
+    try {
+      IngestorOptions.checkOptions(json.path("options"), schema);
+    } catch (FormatException e) {
+      addProblem("options", String.valueOf(e.getMessage()));
+    }
   }
 
   private void checkProducerExpiry() {

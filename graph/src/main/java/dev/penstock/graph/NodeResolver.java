@@ -90,6 +90,9 @@ final class NodeResolver {
     }
     int problemCount = problems.size();
     Output output = resolveOutput(definition, inputSchema, old);
+    if (problems.size() == problemCount && isConnectorEdited(definition, definitionJson, old)) {
+      addProblems(definition, connectors.validateEdit(definition.json(), inputSchema));
+    }
     if (output == null
         || (definition.kind() == NodeKind.EMITTER && problems.size() > problemCount)) {
       return null;
@@ -176,6 +179,17 @@ final class NodeResolver {
     return featureLevel >= Planner.VERSIONED_LOGIC_LEVEL
         ? (isJunction ? junctionVersion : EmitterVersion.CURRENT)
         : ExpressionVersion.INITIAL;
+  }
+
+  /** Returns whether a node with a connector gets a definition that it has never had. */
+  private boolean isConnectorEdited(
+      NodeDefinition definition, String definitionJson, @Nullable GraphNode old) {
+    return (definition.json().has("source") || definition.json().has("sink"))
+        && !restorations.containsKey(definition.nodeId())
+        && (old == null
+            || !GraphJson.MAPPER
+                .readTree(old.definitionJson())
+                .equals(GraphJson.MAPPER.readTree(definitionJson)));
   }
 
   private static boolean hasSameLogic(

@@ -85,6 +85,17 @@ class EmitterDeclarationsTest {
     assertThat(graph.getNode("p.out").sink().sinkJson()).doesNotContain("formerFields");
   }
 
+  @Test
+  void requiresAConnectorsDeclarationsOnlyOfAnEditOfItsNode() {
+    String definition = "{'kind':'emitter','inputs':['in'],'sink':{'url':'a','undeclared':%d}}";
+    graph.setRestoration("p.out", new Restoration(0, true));
+    graph.commit(put("p.out", definition.formatted(1)));
+    graph.setRestoration("p.other", new Restoration(0, true));
+
+    graph.commit(putIngestor(",'site':'string'"), put("p.out", definition.formatted(1)));
+    assertRefused("sink.limit", put("p.out", definition.formatted(2)));
+  }
+
   private void assertRefused(String expectedError, Operation... operations) {
     assertThat(graph.findProblems(operations))
         .singleElement()

@@ -36,6 +36,13 @@ final class TestGraph {
     }
 
     @Override
+    public List<Problem> validateEdit(JsonNode definition, Schema schema) {
+      return definition.path("sink").has("undeclared")
+          ? List.of(new Problem("sink.limit", "Missing"))
+          : List.of();
+    }
+
+    @Override
     public String getDestination(JsonNode sink) {
       return sink.path("url").asString();
     }

@@ -8,7 +8,6 @@ import dev.penstock.ingest.ClusterDirectory;
 import dev.penstock.ingest.IngestorRoute;
 import dev.penstock.server.api.TokenSynchronizer;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -49,7 +48,7 @@ public final class ControlDirectory implements ClusterDirectory {
                                 location.replicas().stream()
                                     .map(ControlDirectory::convertServer)
                                     .toList(),
-                                Map.of()),
+                                location.options()),
                             control.getLeader() != null));
                   } else if (cause instanceof ControlException known
                       && known.getCode() != ControlException.Code.UNAVAILABLE) {

@@ -119,7 +119,8 @@ public final class SchemaCommand {
                   schema:
           """
               .formatted(draft.rowCount(), nodeId, options, names[0], names[1], draft.keyField())
-          + fields;
+          + fields
+          + formatIngestorOptions(draft);
     }
 
     private static String formatIngestorOptions(SchemaDraft draft) {

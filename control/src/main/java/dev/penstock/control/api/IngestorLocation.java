@@ -2,6 +2,7 @@ package dev.penstock.control.api;
 
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A hint for routing records; the partitions themselves validate.
@@ -15,4 +16,5 @@ public record IngestorLocation(
     Schema schema,
     String keyField,
     List<ServerInfo> primaries,
-    List<ServerInfo> replicas) {}
+    List<ServerInfo> replicas,
+    Map<String, String> options) {}

@@ -19,6 +19,7 @@ import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.SourceLogic;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +69,13 @@ final class Queries {
             .toList();
     return new Result.Ingestor(
         new IngestorLocation(
-            nodeId, node.nodeKey(), node.outputSchema(), node.getKeyField(), primaries, replicas));
+            nodeId,
+            node.nodeKey(),
+            node.outputSchema(),
+            node.getKeyField(),
+            primaries,
+            replicas,
+            SourceLogic.readOptions(node)));
   }
 
   static Result createNotFound(String detail) {

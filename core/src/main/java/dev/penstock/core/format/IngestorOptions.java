@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import dev.penstock.core.data.Schema;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,19 @@ import tools.jackson.databind.json.JsonMapper;
 /** Combines the decoding options that an ingestor declares with those of one of its inputs. */
 public final class IngestorOptions {
   private IngestorOptions() {}
+
+  /** Throws {@link FormatException} unless {@code options} suit an ingestor with {@code schema}. */
+  public static void checkOptions(JsonNode options, Schema schema) {
+    if (!options.isObject()
+        || options.valueStream().anyMatch(value -> value.isObject() || value.isNull())) {
+      throw new FormatException(
+          "Expected a map of options to their values, such as {epochUnit: ms}");
+    }
+    if (options.has("precision")) {
+      throw new FormatException("The option precision belongs to a request; declare epochUnit");
+    }
+    var _ = new TargetSchema(schema, DecodeOptions.parse(readOptions(options)));
+  }
 
   /** Returns a property {@code options} as query parameters spell it. */
   public static Map<String, String> readOptions(JsonNode options) {

@@ -5,6 +5,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a log's state. Each holds absolute values, so replaying it again is harmless. */
@@ -126,7 +127,8 @@ public sealed interface StateUpdate {
   record Logic(Barrier.@Nullable IngestorLogic logic) implements StateUpdate {}
 
   /** A schema that receipts refer to by index. */
-  record ReceiptSchema(int index, Schema schema) implements StateUpdate {}
+  record ReceiptSchema(int index, Schema schema, Map<String, String> options)
+      implements StateUpdate {}
 
   /**
    * Adds one receipt to a producer's window.

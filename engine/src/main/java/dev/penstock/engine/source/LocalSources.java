@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sources of the ingestors whose partition 0 serves here. Used only on the event loop. */
@@ -37,8 +36,7 @@ public final class LocalSources {
       Network network,
       LocalPartitions partitions,
       Connectors connectors,
-      Consumer<Report> reports,
-      IntSupplier featureLevel) {
+      Consumer<Report> reports) {
     this.loop = loop;
     this.partitions = partitions;
     this.connectors = connectors;

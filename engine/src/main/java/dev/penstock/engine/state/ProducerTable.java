@@ -174,7 +174,7 @@ public final class ProducerTable {
 
   void putSchema(StateUpdate.ReceiptSchema update) {
     contexts.putIfAbsent(
-        update.index(), new ReceiptContext(update.schema(), OWN_ORIGIN, null, Map.of()));
+        update.index(), new ReceiptContext(update.schema(), OWN_ORIGIN, null, update.options()));
   }
 
   void putOrigin(StateUpdate.ReceiptOrigin update) {
@@ -250,7 +250,7 @@ public final class ProducerTable {
   }
 
   private static void captureContext(int index, ReceiptContext context, List<StateUpdate> updates) {
-    updates.add(new StateUpdate.ReceiptSchema(index, context.schema()));
+    updates.add(new StateUpdate.ReceiptSchema(index, context.schema(), context.options()));
     if (context.originId() != OWN_ORIGIN) {
       updates.add(new StateUpdate.ReceiptOrigin(index, context.originId()));
     }
