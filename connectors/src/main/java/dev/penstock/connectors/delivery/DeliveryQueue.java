@@ -45,8 +45,6 @@ public final class DeliveryQueue {
     void completeRows(int rowCount, @Nullable RecordFailure failure) {
       if (failure != null) {
         failures.add(failure);
-      } else {
-        delivery.permit().onAcknowledged(delivery.records());
       }
       remainingRowCount -= rowCount;
       if (remainingRowCount == 0 && !isAbandoned.get()) {

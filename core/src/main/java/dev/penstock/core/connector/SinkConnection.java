@@ -127,9 +127,6 @@ public interface SinkConnection {
 
     boolean isGranted();
 
-    /** Tells that the sink has acknowledged some of a delivery's {@code records}. */
-    default void onAcknowledged(Records records) {}
-
     /** Returns whether the delivery is abandoned, so that the permit is never granted again. */
     default boolean isCancelled() {
       return false;

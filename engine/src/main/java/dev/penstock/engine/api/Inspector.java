@@ -185,11 +185,8 @@ public interface Inspector {
    * @param cursor the segment that the lane has started last
    * @param readNumber it has passed no record from this number on; {@link Long#MAX_VALUE} if
    *     unknown
-   * @param overtakenNumber no record from this number on has been dropped before one that the sink
-   *     has
    */
-  record LaneProgress(
-      CursorKey cursor, @Nullable String destination, long readNumber, long overtakenNumber) {}
+  record LaneProgress(CursorKey cursor, @Nullable String destination, long readNumber) {}
 
   /**
    * One log. {@code backlogBytes} is what its slowest cursor pins, and {@code maxBacklogBytes} the

@@ -141,6 +141,13 @@ public final class OrderedSender implements LogLink.Participant {
 
   /** Sets how far the lane has passed its rows to {@link #addRecords} or has delivered them. */
   public void setProgress(LogRequest.LaneProgress progress) {
+    if (progress.awaitsPredecessors()
+        && !hasUndeliveredRows()
+        && lastOrder.compareTo(progress.nextRow()) > 0) {
+      // The held rows of an older segment have passed the one that waits.
+      lastOrder = progress.nextRow();
+      scheduleReport();
+    }
     if (!progress.equals(laneProgress)) {
       laneProgress = progress;
       scheduleReport();
@@ -284,10 +291,13 @@ public final class OrderedSender implements LogLink.Participant {
     reportedProgress =
         next == null
             ? new LogRequest.LaneProgress(
-                laneProgress.passedRevision(), RowOrder.max(laneProgress.nextRow(), lastOrder))
+                laneProgress.passedRevision(),
+                RowOrder.max(laneProgress.nextRow(), lastOrder),
+                laneProgress.awaitsPredecessors())
             : new LogRequest.LaneProgress(
                 reportedProgress.passedRevision(),
-                RowOrder.max(next.getOrder(next.admittedCount), lastOrder));
+                RowOrder.max(next.getOrder(next.admittedCount), lastOrder),
+                false);
     List<LogRequest.PendingRow> addedRows =
         undeliveredRows.tailMap(firstUnreportedRowId).values().stream()
             .map(OrderedSender::describeRow)

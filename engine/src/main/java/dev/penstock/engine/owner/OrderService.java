@@ -228,6 +228,10 @@ final class OrderService {
     Session session = findSession(member);
     LogRequest.LaneProgress progress =
         session == null ? LogRequest.LaneProgress.NONE : session.progress;
+    if (progress.awaitsPredecessors() && revision <= progress.passedRevision()) {
+      // Held rows of that revision follow the member's next row, which waits for them.
+      return RowOrder.MAX;
+    }
     return member.ranges().stream()
             .anyMatch(range ->
                 range.firstOpenRevision() <= revision

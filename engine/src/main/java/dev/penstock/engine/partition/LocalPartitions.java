@@ -2,6 +2,9 @@ package dev.penstock.engine.partition;
 
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
@@ -114,7 +117,9 @@ public final class LocalPartitions implements Partitions {
   @Override
   public Barrier.@Nullable IngestorLogic getLogic(long partitionId) {
     Partition partition = partitions.get(partitionId);
-    return partition == null ? null : partition.getLog().getWriter().getState().getLogic();
+    return partition == null
+        ? null
+        : partition.getLog().getWriter().getState().getPartition().getLogic();
   }
 
   public @Nullable Partition findPartition(long partitionId) {

@@ -13,7 +13,7 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.PartitionWriter.Queued;
-import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.state.PartitionState;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
@@ -40,7 +40,7 @@ public final class Partition {
   private final EventLoop loop;
   private final ServingLog log;
   private final LogWriter writer;
-  private final LogState state;
+  private final PartitionState state;
   private final long partitionId;
   private final FailureOutbox failures;
 
@@ -68,7 +68,7 @@ public final class Partition {
     this.loop = loop;
     this.log = log;
     writer = log.getWriter();
-    state = writer.getState();
+    state = writer.getState().getPartition();
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
     outbox = new ShareOutbox(loop, writer, links, exchange, id -> getExpiry().renewWindow(id));

@@ -39,7 +39,7 @@ final class PartitionReceipts {
     this.clock = clock;
     this.log = log;
     this.budget = budget;
-    producers = log.getWriter().getState().getProducers();
+    producers = log.getWriter().getState().getPartition().getProducers();
     pipeline = NodeIds.getPipeline(log.getItem().nodeId());
   }
 
@@ -111,7 +111,7 @@ final class PartitionReceipts {
               .formatted(request.sequence(), request.producerId(), rejections.size()),
           rejections.getLast().sequence());
     }
-    Barrier.IngestorLogic logic = log.getWriter().getState().getLogic();
+    Barrier.IngestorLogic logic = log.getWriter().getState().getPartition().getLogic();
     for (Receipt rejection : rejections) {
       ProducerTable.ReceiptContext context = producers.getContext(rejection.schemaIndex());
       if ((logic == null || !hasContext(rejection, logic.schema(), logic.options()))

@@ -100,7 +100,7 @@ public final class PartitionWriter {
     Long queuedSequence = queuedSequences.get(producerId);
     return queuedSequence != null
         ? queuedSequence
-        : state.getProducers().getLastSequence(producerId);
+        : state.getPartition().getProducers().getLastSequence(producerId);
   }
 
   boolean hasQueuedRequest(String producerId) {
@@ -147,7 +147,7 @@ public final class PartitionWriter {
     List<Queued> merged = queue;
     queue = new ArrayList<>();
     queuedBytes = 0;
-    Barrier.IngestorLogic logic = Objects.requireNonNull(state.getLogic());
+    Barrier.IngestorLogic logic = Objects.requireNonNull(state.getPartition().getLogic());
     if (bodyPrefix.length == 0) {
       bodyPrefix = EntryBody.encodePartitionPrefix(logic);
     }
@@ -191,7 +191,7 @@ public final class PartitionWriter {
   void appendBarrier(Barrier barrier, Barrier.@Nullable IngestorLogic logic) {
     appendQueued();
     List<StateUpdate> updates = new ArrayList<>(List.of(new StateUpdate.Logic(logic)));
-    if (logic == null && state.getDeletedRevision() == 0) {
+    if (logic == null && state.getPartition().getDeletedRevision() == 0) {
       updates.add(new StateUpdate.Deleted(barrier.revision()));
     }
     // A log downstream may hold a lost barrier, and records after it.
@@ -244,7 +244,7 @@ public final class PartitionWriter {
     long idleNanos =
         origin.ingestTimeNanos() - state.getStream(partitionId).head().ingestTimeNanos();
     if (idleNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
-        && state.getLogic() != null
+        && state.getPartition().getLogic() != null
         && !log.isBacklogFull(partitionId)
         && !log.isLogFull()) {
       writer.appendRecords(
@@ -347,7 +347,7 @@ public final class PartitionWriter {
 
   private StateUpdate createUnsentRequest(
       String producerId, long sequence, long contentHash, List<EncodedShare> shares) {
-    Schema schema = Objects.requireNonNull(state.getLogic()).schema();
+    Schema schema = Objects.requireNonNull(state.getPartition().getLogic()).schema();
     return new StateUpdate.UnsentRequest(
         producerId,
         sequence,
@@ -399,7 +399,9 @@ public final class PartitionWriter {
         batch == null
             ? EntryBody.EMPTY
             : EntryBody.encode(
-                EntryBody.encodePartitionPrefix(Objects.requireNonNull(state.getLogic())), batch);
+                EntryBody.encodePartitionPrefix(
+                    Objects.requireNonNull(state.getPartition().getLogic())),
+                batch);
     failures.appendWithFailures(
         letters,
         updates,

@@ -89,10 +89,10 @@ final class ProducerBudget {
     totalBytes = 0;
     logs.visitStates((item, state) -> {
       if (item.kind() == SliceItem.LogKind.PARTITION) {
-        long sizeBytes = state.getProducers().getMemoryBytes();
+        long sizeBytes = state.getPartition().getProducers().getMemoryBytes();
         bytesByPipeline.merge(NodeIds.getPipeline(item.nodeId()), sizeBytes, Long::sum);
         totalBytes += sizeBytes;
-        long unsentBytes = state.getUnsentRequests().getSizeBytes();
+        long unsentBytes = state.getPartition().getUnsentRequests().getSizeBytes();
         unsentBytesByPipeline.merge(NodeIds.getPipeline(item.nodeId()), unsentBytes, Long::sum);
         totalUnsentBytes += unsentBytes;
       }

@@ -55,7 +55,7 @@ final class ProducerExpiry {
     this.outbox = outbox;
     this.settings = settings;
     loop = links.getLoop();
-    producers = writer.getState().getProducers();
+    producers = writer.getState().getPartition().getProducers();
     partitionId = writer.getLog().getLogId();
     servingSinceNanos = loop.getMonotonicNanos();
   }
@@ -98,7 +98,7 @@ final class ProducerExpiry {
    * delivered.
    */
   void answerQuery(OutboxMessage.ExpiryQuery query) {
-    if (!isInGracePeriod() && writer.getState().getDeletedRevision() == 0) {
+    if (!isInGracePeriod() && writer.getState().getPartition().getDeletedRevision() == 0) {
       OutboxMessage.ExpiryDecision decision = decideExpiry(query.senderId(), query.producerIds());
       applyDecision(decision);
       writer.runAfterCommit(() -> exchange.sendMessage(query.senderId(), decision));

@@ -400,7 +400,7 @@ final class ReceiptHandover {
 
   private ReceiptMessage.Page readPage(Partition deleted, ReceiptMessage.Request request) {
     LogState state = deleted.getLog().getWriter().getState();
-    ProducerTable producers = state.getProducers();
+    ProducerTable producers = state.getPartition().getProducers();
     PartitionLayout layout = deleted.getSettings().layout();
     boolean hasSameLayout = layout.isEquivalentTo(request.successorLayout());
     int successorCount = hasSameLayout ? 1 : request.successorLayout().partitionCount();
@@ -426,7 +426,8 @@ final class ReceiptHandover {
       }
     }
     boolean isReplacement =
-        state.getDeletedRevision() == 0 || state.getDeletedRevision() == request.revision();
+        state.getPartition().getDeletedRevision() == 0
+            || state.getPartition().getDeletedRevision() == request.revision();
     return new ReceiptMessage.Page(
         request,
         layout,
@@ -443,7 +444,7 @@ final class ReceiptHandover {
   private static void appendWindows(
       Partition partition, ReceiptMessage.Page page, boolean continuesSequences) {
     LogWriter writer = partition.getLog().getWriter();
-    ProducerTable producers = writer.getState().getProducers();
+    ProducerTable producers = writer.getState().getPartition().getProducers();
     List<StateUpdate> updates = new ArrayList<>();
     Map<Integer, Integer> indexes = new HashMap<>();
     page.contexts()

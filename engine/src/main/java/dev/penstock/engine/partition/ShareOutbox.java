@@ -91,7 +91,7 @@ public final class ShareOutbox {
     this.writer = writer;
     this.links = links;
     this.exchange = exchange;
-    writer.getState().getUnsentRequests().listRequests().forEach(this::addRequest);
+    writer.getState().getPartition().getUnsentRequests().listRequests().forEach(this::addRequest);
   }
 
   /** Adds an action that runs whenever a request has been delivered. */
@@ -134,7 +134,7 @@ public final class ShareOutbox {
 
   /** Returns whether another request with {@code shares} could be delivered soon. */
   boolean hasCapacity(List<EncodedShare> shares) {
-    return writer.getState().getUnsentRequests().getSizeBytes() < MAX_BYTES
+    return writer.getState().getPartition().getUnsentRequests().getSizeBytes() < MAX_BYTES
         && shares.stream().noneMatch(share -> fullPartitionIds.contains(share.partitionId()));
   }
 

@@ -98,9 +98,11 @@ public sealed interface LogRequest {
   /**
    * A lane has reported or delivered all its rows in the segments that opened by {@code
    * passedRevision}, and all below {@code nextRow}.
+   *
+   * @param awaitsPredecessors whether its next segment waits until earlier ones have finished
    */
-  record LaneProgress(long passedRevision, RowOrder nextRow) {
-    public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0));
+  record LaneProgress(long passedRevision, RowOrder nextRow, boolean awaitsPredecessors) {
+    public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), false);
   }
 
   /** A row that a lane has to deliver. */

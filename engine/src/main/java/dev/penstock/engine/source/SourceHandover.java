@@ -131,7 +131,7 @@ public final class SourceHandover {
     LogWriter writer = partition.getLog().getWriter();
     long endOffset = finalOffsets.computeIfAbsent(source, _ -> writer.getLog().getEndOffset());
     if (writer.getLog().getCommitOffset() >= endOffset) {
-      SourceState state = writer.getState().getSource();
+      SourceState state = writer.getState().getPartition().getSource();
       reply.accept(
           new SourceMessage.Progress(
               source,
@@ -183,7 +183,7 @@ public final class SourceHandover {
       hasState = true;
       timer.cancel();
       if (source.hasSuccessor()) {
-        SourceState state = writer.getState().getSource();
+        SourceState state = writer.getState().getPartition().getSource();
         writer.appendUpdates(
             state.createMerge(
                 progress.positions(), progress.identities(), progress.messageHashes()),

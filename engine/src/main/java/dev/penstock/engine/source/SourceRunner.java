@@ -128,7 +128,7 @@ final class SourceRunner {
       definitionJson = log.getItem().definitionJson();
       definition = JsonMapper.shared().readTree(definitionJson);
     }
-    Barrier.IngestorLogic logic = writer.getState().getLogic();
+    Barrier.IngestorLogic logic = writer.getState().getPartition().getLogic();
     if (!definition.has("source")
         || (logic == null && partition.getRevision() > 0)
         || handover.isSuccessor(log.getLogId())) {
@@ -177,8 +177,8 @@ final class SourceRunner {
             logic.schema(),
             logic.keyField(),
             definition.path("partitions").asInt(1),
-            writer.getState().getSource().copyPositions(),
-            writer.getState().getSource().getMessages().copyHashes(),
+            writer.getState().getPartition().getSource().copyPositions(),
+            writer.getState().getPartition().getSource().getMessages().copyHashes(),
             submission ->
                 loop.execute(() -> {
                   if (number == connectionNumber) {
@@ -202,7 +202,7 @@ final class SourceRunner {
   /** Created on first use, because the ring may be copied from a predecessor until then. */
   private IdentityFilter getIdentityFilter() {
     if (identities == null) {
-      identities = new IdentityFilter(writer.getState().getSource().getIdentities());
+      identities = new IdentityFilter(writer.getState().getPartition().getSource().getIdentities());
     }
     return identities;
   }
@@ -227,7 +227,12 @@ final class SourceRunner {
     filter.collectUpdate(updates);
     if (submission.messageHashes().length > 0) {
       updates.add(
-          writer.getState().getSource().getMessages().createAppend(submission.messageHashes()));
+          writer
+              .getState()
+              .getPartition()
+              .getSource()
+              .getMessages()
+              .createAppend(submission.messageHashes()));
     }
     submission
         .positions()

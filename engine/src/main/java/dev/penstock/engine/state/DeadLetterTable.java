@@ -113,29 +113,40 @@ public final class DeadLetterTable {
         : writtenBytes - extentsByOffset.first().precedingBytes() - liveBytes;
   }
 
-  void putPosition(StateUpdate.WriterPosition position) {
+  /** Returns false if {@code update} is of another kind. */
+  boolean tryApply(StateUpdate update) {
+    switch (update) {
+      case StateUpdate.WriterPosition position -> putPosition(position);
+      case StateUpdate.WriterProgress progress -> putProgress(progress);
+      case StateUpdate.LetterRange range -> putRange(range);
+      case LetterExtent extent -> putExtent(extent);
+      case StateUpdate.WrittenLetterBytes(long sizeBytes) -> writtenBytes = sizeBytes;
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void putPosition(StateUpdate.WriterPosition position) {
     Writer writer = new Writer(position.writerId(), position.partitionId());
     writerPositions.put(writer, position);
     writerProgress.computeIfPresent(
         writer, (_, progress) -> progress.position() > position.position() ? progress : null);
   }
 
-  void putProgress(StateUpdate.WriterProgress progress) {
+  private void putProgress(StateUpdate.WriterProgress progress) {
     writerProgress.put(new Writer(progress.writerId(), progress.partitionId()), progress);
   }
 
-  void setWrittenBytes(long sizeBytes) {
-    writtenBytes = sizeBytes;
-  }
-
-  void putRange(StateUpdate.LetterRange range) {
+  private void putRange(StateUpdate.LetterRange range) {
     List.copyOf(getExtents(range.nodeId())).forEach(extent -> putExtent(extent.createRemoval()));
     putExtent(
         LetterExtent.createUnindexed(
             range.nodeId(), range.startOffset(), range.endOffset(), range.sizeBytes()));
   }
 
-  void putExtent(LetterExtent extent) {
+  private void putExtent(LetterExtent extent) {
     TreeMap<Long, LetterExtent> extents =
         extentsByNode.computeIfAbsent(extent.nodeId(), _ -> new TreeMap<>());
     LetterExtent previous = extents.remove(extent.firstPosition());

@@ -7,7 +7,6 @@ import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.state.StateStore;
-import dev.penstock.slice.Barrier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,20 +28,14 @@ public final class LogState {
   private static final int CHECKPOINT_STEP_ITEM_COUNT = 128;
 
   private final Map<Long, StreamState> streams = new HashMap<>();
-
   private final CursorTable cursors = new CursorTable();
-  private final ProducerTable producers = new ProducerTable();
-  private final UnsentRequests unsentRequests = new UnsentRequests();
-  private final SourceState source = new SourceState();
+  private final PartitionState partition = new PartitionState();
   private final TreeMap<Long, StateUpdate> unsentFailures = new TreeMap<>();
   private final DeadLetterTable deadLetters = new DeadLetterTable();
   private final StoreTasks storeTasks = new StoreTasks();
-  private Barrier.@Nullable IngestorLogic logic;
   private @Nullable StateStore store;
   private boolean ignoresStoreDeltas;
   private List<StateUpdate.Run> pendingRuns = List.of();
-  private long drainingRevision;
-  private long deletedRevision;
   private long ingestTimeNanos;
   private long observedIngestTimeNanos = -1;
   private long observationNanos;
@@ -86,17 +79,6 @@ public final class LogState {
       case StreamState stream -> streams.put(stream.partitionId(), stream);
       case StateUpdate.Cursor cursor -> cursors.put(cursor);
       case StateUpdate.CursorFinished finished -> cursors.remove(finished.key());
-      case StateUpdate.Logic newLogic -> logic = newLogic.logic();
-      case StateUpdate.ReceiptSchema schema -> producers.putSchema(schema);
-      case StateUpdate.ReceiptOrigin origin -> producers.putOrigin(origin);
-      case StateUpdate.ReceiptLayout layout -> producers.putLayout(layout);
-      case StateUpdate.Deleted deleted -> deletedRevision = deleted.revision();
-      case StateUpdate.Appended appended ->
-          producers.addReceipt(
-              appended.producerId(),
-              appended.receipt(),
-              appended.lastUseNanos() == 0 ? ingestTimeNanos : appended.lastUseNanos());
-      case StateUpdate.ProducerWindow window -> producers.putWindow(window);
       case StateUpdate.InputProgress(long partitionId, Mark head) ->
           streams.put(partitionId, getStream(partitionId).withHead(head));
       case StateUpdate.PendingRuns pending -> pendingRuns = pending.runs();
@@ -104,23 +86,15 @@ public final class LogState {
           unsentFailures.compute(
               unsent.offset(), (_, _) -> unsent.failures().isEmpty() ? null : unsent);
       case StateUpdate.UnsentRows unsent -> unsentFailures.put(unsent.offset(), unsent);
-      case StateUpdate.WriterPosition position -> deadLetters.putPosition(position);
-      case StateUpdate.WriterProgress progress -> deadLetters.putProgress(progress);
-      case StateUpdate.LetterRange range -> deadLetters.putRange(range);
-      case StateUpdate.LetterExtent extent -> deadLetters.putExtent(extent);
-      case StateUpdate.WrittenLetterBytes(long sizeBytes) -> deadLetters.setWrittenBytes(sizeBytes);
-      case StateUpdate.SourcePosition position -> source.putPosition(position);
-      case StateUpdate.SourceIdentities(int firstSlot, long[] hashes, int nextSlot) ->
-          source.getIdentities().putHashes(firstSlot, hashes, nextSlot);
-      case StateUpdate.SourceMessages(int firstSlot, long[] hashes, int nextSlot) ->
-          source.getMessages().putHashes(firstSlot, hashes, nextSlot);
-      case StateUpdate.UnsentRequest request -> unsentRequests.putRequest(request);
-      case StateUpdate.UnsentShare share -> unsentRequests.putShare(share);
-      case StateUpdate.Draining draining -> drainingRevision = draining.revision();
       case StateUpdate.StoreDelta _,
           StateUpdate.Letters _,
           StateUpdate.WindowCuts _,
           StateUpdate.WindowEpoch _ -> {}
+      default -> {
+        if (!partition.tryApply(update, ingestTimeNanos) && !deadLetters.tryApply(update)) {
+          throw new IllegalArgumentException("Unknown update: type=" + update.getClass());
+        }
+      }
     }
   }
 
@@ -137,30 +111,8 @@ public final class LogState {
     return cursors;
   }
 
-  public SourceState getSource() {
-    return source;
-  }
-
-  public UnsentRequests getUnsentRequests() {
-    return unsentRequests;
-  }
-
-  /** Returns the latest revision before whose barrier the partition has started to drain, or 0. */
-  public long getDrainingRevision() {
-    return drainingRevision;
-  }
-
-  /** Returns the revision that deleted the partition's ingestor, or 0. */
-  public long getDeletedRevision() {
-    return deletedRevision;
-  }
-
-  public ProducerTable getProducers() {
-    return producers;
-  }
-
-  public Barrier.@Nullable IngestorLogic getLogic() {
-    return logic;
+  public PartitionState getPartition() {
+    return partition;
   }
 
   public StoreTasks getStoreTasks() {
@@ -234,10 +186,8 @@ public final class LogState {
   public long getSizeBytes() {
     long itemCount = (long) streams.size() + cursors.getAll().size();
     return itemCount * ESTIMATED_ITEM_BYTES
-        + producers.getSizeBytes()
+        + partition.getSizeBytes()
         + deadLetters.getSizeBytes()
-        + source.getSizeBytes()
-        + unsentRequests.getSizeBytes()
         + (store == null ? 0 : store.getSizeBytes());
   }
 
@@ -250,10 +200,10 @@ public final class LogState {
     storeTasks.finishAll();
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
-    Iterator<StateUpdate.UnsentRequest> requests = unsentRequests.captureRequests();
-    Iterator<StateUpdate> identitySteps = source.captureRings();
+    Iterator<StateUpdate.UnsentRequest> requests = partition.getUnsentRequests().captureRequests();
+    Iterator<StateUpdate> identitySteps = partition.getSource().captureRings();
     Iterator<StateUpdate.LetterExtent> extents = deadLetters.copyExtents().iterator();
-    Iterator<String> producerIds = producers.listWindowIds().iterator();
+    Iterator<String> producerIds = partition.getProducers().listWindowIds().iterator();
     StateStore.CheckpointPass storePass =
         store == null ? null : store.startCheckpoint(isIncremental);
     return () -> {
@@ -276,7 +226,7 @@ public final class LogState {
       }
       List<StateUpdate> updates = new ArrayList<>();
       while (producerIds.hasNext() && updates.size() < CHECKPOINT_STEP_ITEM_COUNT) {
-        updates.add(producers.captureWindow(producerIds.next()));
+        updates.add(partition.getProducers().captureWindow(producerIds.next()));
       }
       while (extents.hasNext() && updates.size() < CHECKPOINT_STEP_ITEM_COUNT) {
         StateUpdate.LetterExtent extent = extents.next();
@@ -315,13 +265,7 @@ public final class LogState {
     updates.addAll(cursors.getAll());
 
     deadLetters.captureWriters(updates);
-    producers.captureContexts(updates);
-    source.capturePositions(updates);
-    updates.add(new StateUpdate.Draining(drainingRevision));
-    updates.add(new StateUpdate.Logic(logic));
-    if (deletedRevision > 0) {
-      updates.add(new StateUpdate.Deleted(deletedRevision));
-    }
+    partition.captureSmallState(updates);
     if (!pendingRuns.isEmpty()) {
       updates.add(new StateUpdate.PendingRuns(pendingRuns));
     }

@@ -251,8 +251,7 @@ final class Lane implements Scheduler.Pollable {
         context.createKey(lastOpenRevision),
         context.destination(),
         Math.max(
-            readNumber, context.output().getProcessedMark(getPartitionId()).nextRecordNumber()),
-        0);
+            readNumber, context.output().getProcessedMark(getPartitionId()).nextRecordNumber()));
   }
 
   void close() {
@@ -395,7 +394,12 @@ final class Lane implements Scheduler.Pollable {
         nextNumber = Math.min(nextNumber, getNextRecordNumber(readers.get(i)));
       }
     }
-    context.sharing().reportProgress(getPassedRevision(), nextNumber);
+    context
+        .sharing()
+        .reportProgress(
+            getPassedRevision(),
+            nextNumber,
+            !readers.isEmpty() && readers.getFirst().awaitsPredecessors());
   }
 
   /**

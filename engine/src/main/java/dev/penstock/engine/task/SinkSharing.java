@@ -72,10 +72,11 @@ final class SinkSharing {
     }
   }
 
-  void reportProgress(long passedRevision, long nextRecordNumber) {
+  void reportProgress(long passedRevision, long nextRecordNumber, boolean awaitsPredecessors) {
     if (sender != null) {
       sender.setProgress(
-          new LogRequest.LaneProgress(passedRevision, RowOrder.of(nextRecordNumber)));
+          new LogRequest.LaneProgress(
+              passedRevision, RowOrder.of(nextRecordNumber), awaitsPredecessors));
     }
   }
 

@@ -54,7 +54,7 @@ final class OrderServiceTest {
                   7,
                   1,
                   "sink",
-                  new LogRequest.LaneProgress(0, RowOrder.of(2)),
+                  new LogRequest.LaneProgress(0, RowOrder.of(2), false),
                   rows,
                   List.of(),
                   unrepairedRevision));

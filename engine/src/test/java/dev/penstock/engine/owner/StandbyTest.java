@@ -36,7 +36,8 @@ class StandbyTest {
 
     log.releaseBefore(PartlyReadableLog.UNREADABLE_OFFSET + 1);
     simulation.runUntil(() -> !states.isEmpty(), Duration.ofSeconds(1));
-    assertThat(states.getFirst().getDrainingRevision()).isEqualTo(log.getEndOffset() - 1);
+    assertThat(states.getFirst().getPartition().getDrainingRevision())
+        .isEqualTo(log.getEndOffset() - 1);
   }
 
   @Test

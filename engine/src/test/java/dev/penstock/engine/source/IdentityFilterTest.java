@@ -18,7 +18,8 @@ class IdentityFilterTest {
   private static final int WINDOW = SourceConnection.IDENTITY_WINDOW;
 
   private final LogState primary = new LogState();
-  private final IdentityFilter filter = new IdentityFilter(primary.getSource().getIdentities());
+  private final IdentityFilter filter =
+      new IdentityFilter(primary.getPartition().getSource().getIdentities());
 
   @Test
   void remembersExactlyTheWindow() {
@@ -38,9 +39,10 @@ class IdentityFilterTest {
       appendIdentities(next, 3000).forEach(standby::apply);
       next += 3000;
     }
-    assertThat(standby.getSource().getIdentities().getNextSlot())
-        .isEqualTo(primary.getSource().getIdentities().getNextSlot());
-    assertWindowEndsAt(new IdentityFilter(standby.getSource().getIdentities()), next - 1);
+    assertThat(standby.getPartition().getSource().getIdentities().getNextSlot())
+        .isEqualTo(primary.getPartition().getSource().getIdentities().getNextSlot());
+    assertWindowEndsAt(
+        new IdentityFilter(standby.getPartition().getSource().getIdentities()), next - 1);
   }
 
   @Test
@@ -51,7 +53,8 @@ class IdentityFilterTest {
         .containsExactly(true, false, true, false, true);
     appendIdentities(2, 1);
 
-    IdentityFilter successor = new IdentityFilter(primary.getSource().getIdentities());
+    IdentityFilter successor =
+        new IdentityFilter(primary.getPartition().getSource().getIdentities());
     assertThat(successor.addIdentity(new long[] {5, 1}, 0)).isFalse();
     assertThat(successor.addIdentity(new long[] {7, 1}, 0)).isTrue();
     assertThat(successor.addIdentity(new long[] {0, 0}, 0)).isTrue();
@@ -59,7 +62,7 @@ class IdentityFilterTest {
 
   @Test
   void followsTheLatestContentOfASourceThatReturns() {
-    SourceState state = primary.getSource();
+    SourceState state = primary.getPartition().getSource();
     long[] returned = {5, 1, 7, 1, 5, 1};
     state.createMerge(Map.of(), new long[] {5, 1, 7, 1}, new long[0]).forEach(primary::apply);
     state.createMerge(Map.of(), returned, new long[0]).forEach(primary::apply);
@@ -76,7 +79,7 @@ class IdentityFilterTest {
     filter.setFieldsHash(1);
     appendIdentities(2, 1);
     for (IdentityFilter actual :
-        List.of(filter, new IdentityFilter(primary.getSource().getIdentities()))) {
+        List.of(filter, new IdentityFilter(primary.getPartition().getSource().getIdentities()))) {
       actual.setFieldsHash(1);
       assertThat(addIdentity(actual, 1)).isTrue();
       assertThat(addIdentity(actual, 2)).isFalse();

@@ -27,7 +27,7 @@ final class UnsentRequestsTest {
 
     List<EncodedShare> shares =
         List.of(new EncodedShare(1, new byte[] {2}), new EncodedShare(3, new byte[] {4}));
-    assertThat(state.getUnsentRequests().listRequests())
+    assertThat(state.getPartition().getUnsentRequests().listRequests())
         .usingRecursiveComparison()
         .isEqualTo(List.of(new StateUpdate.UnsentRequest("source", 6, 0, 9, SCHEMA, shares, 0)));
   }
