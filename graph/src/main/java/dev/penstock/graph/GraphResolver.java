@@ -59,7 +59,7 @@ final class GraphResolver {
         definitions.put(nodeId, definition);
       }
     });
-    renames.findRenames(edits, definitions, nodeResolver.getFeatureLevel(), problems);
+    renames.findRenames(edits, definitions, problems);
     Map<String, List<String>> inputIds = collectReachedNodes();
     DependencyOrder order = new DependencyOrder(inputIds);
     order.getCycles().forEach(this::reportCycle);

@@ -33,7 +33,7 @@ final class NodeResolver {
   private final Graph graph;
   private final StateResolver states;
   private final long identitySeed;
-  private final int featureLevel;
+  private final int maxExpressionVersion;
   private final Map<String, Restoration> restorations;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
@@ -48,11 +48,11 @@ final class NodeResolver {
       Graph graph,
       StateResolver states,
       long identitySeed,
-      int featureLevel,
+      int maxExpressionVersion,
       Map<String, Restoration> restorations,
       List<NodeProblem> problems) {
     this.restorations = restorations;
-    this.featureLevel = featureLevel;
+    this.maxExpressionVersion = maxExpressionVersion;
     this.compiler = compiler;
     this.connectors = connectors;
     this.graph = graph;
@@ -148,10 +148,6 @@ final class NodeResolver {
     return old != null && declared == null ? null : new IdSuffixes(declared, Map.of());
   }
 
-  int getFeatureLevel() {
-    return featureLevel;
-  }
-
   /**
    * Another version can change results, so a junction gets it only with an edit of its own logic.
    * An emitter also gets it with another input schema.
@@ -176,9 +172,7 @@ final class NodeResolver {
                 && old.expressionVersion() != ExpressionVersion.CURRENT
             ? ExpressionVersion.UPGRADED
             : defaultVersion;
-    return featureLevel >= Planner.VERSIONED_LOGIC_LEVEL
-        ? (isJunction ? junctionVersion : EmitterVersion.CURRENT)
-        : ExpressionVersion.INITIAL;
+    return Math.min(maxExpressionVersion, isJunction ? junctionVersion : EmitterVersion.CURRENT);
   }
 
   /** Returns whether a node with a connector gets a definition that it has never had. */

@@ -21,15 +21,11 @@ public final class Planner {
   /** At most about two minutes, in the unit of {@link WorkMeter}. */
   private static final long MAX_COST = 120_000_000_000L;
 
-  /** The feature level from which servers know expression versions and inherited window tables. */
-  static final int VERSIONED_LOGIC_LEVEL = 2;
-
   private final JunctionCompiler compiler;
   private final Connectors connectors;
-  private final int featureLevel;
+  private final int maxExpressionVersion;
   private final Map<String, Restoration> restorations;
 
-  /** Creates a planner for the highest feature level of this release. */
   public Planner(JunctionCompiler compiler, Connectors connectors) {
     this(compiler, connectors, Integer.MAX_VALUE, Map.of());
   }
@@ -37,26 +33,22 @@ public final class Planner {
   private Planner(
       JunctionCompiler compiler,
       Connectors connectors,
-      int featureLevel,
+      int maxExpressionVersion,
       Map<String, Restoration> restorations) {
     this.restorations = restorations;
     this.compiler = compiler;
     this.connectors = connectors;
-    this.featureLevel = featureLevel;
+    this.maxExpressionVersion = maxExpressionVersion;
   }
 
-  /** Returns a planner whose node versions every server at {@code level} evaluates alike. */
-  public Planner withFeatureLevel(int level) {
-    return new Planner(compiler, connectors, level, restorations);
+  /** Returns a planner that creates no later {@link GraphNode#expressionVersion}. */
+  public Planner withMaxExpressionVersion(int version) {
+    return new Planner(compiler, connectors, version, restorations);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
-    return new Planner(compiler, connectors, featureLevel, newRestorations);
-  }
-
-  public int getFeatureLevel() {
-    return featureLevel;
+    return new Planner(compiler, connectors, maxExpressionVersion, newRestorations);
   }
 
   /**
@@ -147,7 +139,7 @@ public final class Planner {
             graph,
             states,
             identitySeed,
-            featureLevel,
+            maxExpressionVersion,
             restorations,
             problems);
 

@@ -24,10 +24,8 @@ final class Renames {
 
   /** Finds the renames among the parsed {@code definitions} of the edited nodes. */
   void findRenames(
-      Edits edits,
-      Map<String, NodeDefinition> definitions,
-      int featureLevel,
-      List<NodeProblem> problems) {
+      Edits edits, Map<String, NodeDefinition> definitions, List<NodeProblem> problems) {
+
     for (NodeDefinition definition : new TreeMap<>(definitions).values()) {
       String explicitId = findExplicitOldId(edits, definition);
       String oldId = explicitId == null ? definition.findRenamedFrom() : explicitId;
@@ -38,13 +36,7 @@ final class Renames {
         continue;
       }
       String obstacle = findObstacle(edits, oldId, definition);
-      if (obstacle == null
-          && !edits.isRemoved(oldId)
-          && featureLevel < Planner.VERSIONED_LOGIC_LEVEL) {
-        // A control server of release 0.2.0 would remove the renamed node.
-        obstacle =
-            "giving its id to another node in the same change needs featureLevel=2; finalize the upgrade, or make the rename a change of its own";
-      }
+
       if (obstacle == null) {
         addRename(oldId, definition.nodeId());
       } else {

@@ -16,13 +16,13 @@ class ExpressionVersionTest {
 
   @Test
   void keepsTheSemanticsOfAJunctionUntilItsLogicIsEditedAfterTheUpgrade() {
-    graph.setFeatureLevel(1);
+    graph.setMaxExpressionVersion(0);
     graph.commit(
         put("p.in", METERS.replace("'double'", "'double','nominal':'int?'")),
         putJunction("p.set", STEPS, "in"));
     assertThat(getResultTypeName()).isEqualTo("double");
 
-    graph.setFeatureLevel(2);
+    graph.setMaxExpressionVersion(Integer.MAX_VALUE);
     assertThat(
             graph
                 .commit(putJunction("p.set", STEPS + ",'description':'d'", "in"))
@@ -41,9 +41,9 @@ class ExpressionVersionTest {
 
   @Test
   void keepsTheMembershipOfNullThroughEveryEditOfAJunctionFromBeforeTheUpgrade() {
-    graph.setFeatureLevel(1);
+    graph.setMaxExpressionVersion(0);
     graph.commit(put("p.in", METERS), putJunction("p.old", "'steps':[]", "in"));
-    graph.setFeatureLevel(2);
+    graph.setMaxExpressionVersion(Integer.MAX_VALUE);
     for (String steps : List.of("'steps':[{'filter':'kwh > 0'}]", "'steps':[]")) {
       graph.commit(putJunction("p.old", steps, "in"), putJunction("p.new", steps, "in"));
 

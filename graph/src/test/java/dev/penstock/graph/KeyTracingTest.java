@@ -16,12 +16,12 @@ class KeyTracingTest {
 
   @Test
   void tracesTheKeyOnlyForEmittersThatArePlannedAfterTheUpgrade() {
-    graph.setFeatureLevel(1);
+    graph.setMaxExpressionVersion(0);
     graph.commit(
         put("p.in", METERS),
         putJunction("p.copy", "'steps':[{'set':{'device':'meter'}},{'drop':['meter']}]", "in"),
         put("p.old", EMITTER.formatted("a")));
-    graph.setFeatureLevel(2);
+    graph.setMaxExpressionVersion(Integer.MAX_VALUE);
     graph.commit(put("p.new", EMITTER.formatted("b")));
 
     assertThat(getKeyFields("p.old")).isNull();
@@ -30,14 +30,14 @@ class KeyTracingTest {
 
   @Test
   void keepsTheRulesOfAStoredEmitterThroughAnEditOfItsTimeout() {
-    graph.setFeatureLevel(1);
+    graph.setMaxExpressionVersion(0);
     graph.commit(
         put("p.in", METERS),
         putJunction("p.copy", "'steps':[{'drop':['meter']}]", "in"),
         put("p.old", EMITTER.formatted("a")));
     graph.replaceLogic(
         "p.old", "{\"kind\":\"emitter\",\"format\":\"influx\",\"onReject\":\"retry\"}");
-    graph.setFeatureLevel(2);
+    graph.setMaxExpressionVersion(Integer.MAX_VALUE);
 
     assertThat(graph.commit(put("p.old", EMITTER.formatted("a','timeout':'5s"))).flowChanges())
         .isEmpty();

@@ -93,8 +93,8 @@ final class TestGraph {
     planner = planner.withRestorations(Map.of(nodeId, restoration));
   }
 
-  void setFeatureLevel(int level) {
-    planner = planner.withFeatureLevel(level);
+  void setMaxExpressionVersion(int version) {
+    planner = planner.withMaxExpressionVersion(version);
   }
 
   /** Gives a node the logic that an earlier release has stored. */

@@ -52,8 +52,7 @@ public interface ReplicatedLog {
 
   /**
    * Runs {@code action} once a quorum has shown that no newer generation served at the time of this
-   * call; never if deposed first. It writes nothing. Only a serving primary may call it, and only
-   * from feature level 2.
+   * call; never if deposed first. It writes nothing. Only a serving primary may call it.
    */
   void confirmGeneration(Runnable action);
 
@@ -100,10 +99,7 @@ public interface ReplicatedLog {
    */
   void releaseBefore(long offset);
 
-  /**
-   * Like {@link #releaseBefore}, for the committed entries in {@code ranges}. Needs feature level
-   * 2.
-   */
+  /** Like {@link #releaseBefore}, for the committed entries in {@code ranges}. */
   void releaseRanges(OffsetRanges ranges);
 
   /**

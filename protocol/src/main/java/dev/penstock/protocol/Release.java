@@ -15,9 +15,6 @@ public record Release(String version, int minFeatureLevel, int maxFeatureLevel) 
 
   public static final Release CURRENT = new Release("0.4.0", 3, 3);
 
-  /** The level of release 0.3.0. */
-  public static final int SECOND_FEATURE_LEVEL = 2;
-
   /** Stands for a server that last registered before releases were recorded. */
   public static final Release UNRECORDED = new Release("0.1.0", 0, 0);
 

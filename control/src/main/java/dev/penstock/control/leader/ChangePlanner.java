@@ -96,7 +96,6 @@ final class ChangePlanner {
         context
             .environment
             .planner()
-            .withFeatureLevel(context.state.getFeatureLevel())
             .withRestorations(context.state.getHistory().findRestorations(request.operations()));
     Consumer<Outcome> onPlanned =
         outcome ->

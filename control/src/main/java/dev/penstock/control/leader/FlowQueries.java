@@ -155,7 +155,6 @@ final class FlowQueries {
         context
             .environment
             .planner()
-            .withFeatureLevel(state.getFeatureLevel())
             .withRestorations(state.getHistory().findRestorations(operations));
     long seed = context.environment.loop().getRandom().nextLong();
     context.runOnWorker(

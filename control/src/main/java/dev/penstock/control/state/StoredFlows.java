@@ -15,8 +15,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * The flows and node versions of a snapshot from feature level 2. Each schema, definition and
- * signature is stored once, so a segment takes no more memory after a restart than before it.
+ * The flows and node versions of a snapshot . Each schema, definition and signature is stored once,
+ * so a segment takes no more memory after a restart than before it.
  *
  * @param templates those of the {@link ProgramTable} whose rows are in the blocks
  * @param blocks one encoded {@link Block} for each flow, so that only one is decoded at a time

@@ -35,10 +35,12 @@ public sealed interface TableUpdate {
   record SetProgram(String signature, @Nullable FlowNode node) implements TableUpdate {}
 
   /**
- * Replaces {@code removedCount} segments from {@code startIndex} by those of {@code inserted}. One with an empty signature keeps the version of the segment that it replaces.
- */
-record SpliceFlow(int startIndex, int removedCount, FlowRecord inserted) implements TableUpdate {
-private static final FlowRecord.Version SAME_VERSION = new FlowRecord.Version("", null, List.of(), List.of());
+   * Replaces {@code removedCount} segments from {@code startIndex} by those of {@code inserted}.
+   * One with an empty signature keeps the version of the segment that it replaces.
+   */
+  record SpliceFlow(int startIndex, int removedCount, FlowRecord inserted) implements TableUpdate {
+    private static final FlowRecord.Version SAME_VERSION =
+        new FlowRecord.Version("", null, List.of(), List.of());
 
     /** Returns the shortest splice that turns {@code oldSegments} into those of {@code flow}. */
     static SpliceFlow compute(List<FlowRecord.Segment> oldSegments, FlowRecord flow) {
@@ -56,23 +58,29 @@ private static final FlowRecord.Version SAME_VERSION = new FlowRecord.Version(""
         newEnd--;
       }
       List<FlowRecord.Segment> segments = new ArrayList<>();
-for (int index = start; index < newEnd; index++) {
-FlowRecord.Segment segment = newSegments.get(index);
-boolean keepsVersion = index < oldEnd && oldSegments.get(index).version().equals(segment.version()) && segment.overtakenAt().isEmpty();
-segments.add(keepsVersion ? segment.withVersion(SAME_VERSION) : segment);
-}
-return new SpliceFlow(start, oldEnd - start, flow.withSegments(segments));
+      for (int index = start; index < newEnd; index++) {
+        FlowRecord.Segment segment = newSegments.get(index);
+        boolean keepsVersion =
+            index < oldEnd
+                && oldSegments.get(index).version().equals(segment.version())
+                && segment.overtakenAt().isEmpty();
+        segments.add(keepsVersion ? segment.withVersion(SAME_VERSION) : segment);
+      }
+      return new SpliceFlow(start, oldEnd - start, flow.withSegments(segments));
     }
 
     FlowRecord applyTo(@Nullable FlowRecord flow) {
       List<FlowRecord.Segment> segments =
           new ArrayList<>(flow == null ? List.of() : flow.segments());
       List<FlowRecord.Segment> range = segments.subList(startIndex, startIndex + removedCount);
-List<FlowRecord.Segment> removed = List.copyOf(range);
-range.clear();
-for (FlowRecord.Segment segment : inserted.segments()) {
-range.add(segment.version().equals(SAME_VERSION) ? segment.withVersion(removed.get(range.size()).version()) : segment);
-}
+      List<FlowRecord.Segment> removed = List.copyOf(range);
+      range.clear();
+      for (FlowRecord.Segment segment : inserted.segments()) {
+        range.add(
+            segment.version().equals(SAME_VERSION)
+                ? segment.withVersion(removed.get(range.size()).version())
+                : segment);
+      }
       return inserted.withSegments(segments);
     }
   }

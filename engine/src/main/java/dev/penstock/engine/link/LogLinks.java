@@ -28,7 +28,7 @@ public final class LogLinks {
   private List<RemoteCursor> queuedCursors = new ArrayList<>();
   private long flushCount;
   private long nextId;
-  private int featureLevel = Release.FIRST_FEATURE_LEVEL;
+  private int featureLevel = Release.CURRENT.minFeatureLevel();
 
   public LogLinks(EventLoop loop, Network.Endpoint<LogRequest> requests) {
     this.loop = loop;

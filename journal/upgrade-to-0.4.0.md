@@ -1,0 +1,41 @@
+# The stopped upgrade to 0.4.0
+
+## Old consensus logs
+
+A killed server has up to 4,096 commands after its snapshot, and applying those decided things that 0.4.0 decides otherwise or not at all.
+
+| Option | Verdict |
+| --- | --- |
+| Require a snapshot from the old release | No old release takes one on request or at shutdown |
+| Load the old release's jars | The operator would have to keep them, and three layouts of their classes exist |
+| Freeze a copy of `control.state` and the graph's flow derivation | About 8,000 duplicated lines |
+| Replay through the current editors, and correct the differences | Chosen |
+
+The differences that matter are three. Flows were per ingestor, so the replay passes its own `GraphEdit`. A repair chose id suffixes by itself,
+so `RepairedIds` keeps that rule. And the releases differ in which repairs restart a task, so the conversion raises every task's generation by a
+margin; only a generation that is too low does harm. The leader commits the converted state as one snapshot entry. So the followers' replays need
+not agree with it, a later release may replay differently, and an interrupted conversion has no effect.
+
+One difference remains. A `reprocess` that 0.3.0's leader accepted, and that its state machine then refused because a concurrent commit made it
+reorder records, is replayed as accepted.
+
+## Flows behind a window or a sort
+
+The junction's log has rows in its ingestors' streams, and its input can have a backlog of any unretired revision. The control plane does not know
+how far the junction is.
+
+| Option | Verdict |
+| --- | --- |
+| Keep writing to the ingestors' streams until an upgrade barrier | Needs the borrowed positions and epochs that the release deletes |
+| Start the stream at the current revision | A paused junction would pass rows of an old schema to the current consumers, and to their current sinks |
+| Close the old flows without a revision | A consumer that merges the junction with its ingestor needs the barrier at one position in both logs |
+| Mirror each unretired segment in the junction's stream, and close the old flows with a real change | Chosen |
+
+The junction gets the barriers of the old revisions from its slice. It appends at once those that its inputs have passed, and aligns on the others
+as usual. A mirror waits for the segment that it mirrors, so old rows come first. The visible cost is one revision in the history.
+
+## Mixed releases
+
+The feature level alone would refuse an old server only once it reaches the leader. Until then two data servers could replicate entries that one
+cannot read, and a new control server could convert a running cluster. So the wire version is raised, an unconverted server exits when it meets an
+old peer, and the leader waits 2 s before it converts, so that such a peer is seen first.
