@@ -282,7 +282,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, sink: {type: object}, allowReorder: {type: boolean}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, sink: {type: object}, allowReorder: {type: boolean}, idSuffix: {type: string}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -297,7 +297,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, allowReorder: {type: boolean}, allowMixedRevisions: {type: boolean}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, allowReorder: {type: boolean}, allowMixedRevisions: {type: boolean}, idSuffix: {type: string}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -364,7 +364,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {id: {type: string}, after: {type: string}}}
+            schema: {type: object, properties: {id: {type: string}, after: {type: string}, idSuffix: {type: string}}}
       responses:
         "200": {$ref: "#/components/responses/Report"}
         default: {$ref: "#/components/responses/Problem"}
@@ -908,6 +908,7 @@ components:
         fromTime: {type: string, format: date-time}
         beforeRevision: {type: integer}
         allowPartial: {type: boolean}
+        idSuffix: {type: string}
         recordsPerSecond: {type: integer}
         next: {type: string}
     Committed:

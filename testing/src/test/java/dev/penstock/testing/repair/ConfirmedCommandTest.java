@@ -509,7 +509,7 @@ final class ConfirmedCommandTest {
     assertThat(sink.getLines("returned").stream().map(line -> parseJson(line)))
         .filteredOn(record -> record.path("value").asLong() == 777)
         .extracting(record -> record.path("_id").asString())
-        .containsOnly(id + "/returned.raw", laterId);
+        .containsOnly(id + "/returned.raw", laterId + "/returned.raw");
   }
 
   @Test

@@ -1,0 +1,39 @@
+# Id suffixes are assigned once and stored
+
+## Problem
+
+A suffix was a function of the current names and edges. So a repair had to derive what the planner had derived in the record's
+revision, and three implementations did: the planner, `PlainIdTable` with `InputNames`, and `SinkHistory` with `EarlierIds`. Each fix
+moved their disagreement. operator-103 and operator-112 were left, each with an expected-failure test.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Only declared suffixes, empty by default | Refuted earlier: delete A, move B to its sink and replay B, which overwrites A's rows. |
+| Store the current suffixes and no history | Remove an input and revert that: the input returns with another suffix, and a replay gives second ids. 0.3.0 got that right. |
+| Store ranges of revisions in the graph node | A plan would depend on its revision, so every concurrent commit would make it prepare again. |
+| Store the suffixes in the node, and those that a change replaces in its history record | Built. They expire with the history, and a repair then asks. |
+
+The empty suffix is kept like any other, so adding a second input no longer changes the ids on the first. That needs one more
+condition: an id on the plain input can end with the new input's name, from a merge upstream. `SuffixAllocator` compares the last
+suffixes of overlapping paths, and adds a number. The planner, a reprocess and a replay all use it.
+
+Nodes of earlier releases have no stored suffixes. They are read by the old rule, until a change would give them other ones. Their
+history has no periods, so a replay from before a rewiring by an earlier release states its suffix. A replay after a redirect always
+does, which also covers operator-50.
+
+## Where the rule was not enough
+
+- "Unless that emitter had that sink in the record's revision" allows an overwrite. A and B read two routes into one sink, both with plain
+  ids. A is rewired to the whole input, gets a suffix, and replays with its stored plain ids over B's rows. A repair now also asks once an
+  emitter has been assigned a suffix for other edges (`asksForASuffixOnceAnEmitterReadsTheRouteOfAnother`).
+- A change with `redirectBacklog` is the answer that a change of host must give, and has no property for a suffix. Its backlog keeps its ids, and
+  `idSuffix` is needed only if another emitter of the ingestor has used the sink.
+- A route edit between two plain emitters of one sink is no such case. A replay then delivers a record under the id that the other
+  emitter gave it, as a correction. A reprocess used to add a suffix there, and now does the same as the replay.
+
+## Wrong guess
+
+The first replay looked up the suffixes of every entry. A barrier has the revision before it, in which a new emitter had no sink, and nine tests
+were refused needlessly. Only entries with records count.
