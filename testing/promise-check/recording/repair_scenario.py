@@ -49,7 +49,9 @@ class Repairs(Scenario):
         with self.context.sink.stall_destination(self.pipeline.name, f"wrong-{emitter}", "refuse"):
             is_change = command == "redirectBacklog"
             revisions = [self._apply_and_wait(wrong_nodes), self._apply_and_wait(nodes, redirect_backlog=is_change)]
-            request = {"beforeRevision": revisions[1]}
+            request: Json = {"beforeRevision": revisions[1]}
+            if command != "backlog/discard":
+                request["idSuffix"] = ""
             # A command must be refused if it would reorder, unless it is told to.
             is_ordered = is_change or self._run_command(command, emitter, request) is not None
             if not is_ordered and command != "backlog/discard":

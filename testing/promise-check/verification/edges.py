@@ -20,19 +20,8 @@ class Edge(NamedTuple):
 @functools.lru_cache
 def list_edges(pipeline: str, revision: Revision, first_node: str) -> dict[str, list[Edge]]:
     """Returns the incoming edges of each node downstream of first_node, in topological order."""
-    paths: dict[str, list[Path]] = {first_node: [{}]}
-    edges: dict[str, list[Edge]] = {}
-    for name in revision.topological_order:
-        input_paths: dict[Edge, list[Path]] = {}
-        for reference in revision.nodes[name].get("inputs", []):
-            upstream, _, route = reference.partition(":")
-            if upstream in paths:
-                edge = Edge(upstream, route, f"/{pipeline}.{reference}")
-                input_paths[edge] = [path | {upstream: route} if route else path for path in paths[upstream]]
-        if input_paths:
-            paths[name] = list(itertools.chain(*input_paths.values()))
-            is_diamond = any(itertools.starmap(_can_share_record, itertools.combinations(input_paths.values(), 2)))
-            edges[name] = [edge if is_diamond else edge._replace(id_suffix="") for edge in input_paths]
+    input_edges, paths = _list_inputs(pipeline, revision, first_node)
+    edges = dict(input_edges)
     plain_paths: defaultdict[str, list[Path]] = defaultdict(list)
     for name in sorted(edges, key=lambda name: revision.identities[name]):
         if sink := revision.nodes[name].get("sink"):
@@ -41,6 +30,31 @@ def list_edges(pipeline: str, revision: Revision, first_node: str) -> dict[str, 
             else:
                 plain_paths[get_destination(sink)] += paths[name]
     return edges
+
+
+@functools.cache
+def _list_inputs(
+    pipeline: str, revision: Revision, first_node: str
+) -> tuple[dict[str, list[Edge]], dict[str, list[Path]]]:
+    """Returns the edges and the paths of each node. An input keeps the suffix that it started with."""
+    paths: dict[str, list[Path]] = {first_node: [{}]}
+    edges: dict[str, list[Edge]] = {}
+    previous = revision.previous
+    old_edges = _list_inputs(pipeline, previous, first_node)[0] if previous and first_node in previous.nodes else {}
+    for name in revision.topological_order:
+        input_paths: dict[Edge, list[Path]] = {}
+        for reference in revision.nodes[name].get("inputs", []):
+            upstream, _, route = reference.partition(":")
+            if upstream in paths:
+                edge = Edge(upstream, route, f"/{pipeline}.{reference}")
+                input_paths[edge] = [path | {upstream: route} if route else path for path in paths[upstream]]
+        old_suffixes = {(edge.upstream, edge.route): edge.id_suffix for edge in old_edges.get(name, [])}
+        for edge, own_paths in input_paths.items():
+            is_shared = any(_can_share_record(own_paths, input_paths[other]) for other in input_paths if other != edge)
+            id_suffix = old_suffixes.get((edge.upstream, edge.route), edge.id_suffix if is_shared else "")
+            edges.setdefault(name, []).append(edge._replace(id_suffix=id_suffix))
+            paths.setdefault(name, []).extend(own_paths)
+    return edges, paths
 
 
 def _can_share_record(first_paths: list[Path], second_paths: list[Path]) -> bool:

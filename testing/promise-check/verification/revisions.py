@@ -30,6 +30,7 @@ class Revision:
     # For each node, the revision that created it or reset its state.
     identities: dict[str, int] = field(default_factory=dict)
     scope: set[Flow] = field(default_factory=set)
+    previous: "Revision | None" = field(default=None, repr=False)
 
     @cached_property
     def topological_order(self) -> list[str]:
@@ -59,7 +60,7 @@ class Revision:
 
     def apply_change(self, number: int, change: Json) -> "Revision":
         times = change["attempts"][0]["start"], change["active_time"] or float("inf")
-        result = Revision(number, *times, dict(self.nodes), dict(self.identities))
+        result = Revision(number, *times, dict(self.nodes), dict(self.identities), previous=self)
         for operation in change["operations"]:
             name = get_node_name(operation["node"])
             if operation["op"] == "delete":
