@@ -122,15 +122,11 @@ public record PlanSummary(
    * The open windows or the held records of one junction.
    *
    * @param emitters the nodes whose sink or state the windows lose or gain
-   * @param notifiesJunction whether the barriers address the junction also outside the scope.
-   * @param keepsOrder whether a stateful step or a sink behind split windows continues
    */
   public record Windows(
       String node,
       long nodeKey,
       WindowEffect effect,
       List<Long> ingestorKeys,
-      List<String> emitters,
-      boolean notifiesJunction,
-      boolean keepsOrder) {}
+      List<String> emitters) {}
 }

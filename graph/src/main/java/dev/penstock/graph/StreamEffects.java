@@ -99,9 +99,7 @@ final class StreamEffects {
         key,
         effect,
         List.copyOf(oldGraph.getFlows(old.nodeId()).keySet()),
-        reroutedIds,
-        false,
-        false);
+        reroutedIds);
   }
 
   private Release getRelease(long key) {

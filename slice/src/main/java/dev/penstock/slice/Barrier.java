@@ -6,15 +6,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The effect of one revision on one ingestor. It is appended to each of the ingestor's partitions,
- * and to every log downstream of them.
+ * The effect of one revision on one stream: an ingestor, or a junction with a {@code window} or a
+ * {@code sort}. It is appended to each of the stream's partitions, and to every log downstream of
+ * them.
  *
- * @param ingestor the ingestor's logic from this revision on; null if it is deleted
+ * @param ingestor the ingestor's logic from this revision on; null if it is deleted, or a junction
  * @param flows one element for each other node whose flow from this ingestor is in scope
  * @param sharingNodeKeys the emitters, in scope or not, that are members of a {@link SharedSink}
- * @param windowChanges for junctions whose open windows are affected by changes downstream. They
- *     close no segment. One that keeps them lists the ingestors that pass it without closing a
- *     segment.
+ * @param streams the barriers of the junctions downstream, whose own {@code streams} are empty
  */
 public record Barrier(
     long revision,
@@ -22,21 +21,24 @@ public record Barrier(
     @Nullable IngestorLogic ingestor,
     List<FlowChange> flows,
     List<Long> sharingNodeKeys,
-    List<FlowChange> windowChanges) {
+    List<StreamBarrier> streams) {
   public Barrier(
       long revision, long ingestorKey, @Nullable IngestorLogic ingestor, List<FlowChange> flows) {
     this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
   }
 
-  public @Nullable StreamBarrier findStream(long k) {
+  /** Returns the barrier of a junction downstream, which carries the others on, or null. */
+  public @Nullable StreamBarrier findStream(long nodeKey) {
+    for (StreamBarrier stream : streams) {
+      Barrier own = stream.barrier();
+      if (own.ingestorKey == nodeKey) {
+        List<StreamBarrier> others =
+            streams.stream().filter(other -> other.barrier().ingestorKey != nodeKey).toList();
+        return stream.withBarrier(
+            new Barrier(own.revision, nodeKey, null, own.flows, own.sharingNodeKeys, others));
+      }
+    }
     return null;
-  }
-
-  public @Nullable FlowChange findWindowChange(long nodeKey) {
-    return windowChanges.stream()
-        .filter(change -> change.nodeKey == nodeKey)
-        .findAny()
-        .orElse(null);
   }
 
   /**
@@ -57,36 +59,14 @@ public record Barrier(
    *
    * @param signature the new {@code FlowNode}; null if the flow is removed
    * @param inputLogKeys the node keys of the nearest log owners upstream in the new version
-   * @param ingestorKeysInScope for a stateful junction, every ingestor whose flow through it this
+   * @param ingestorKeysInScope for a stateful junction, every stream whose flow through it this
    *     revision changes; otherwise empty
    * @param hasPredecessors whether the new segment waits for other flows, which the slice names
-   * @param keepsWindows whether the flow's open windows stay open
-   * @param keepsOrder for a window change, whether the windows, or a stateful step or a sink behind
-   *     them, continue, so that a sort must not accept older records again
    */
   public record FlowChange(
       long nodeKey,
       @Nullable String signature,
       List<Long> inputLogKeys,
       List<Long> ingestorKeysInScope,
-      boolean hasPredecessors,
-      boolean keepsWindows,
-      boolean keepsOrder) {
-    public FlowChange(
-        long nodeKey,
-        @Nullable String signature,
-        List<Long> inputLogKeys,
-        List<Long> ingestorKeysInScope,
-        boolean hasPredecessors,
-        boolean keepsWindows) {
-      this(
-          nodeKey,
-          signature,
-          inputLogKeys,
-          ingestorKeysInScope,
-          hasPredecessors,
-          keepsWindows,
-          false);
-    }
-  }
+      boolean hasPredecessors) {}
 }

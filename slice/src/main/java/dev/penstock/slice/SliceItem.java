@@ -33,9 +33,10 @@ public sealed interface SliceItem {
    * @param definitionJson the owning node's latest definition as submitted; {@code {}} if none
    * @param activeRevision the highest revision with a barrier in this partition that is known to be
    *     active; 0 for other kinds
-   * @param forcedBarriers barriers that an operator has activated, which this partition may lack
+   * @param forcedBarriers barriers that an operator has activated, which this partition may lack;
+   *     for a junction, those of its inputs that carry a barrier of its own stream
    * @param recovery null unless a declared loss may have shortened a log of the node
-   * @param sharedSinks those of an ingestor, whose partitions order their members' rows
+   * @param sharedSinks those of a stream, whose partitions order their members' rows
    * @param forcedDeletions the deleted ingestors whose receipts this partition may still lack
    */
   record Log(
@@ -99,7 +100,7 @@ public sealed interface SliceItem {
   /**
    * The committed, unretired segments of a flow into one of this server's tasks, oldest first. Of
    * many segments with one destination, it has those that each partition needs next, and the
-   * newest.
+   * newest. A flow from a junction's stream has all of them.
    *
    * @param sharedDestinations those at which the flow is a member of a {@link SharedSink}
    * @param barrierRevision the ingestor's last barrier that {@code sharedDestinations} reflects
@@ -125,7 +126,7 @@ public sealed interface SliceItem {
    *
    * @param destination where an emitter delivers the segment; null for other nodes
    * @param active whether {@code openRevision} is known to be active
-   * @param closed whether a committed revision has ended the segment
+   * @param closeRevision the committed revision that has ended the segment; 0 while it is open
    * @param predecessorKeys the keys of the {@link Predecessors} that must finish before it starts
    * @param paused whether an operator has paused a junction that the task evaluates in it, or a
    *     repair holds the flow
@@ -141,14 +142,14 @@ public sealed interface SliceItem {
       String signature,
       @Nullable String destination,
       boolean active,
-      boolean closed,
+      long closeRevision,
       List<String> predecessorKeys,
       boolean paused,
       long omittedRevision,
       long alignedRevision,
       long committedNanos) {
-    public long closeRevision() {
-      return alignedRevision;
+    public boolean closed() {
+      return closeRevision != 0;
     }
   }
 
@@ -157,7 +158,6 @@ public sealed interface SliceItem {
    * keys can have moved to another flow into the same destination or log.
    *
    * @param domain identifies that destination or log
-   * @param ingestorKey from feature level 2, it can be a junction's key, for all its ingestors
    * @param incompletePartitionIds the partitions that have further unfinished predecessors, which a
    *     later version of this item lists
    */
@@ -179,11 +179,7 @@ public sealed interface SliceItem {
     }
   }
 
-  /**
-   * A segment to wait for, and the node key of one log owner that stores its cursors.
-   *
-   * @param ingestorKey 0 from release 0.2.0, whose {@link Predecessors} have it and the count
-   */
+  /** A segment to wait for, and the node key of one log owner that stores its cursors. */
   record Predecessor(
       long nodeKey, long openRevision, long logKey, long ingestorKey, int partitionCount) {}
 

@@ -1,8 +1,24 @@
 package dev.penstock.slice;
 
+import dev.penstock.graph.StreamChange;
+import java.util.List;
+
+/**
+ * The barrier that a junction with a {@code window} or a {@code sort} appends to its own stream.
+ * The barriers of its inputs carry it, so the junction needs no control plane for that.
+ *
+ * @param barrier its {@code ingestorKey} is the junction's key
+ * @param inputKeys the old and new input streams whose barriers the junction aligns
+ * @param previousRevision the revision of the stream's previous barrier, or 0
+ * @param endsStream whether the revision removes the junction or its step
+ */
 public record StreamBarrier(
     Barrier barrier,
-    java.util.List<Long> inputKeys,
-    dev.penstock.graph.StreamChange.Release release,
+    List<Long> inputKeys,
+    StreamChange.Release release,
     long previousRevision,
-    boolean endsStream) {}
+    boolean endsStream) {
+  StreamBarrier withBarrier(Barrier newBarrier) {
+    return new StreamBarrier(newBarrier, inputKeys, release, previousRevision, endsStream);
+  }
+}

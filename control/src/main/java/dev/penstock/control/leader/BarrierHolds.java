@@ -83,7 +83,7 @@ final class BarrierHolds {
   private void startHold(PendingRecord change) {
 
     Set<Long> nodeKeys = new HashSet<>();
-    for (Barrier barrier : change.barriers()) {
+    for (Barrier barrier : change.listStreamBarriers()) {
       nodeKeys.addAll(barrier.sharingNodeKeys());
       for (Barrier.FlowChange flow : barrier.flows()) {
         if (needsSlice(barrier, flow)) {

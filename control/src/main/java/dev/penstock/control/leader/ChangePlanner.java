@@ -176,7 +176,8 @@ final class ChangePlanner {
         GraphEdit edit =
             rebase != null && plan.delta().equals(rebase.earlier().delta())
                 ? rebase.earlier().edit()
-                : GraphEdit.derive(graph, plan.delta(), plan.transition());
+                : GraphEdit.derive(graph, plan.delta(), plan.transition())
+                    .withStreams(graph, plan.graph(), plan.summary().streams());
         yield new Planned(
             base.revision(),
             graph,

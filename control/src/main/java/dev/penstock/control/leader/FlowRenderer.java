@@ -144,7 +144,7 @@ final class FlowRenderer {
         segment.version().signature(),
         segment.version().destination(),
         progress.isActive(segment.openRevision()),
-        segment.isClosed(),
+        segment.closeRevision(),
         getPredecessorKeys(flow, segment).stream()
             .map(key ->
                 SliceItem.Predecessors.createKey(
@@ -218,18 +218,9 @@ final class FlowRenderer {
   private List<SegmentId> listLastPredecessors(SliceKey.Predecessors key) {
     OrderGroup group = key.group();
     PredecessorFinder finder = new PredecessorFinder(state, true);
-    if (!key.isJunction()) {
-      return finder.listAliases(group).stream()
-          .flatMap(alias -> finder.listPredecessors(alias, key.revision()).stream())
-          .toList();
-    }
-    return finder
-        .getJunctionPredecessors()
-        .streamPredecessors(group.domain(), group.ingestorKey(), key.revision())
-        .filter(id -> {
-          FlowRecord flow = state.getFlows().get(id.flowId());
-          return !isForced(flow, flow.getSegment(id.openRevision()));
-        })
+
+    return finder.listAliases(group).stream()
+        .flatMap(alias -> finder.listPredecessors(alias, key.revision()).stream())
         .toList();
   }
 
@@ -275,16 +266,10 @@ final class FlowRenderer {
     OrderGroup group = segment.hasPredecessors() ? state.getFlows().findGroup(flow, segment) : null;
     return group == null
         ? List.of()
-        : Stream.concat(
-                segment.predecessors().stream()
-                    .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
-                    .distinct()
-                    .map(awaited ->
-                        new SliceKey.Predecessors(awaited, segment.openRevision(), false)),
-                segment.awaitedJunctionKeys().stream()
-                    .map(key -> new OrderGroup(group.domain(), key))
-                    .map(awaited ->
-                        new SliceKey.Predecessors(awaited, segment.openRevision(), true)))
+        : segment.predecessors().stream()
+            .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
+            .distinct()
+            .map(awaited -> new SliceKey.Predecessors(awaited, segment.openRevision()))
             .toList();
   }
 }

@@ -92,9 +92,13 @@ final class SegmentWindows {
     }
   }
 
-  /** Returns whether the window depends on the lanes' progress. */
+  /**
+   * Returns whether the window depends on the lanes' progress. In a junction's stream, any closed
+   * segment can still get rows.
+   */
   boolean isPartial(FlowId id, @Nullable String destination) {
-    return getClosedRevisions(id, destination).size() > WINDOW_SEGMENT_COUNT;
+    return getClosedRevisions(id, destination).size() > WINDOW_SEGMENT_COUNT
+        && !state.getFlows().get(id).readsJunctionStream();
   }
 
   Window selectWindow(FlowRecord flow, @Nullable String destination) {

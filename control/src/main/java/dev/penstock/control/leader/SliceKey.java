@@ -16,8 +16,7 @@ sealed interface SliceKey {
 
   record Flow(FlowId id) implements SliceKey {}
 
-  /** If {@code isJunction}, the key in {@code group} is that of an awaited junction. */
-  record Predecessors(OrderGroup group, long revision, boolean isJunction) implements SliceKey {}
+  record Predecessors(OrderGroup group, long revision) implements SliceKey {}
 
   record Preparation(long preparationId) implements SliceKey {}
 

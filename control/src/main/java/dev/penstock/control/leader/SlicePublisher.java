@@ -1,5 +1,7 @@
 package dev.penstock.control.leader;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.AgentMessage;
@@ -82,7 +84,9 @@ final class SlicePublisher {
   private final Runnable flushTrigger;
   private final NeedTable needs = new NeedTable(this::onHoldersChanged);
 
-  private final PredecessorKeyIndex predecessorKeys;
+  /** The sets of predecessors that some server needs, by the key of their stream. */
+  private final SetMultimap<Long, SliceKey> predecessorKeys = LinkedHashMultimap.create();
+
   private final Map<String, Stream> streams = new TreeMap<>();
   private final Map<String, ServerInfo> publishedServers = new TreeMap<>();
   private final SequencedSet<String> staleStreams = new LinkedHashSet<>();
@@ -102,7 +106,7 @@ final class SlicePublisher {
     this.context = context;
     this.state = context.state;
     this.renderer = renderer;
-    this.predecessorKeys = new PredecessorKeyIndex(state);
+
     this.featureLevel = state.getFeatureLevel();
     this.flushTrigger = context.createTrigger(this::flushUpdates);
     this.publishedTokens = state.getAccess().getTokensByHash();
@@ -207,7 +211,7 @@ final class SlicePublisher {
 
   void handleActivation(PendingRecord change) {
     invalidateKey(new SliceKey.Change(change.revision()));
-    for (Barrier barrier : change.barriers()) {
+    for (Barrier barrier : change.listStreamBarriers()) {
       invalidateNode(barrier.ingestorKey());
       for (Barrier.FlowChange flow : barrier.flows()) {
         invalidateKey(new SliceKey.Flow(new FlowId(flow.nodeKey(), barrier.ingestorKey())));
@@ -225,7 +229,7 @@ final class SlicePublisher {
   private void invalidateChange(long revision) {
     invalidateKey(new SliceKey.Change(revision));
     PendingRecord change = state.findPendingChange(revision);
-    for (Barrier barrier : change == null ? List.<Barrier>of() : change.barriers()) {
+    for (Barrier barrier : change == null ? List.<Barrier>of() : change.listStreamBarriers()) {
       staleIngestorKeys.add(barrier.ingestorKey());
       for (long nodeKey : barrier.sharingNodeKeys()) {
         invalidateFlow(new FlowId(nodeKey, barrier.ingestorKey()));
@@ -319,7 +323,7 @@ final class SlicePublisher {
       return;
     }
     staleIngestorKeys.forEach(this::updateSharedSinks);
-    predecessorKeys.findStaleKeys(staleIngestorKeys).forEach(staleSources::addSource);
+    staleIngestorKeys.forEach(key -> predecessorKeys.get(key).forEach(staleSources::addSource));
     staleIngestorKeys.clear();
     staleSources.classifySources();
     if (staleStreams.isEmpty()) {
@@ -371,7 +375,11 @@ final class SlicePublisher {
     markStale(server, itemKey);
     if (itemKey instanceof SliceKey.Predecessors key) {
       staleSources.addDueSource(key);
-      predecessorKeys.updateKey(key, !needs.getHolders(key).isEmpty());
+      if (needs.getHolders(key).isEmpty()) {
+        predecessorKeys.remove(key.group().ingestorKey(), key);
+      } else {
+        predecessorKeys.put(key.group().ingestorKey(), key);
+      }
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,17 +262,15 @@ final class SliceRenderer {
           List.of(),
           List.of());
     }
-    long pendingRevision = state.getPendingRevision(node.getKey());
+
     return new SliceItem.Log(
         assignment,
         node.isIngestor() ? SliceItem.LogKind.PARTITION : SliceItem.LogKind.NODE,
         node.definition().nodeId(),
         node.definition().definitionJson(),
         node.definition().maxBacklogBytes(),
-        pendingRevision != 0 && progress.isActive(pendingRevision)
-            ? pendingRevision
-            : node.activeRevision(),
-        node.forcedBarriers(),
+        node.isIngestor() ? getActiveRevision(node) : 0,
+        listForcedBarriers(node),
         state.findRecovery(node.getKey()),
         flows.getSharedSinks(node.getKey()),
         listForcedHolders(node).stream()
@@ -279,6 +278,24 @@ final class SliceRenderer {
                 new SliceItem.ForcedDeletion(
                     holder.getKey(), holder.instanceCount(), holder.activeRevision()))
             .toList());
+  }
+
+  private long getActiveRevision(NodeRecord ingestor) {
+    long pendingRevision = state.getPendingRevision(ingestor.getKey());
+    return pendingRevision != 0 && progress.isActive(pendingRevision)
+        ? pendingRevision
+        : ingestor.activeRevision();
+  }
+
+  private List<Barrier> listForcedBarriers(NodeRecord node) {
+    if (node.isIngestor() || node.activeRevision() == 0) {
+      return node.forcedBarriers();
+    }
+    return state.getFlows().getIdsByNode(node.getKey()).stream()
+        .flatMap(id -> Stream.ofNullable(state.findNode(id.ingestorKey())))
+        .flatMap(input -> input.forcedBarriers().stream())
+        .filter(barrier -> barrier.findStream(node.getKey()) != null)
+        .toList();
   }
 
   private List<NodeRecord> listForcedHolders(NodeRecord successor) {
@@ -313,7 +330,8 @@ final class SliceRenderer {
   private Set<Long> findLocalKeys(String server, PendingRecord change) {
     return state.getAssignments().getIdsByPrimary(server).stream()
         .map(FlowNode::getNodeKey)
-        .filter(key -> state.getPendingRevision(key) == change.revision())
+        .filter(key ->
+            state.getPendingRevision(key) == change.revision() && state.getNode(key).isIngestor())
         .collect(Collectors.toSet());
   }
 

@@ -106,6 +106,7 @@ final class BacklogReprocessor {
         restorer.restoreNode(current.signature()).signature(),
         current.destination(),
         nodes.stream().map(FlowNode::signature).toList(),
-        current.inputLogKeys());
+        current.inputLogKeys(),
+        segment.version().upstreamIngestorIds());
   }
 }

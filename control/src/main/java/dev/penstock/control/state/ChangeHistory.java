@@ -153,11 +153,18 @@ public final class ChangeHistory {
    * Returns the pipelines of {@code ingestorId} and of the names that it has had since a revision.
    */
   Set<String> findPipelines(String ingestorId, long revision) {
-    Set<String> ids = new HashSet<>(Set.of(ingestorId));
+    return followRenames(Set.of(ingestorId), revision).stream()
+        .map(NodeIds::getPipeline)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns {@code nodeIds}, and the ids that renames from {@code revision} on have given them. */
+  Set<String> followRenames(Set<String> nodeIds, long revision) {
+    Set<String> ids = new HashSet<>(nodeIds);
     for (ChangeRecord change : copyCommittedAfter(revision - 1)) {
       addNewIds(ids, Objects.requireNonNull(change.view().plan()));
     }
-    return ids.stream().map(NodeIds::getPipeline).collect(Collectors.toSet());
+    return ids;
   }
 
   /**
@@ -181,30 +188,6 @@ public final class ChangeHistory {
       addNewIds(ids, plan);
     }
     return ids;
-  }
-
-  /**
-   * Returns the ids of the ingestors that have had {@code nodeId} in scope from {@code revision}.
-   */
-  Set<String> findFormerIngestors(String nodeId, long revision) {
-    Set<String> ids = new HashSet<>();
-    for (ChangeRecord change : copyCommittedAfter(revision - 1)) {
-      PlanSummary plan = Objects.requireNonNull(change.view().plan());
-      plan.gates().stream()
-          .filter(gate -> gate.node().equals(nodeId))
-          .forEach(gate -> ids.addAll(gate.ingestors()));
-      addNewIds(ids, plan);
-    }
-    return ids;
-  }
-
-  /** Returns the ingestors whose windows in the junction a retained change has affected. */
-  Set<Long> findWindowIngestorKeys(long junctionKey) {
-    return committed.values().stream()
-        .flatMap(change -> Objects.requireNonNull(change.view().plan()).windows().stream())
-        .filter(windows -> windows.nodeKey() == junctionKey)
-        .flatMap(windows -> windows.ingestorKeys().stream())
-        .collect(Collectors.toSet());
   }
 
   private static void addNewIds(Set<String> ids, PlanSummary plan) {

@@ -60,7 +60,7 @@ public final class ControlState {
   private final SetIndex<String, Long> nodeKeysById = new SetIndex<>();
   final SharedSinkTable sharedSinks = new SharedSinkTable(this);
   private final NavigableMap<Long, PendingRecord> pendingChanges = new TreeMap<>();
-  private final Map<Long, Long> pendingRevisionsByIngestor = new HashMap<>();
+  private final Map<Long, Long> pendingRevisionsByStream = new HashMap<>();
 
   public int getFeatureLevel() {
     return featureLevel;
@@ -203,9 +203,9 @@ public final class ControlState {
     return pendingChanges.get(revision);
   }
 
-  /** Returns the pending revision that has a barrier for the ingestor, or 0. */
+  /** Returns the pending revision that has a barrier for the stream, or 0. */
   public long getPendingRevision(long ingestorKey) {
-    return pendingRevisionsByIngestor.getOrDefault(ingestorKey, 0L);
+    return pendingRevisionsByStream.getOrDefault(ingestorKey, 0L);
   }
 
   void setIdentity(int newFeatureLevel, long newHistoryId) {
@@ -232,11 +232,15 @@ public final class ControlState {
 
   void cutFlow(GraphEdit.FlowEdit edit, long revision) {
     FlowRecord flow = flows.find(edit.id());
-    if (flow == null) {
-      NodeRecord ingestor = getNode(edit.id().ingestorKey());
+    if (flow == null || edit.version() != null) {
+      // A junction keeps its key and its flows when it is renamed.
+      NodeRecord stream = getNode(edit.id().ingestorKey());
       flow =
           new FlowRecord(
-              edit.id(), ingestor.definition().nodeId(), ingestor.instanceCount(), List.of());
+              edit.id(),
+              stream.definition().nodeId(),
+              stream.instanceCount(),
+              flow == null ? List.of() : flow.segments());
     }
     List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
     if (!segments.isEmpty() && !segments.getLast().isClosed()) {
@@ -295,15 +299,17 @@ public final class ControlState {
   void addPendingChange(PendingRecord change) {
     recorder.recordUpdate(() -> new TableUpdate.SetPendingChange(change.revision(), change));
     pendingChanges.put(change.revision(), change);
-    for (Barrier barrier : change.barriers()) {
-      pendingRevisionsByIngestor.put(barrier.ingestorKey(), change.revision());
+    for (Barrier barrier : change.listStreamBarriers()) {
+      pendingRevisionsByStream.put(barrier.ingestorKey(), change.revision());
     }
   }
 
   void removePendingChange(PendingRecord change) {
     recorder.recordUpdate(() -> new TableUpdate.SetPendingChange(change.revision(), null));
     pendingChanges.remove(change.revision());
-    change.barriers().forEach(barrier -> pendingRevisionsByIngestor.remove(barrier.ingestorKey()));
+    change
+        .listStreamBarriers()
+        .forEach(barrier -> pendingRevisionsByStream.remove(barrier.ingestorKey()));
   }
 
   /** Avoids the size of a range view, which takes linear time. */

@@ -2,7 +2,12 @@ package dev.penstock.control.state;
 
 import org.jspecify.annotations.Nullable;
 
-/** One ingestor's records as they pass through one other node. */
+/**
+ * One stream's records as they pass through one other node.
+ *
+ * @param ingestorKey the key of an ingestor, or of a junction with a {@code window} or a {@code
+ *     sort}
+ */
 public record FlowId(long nodeKey, long ingestorKey) implements Comparable<FlowId> {
   // The generated methods are several times slower without the optimizing compiler.
   @Override

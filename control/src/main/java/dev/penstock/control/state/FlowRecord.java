@@ -12,12 +12,24 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    *
    * @param programSignatures {@code signature} and everything upstream as far as the log owners
    * @param inputLogKeys the node keys of those log owners
+   * @param upstreamIngestorIds if the flow's stream is a junction's, the ingestors that feed it;
+   *     otherwise empty
    */
   public record Version(
       String signature,
       @Nullable String destination,
       List<String> programSignatures,
-      List<Long> inputLogKeys) {}
+      List<Long> inputLogKeys,
+      List<String> upstreamIngestorIds) {
+    /** Creates a version of a flow from an ingestor. */
+    public Version(
+        String signature,
+        @Nullable String destination,
+        List<String> programSignatures,
+        List<Long> inputLogKeys) {
+      this(signature, destination, programSignatures, inputLogKeys, List.of());
+    }
+  }
 
   /**
    * The part of a flow between two barriers.
@@ -29,7 +41,6 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    *     and which may therefore have later records
    * @param consumed for a stateless node, whether a consumer has finished its part of this segment
    *     without a discard, and has therefore dropped the records that fail
-   * @param awaitedJunctionKeys the junctions whose {@link JunctionPredecessors} must finish first
    */
   public record Segment(
       long openRevision,
@@ -37,15 +48,14 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
       Version version,
       List<SegmentId> predecessors,
       List<String> overtakenAt,
-      boolean consumed,
-      List<Long> awaitedJunctionKeys) {
+      boolean consumed) {
     public Segment(
         long openRevision,
         long closeRevision,
         Version version,
         List<SegmentId> predecessors,
         List<String> overtakenAt) {
-      this(openRevision, closeRevision, version, predecessors, overtakenAt, false, List.of());
+      this(openRevision, closeRevision, version, predecessors, overtakenAt, false);
     }
 
     public boolean isClosed() {
@@ -53,28 +63,15 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     }
 
     public boolean hasPredecessors() {
-      return !predecessors.isEmpty() || !awaitedJunctionKeys.isEmpty();
-    }
-
-    Segment withAwaitedJunctions(List<Long> keys) {
-      return new Segment(
-          openRevision, closeRevision, version, predecessors, overtakenAt, consumed, keys);
+      return !predecessors.isEmpty();
     }
 
     Segment withPredecessors(List<SegmentId> ids) {
-      return new Segment(
-          openRevision, closeRevision, version, ids, overtakenAt, consumed, awaitedJunctionKeys);
+      return new Segment(openRevision, closeRevision, version, ids, overtakenAt, consumed);
     }
 
     Segment withClose(long revision) {
-      return new Segment(
-          openRevision,
-          revision,
-          version,
-          predecessors,
-          overtakenAt,
-          consumed,
-          awaitedJunctionKeys);
+      return new Segment(openRevision, revision, version, predecessors, overtakenAt, consumed);
     }
 
     /** A repair that moves the segment to a destination has accepted the order there. */
@@ -83,37 +80,29 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           overtakenAt.stream()
               .filter(destination -> !destination.equals(newVersion.destination()))
               .toList();
-      return new Segment(
-          openRevision,
-          closeRevision,
-          newVersion,
-          predecessors,
-          others,
-          consumed,
-          awaitedJunctionKeys);
+      return new Segment(openRevision, closeRevision, newVersion, predecessors, others, consumed);
     }
 
     Segment withOvertakenAt(List<String> destinations) {
       return new Segment(
-          openRevision,
-          closeRevision,
-          version,
-          predecessors,
-          destinations,
-          consumed,
-          awaitedJunctionKeys);
+          openRevision, closeRevision, version, predecessors, destinations, consumed);
     }
 
     public Segment withConsumed() {
-      return new Segment(
-          openRevision,
-          closeRevision,
-          version,
-          predecessors,
-          overtakenAt,
-          true,
-          awaitedJunctionKeys);
+      return new Segment(openRevision, closeRevision, version, predecessors, overtakenAt, true);
     }
+  }
+
+  /**
+   * Returns whether the flow's stream is a junction's, whose entries can belong to closed segments.
+   */
+  public boolean readsJunctionStream() {
+    return !segments.getLast().version().upstreamIngestorIds().isEmpty();
+  }
+
+  /** Returns the ids that the ingestors of {@code segment} had when it opened. */
+  public List<String> getIngestorIds(Segment segment) {
+    return readsJunctionStream() ? segment.version().upstreamIngestorIds() : List.of(ingestorId);
   }
 
   /** Returns the newest revision that has had this flow in scope. */

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Object2IntCounterMap;
 import org.agrona.collections.Object2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +97,9 @@ public final class FlowTable {
 
   /** Returns the flows of a node, and those that evaluate it or read its log. */
   public List<FlowRecord> findReaders(long nodeKey) {
-    return getIdsByNode(nodeKey).stream()
-        .flatMap(id -> getIdsByIngestor(id.ingestorKey()).stream())
+    return Stream.concat(
+            getIdsByNode(nodeKey).stream().map(FlowId::ingestorKey), Stream.of(nodeKey))
+        .flatMap(streamKey -> getIdsByIngestor(streamKey).stream())
         .map(this::get)
         .filter(flow -> getUsedNodeKeys(flow).contains(nodeKey))
         .toList();
@@ -358,7 +360,11 @@ public final class FlowTable {
     List<String> signatures = new ArrayList<>(version.programSignatures());
     Collections.replaceAll(signatures, version.signature(), signature);
     return new FlowRecord.Version(
-        signature, derived.destination(), signatures, version.inputLogKeys());
+        signature,
+        derived.destination(),
+        signatures,
+        version.inputLogKeys(),
+        version.upstreamIngestorIds());
   }
 
   /** Stores {@code flow}, or removes it if it has no segment. Indexes only the changed segments. */

@@ -7,6 +7,7 @@ import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.StreamChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * What one change does, in the control plane's terms. A pure function of the graph and the delta.
  *
  * @param nodes the added and changed nodes, upstream before downstream
- * @param ingestorKeys the ingestors that have a flow in scope
- * @param flows the flows in scope through the other nodes
+ * @param ingestorKeys the ingestors that get a barrier
+ * @param flows the flows in scope, by stream
  * @param programs the node versions that the new segments use, by signature
  * @param lockedNodeIds the edited nodes, and the nodes and ingestors in scope
  */
@@ -53,7 +54,12 @@ public record GraphEdit(
 
   /** Derives the edit by which {@code delta} turns {@code before} into the transition's graph. */
   public static GraphEdit derive(Graph before, GraphDelta delta, Graph.Transition transition) {
-    Graph after = transition.graph();
+    return derive(before, delta, transition.graph(), transition.streamChanges());
+  }
+
+  /** Derives the edit that has the flows of {@code changes} in scope. */
+  public static GraphEdit derive(
+      Graph before, GraphDelta delta, Graph after, List<FlowChange> changes) {
     Set<String> lockedNodeIds = new TreeSet<>(delta.removedNodeIds());
     delta.upserts().forEach(node -> lockedNodeIds.add(node.nodeId()));
     List<Long> removedNodeKeys = new ArrayList<>();
@@ -71,15 +77,22 @@ public record GraphEdit(
     Set<Long> ingestorKeys = new TreeSet<>();
     List<FlowEdit> flows = new ArrayList<>();
     Map<String, FlowNode> programs = new LinkedHashMap<>();
-    for (FlowChange change : transition.flowChanges()) {
-      ingestorKeys.add(change.ingestorKey());
+    for (FlowChange change : changes) {
+      if (!before.startsStream(change.ingestorKey()) && !after.startsStream(change.ingestorKey())) {
+        ingestorKeys.add(change.ingestorKey());
+      }
       lockedNodeIds.add(change.ingestorId());
       lockedNodeIds.add(change.nodeId());
       if (change.nodeKey() != change.ingestorKey()) {
         flows.add(
             new FlowEdit(
                 new FlowId(change.nodeKey(), change.ingestorKey()),
-                change.newNode() == null ? null : createVersion(after, change, programs)));
+                change.newNode() == null
+                    ? null
+                    : createVersion(
+                        getNewFlow(after, change),
+                        listUpstreamIngestors(after, change.ingestorKey()),
+                        programs)));
       }
     }
     return new GraphEdit(
@@ -89,6 +102,49 @@ public record GraphEdit(
         flows,
         programs,
         List.copyOf(lockedNodeIds));
+  }
+
+  /** Adds the ingestors and junctions through which the barriers of {@code streams} pass. */
+  public GraphEdit withStreams(Graph before, Graph after, List<StreamChange> streams) {
+    if (streams.isEmpty()) {
+      return this;
+    }
+    Set<Long> keys = new TreeSet<>(ingestorKeys);
+    Set<String> lockedIds = new TreeSet<>(lockedNodeIds);
+    for (StreamChange stream : streams) {
+      lockedIds.add(stream.node());
+      for (long key : stream.inputKeys()) {
+        GraphNode input =
+            Objects.requireNonNull(
+                (after.findNodeByKey(key) == null ? before : after).findNodeByKey(key));
+        if (input.kind() == NodeKind.INGESTOR) {
+          keys.add(key);
+          lockedIds.add(input.nodeId());
+        }
+      }
+    }
+    return new GraphEdit(
+        nodes, removedNodeKeys, List.copyOf(keys), flows, programs, List.copyOf(lockedIds));
+  }
+
+  /** Returns {@link FlowRecord.Version#upstreamIngestorIds} for the flows from a stream. */
+  public static List<String> listUpstreamIngestors(Graph graph, long streamKey) {
+    return graph.startsStream(streamKey)
+        ? graph
+            .getFlows(Objects.requireNonNull(graph.findNodeByKey(streamKey)).nodeId())
+            .values()
+            .stream()
+            .map(Flow::getIngestorId)
+            .toList()
+        : List.of();
+  }
+
+  /** {@code change} is one of the flows by stream, or else of those by ingestor. */
+  private static Flow getNewFlow(Graph graph, FlowChange change) {
+    Flow flow = graph.getStreamFlows(change.nodeId()).get(change.ingestorKey());
+    return flow != null && flow.getNode().equals(change.newNode())
+        ? flow
+        : Objects.requireNonNull(graph.getFlows(change.nodeId()).get(change.ingestorKey()));
   }
 
   private static NodeEdit createNodeEdit(Graph graph, GraphNode node) {
@@ -106,9 +162,9 @@ public record GraphEdit(
     return new NodeEdit(node, instanceCount, input.nodeKey());
   }
 
-  private static FlowRecord.Version createVersion(
-      Graph graph, FlowChange change, Map<String, FlowNode> programs) {
-    Flow root = Objects.requireNonNull(graph.getFlows(change.nodeId()).get(change.ingestorKey()));
+  /** Returns the version that runs {@code root}, and adds its node versions to {@code programs}. */
+  public static FlowRecord.Version createVersion(
+      Flow root, List<String> upstreamIngestorIds, Map<String, FlowNode> programs) {
     Map<String, FlowNode> closure = new LinkedHashMap<>();
     closure.put(root.getNode().signature(), root.getNode());
     Deque<Flow> unvisited = new ArrayDeque<>(root.getInputs());
@@ -124,6 +180,7 @@ public record GraphEdit(
         root.getNode().signature(),
         root.getNode().destination(),
         List.copyOf(closure.keySet()),
-        change.inputLogKeys());
+        root.getInputLogKeys(),
+        upstreamIngestorIds);
   }
 }

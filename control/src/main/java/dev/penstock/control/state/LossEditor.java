@@ -134,7 +134,6 @@ final class LossEditor {
         opened == null ? null : opened.version().signature(),
         opened == null ? List.of() : opened.version().inputLogKeys(),
         ingestorKeysInScope,
-        true,
-        false);
+        true);
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition its newest version
  * @param sinkJsonByDestination an emitter's newest sink settings for each retained destination
- * @param activeRevision an ingestor's highest barrier whose activation is committed
+ * @param activeRevision the highest barrier of the node's own stream whose activation is committed
  * @param forcedBarriers an ingestor's active barriers that a partition may still lack
  */
 public record NodeRecord(
@@ -47,9 +47,9 @@ public record NodeRecord(
     return inputKey + index % inputInstanceCount;
   }
 
-  /** Returns an ingestor's logic for a barrier; null if it is removed. */
+  /** Returns an ingestor's logic for a barrier; null if it is removed, or of another kind. */
   Barrier.@Nullable IngestorLogic createIngestorLogic() {
-    return removed
+    return removed || !isIngestor()
         ? null
         : new Barrier.IngestorLogic(
             definition.outputSchema(),

@@ -1,17 +1,41 @@
 package dev.penstock.control.state;
 
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.StreamBarrier;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A committed change whose activation is not committed yet.
  *
+ * @param barriers those of the ingestors
  * @param participantKeys the ingestors in scope that existed before the change
  * @param lockedNodeIds the nodes and ingestors in scope, for which later changes wait
  */
 public record PendingRecord(
     long revision, List<Barrier> barriers, List<Long> participantKeys, List<String> lockedNodeIds) {
+  /** Returns the number of flow changes in {@code barriers}, with each copy of a junction's. */
   public long countFlows() {
-    return barriers.stream().mapToLong(barrier -> barrier.flows().size()).sum();
+    return barriers.stream()
+        .flatMap(PendingRecord::streamWithNested)
+        .mapToLong(barrier -> barrier.flows().size())
+        .sum();
+  }
+
+  /** Returns one barrier for each stream in scope, of ingestors and of junctions. */
+  public Collection<Barrier> listStreamBarriers() {
+    Map<Long, Barrier> barriersByKey = new LinkedHashMap<>();
+    barriers.stream()
+        .flatMap(PendingRecord::streamWithNested)
+        .forEach(barrier -> barriersByKey.putIfAbsent(barrier.ingestorKey(), barrier));
+    return barriersByKey.values();
+  }
+
+  private static Stream<Barrier> streamWithNested(Barrier barrier) {
+    return Stream.concat(
+        Stream.of(barrier), barrier.streams().stream().map(StreamBarrier::barrier));
   }
 }

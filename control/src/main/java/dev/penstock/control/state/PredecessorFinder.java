@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -56,11 +57,13 @@ public final class PredecessorFinder {
    * The flows that have left one domain with a backlog, each with its first departure.
    *
    * @param unreplaced those whose ingestor's id does not belong to a newer ingestor
+   * @param fromJunctions those whose stream is a junction's
    */
   private record Departures(
       Map<String, List<Predecessor>> byIngestorId,
       List<Predecessor> all,
-      List<Predecessor> unreplaced) {}
+      List<Predecessor> unreplaced,
+      List<Predecessor> fromJunctions) {}
 
   /** The revision at which a flow of a deleted ingestor left its domain. */
   private record IngestorDeparture(String ingestorId, long revision) {}
@@ -74,21 +77,16 @@ public final class PredecessorFinder {
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
   private final Map<IngestorDeparture, Set<Long>> laterIngestorsByDeparture = new HashMap<>();
   private final boolean ordersAliases;
-  private final JunctionPredecessors junctions;
+  private final Map<SegmentId, Set<String>> ingestorIdsByDeparture = new HashMap<>();
 
   public PredecessorFinder(ControlState state, boolean ordersAliases) {
     this.state = state;
     this.ordersAliases = ordersAliases;
     flows = state.flows;
-    junctions = new JunctionPredecessors(state, this);
-  }
-
-  public JunctionPredecessors getJunctionPredecessors() {
-    return junctions;
   }
 
   /** Returns the groups of all ingestors that have a closed segment in the domain or an alias. */
-  public List<OrderGroup> listClosedGroups(String domain) {
+  private List<OrderGroup> listClosedGroups(String domain) {
     return listAliases(new OrderGroup(domain, 0)).stream()
         .flatMap(alias -> flows.getClosedGroups(alias.domain()).stream())
         .toList();
@@ -161,15 +159,9 @@ public final class PredecessorFinder {
     for (SegmentId id : findPredecessorIds(flow, previous, segment, group)) {
       idsByIngestor.putIfAbsent(id.flowId().ingestorKey(), id);
     }
-    List<Long> junctionKeys =
-        segment.version().destination() != null
-            ? junctions.findAwaitedKeys(flow, previous, segment, group.domain())
-            : List.of();
-    return idsByIngestor.size() == storedCount && junctionKeys.equals(segment.awaitedJunctionKeys())
+    return idsByIngestor.size() == storedCount
         ? null
-        : segment
-            .withPredecessors(List.copyOf(idsByIngestor.values()))
-            .withAwaitedJunctions(junctionKeys);
+        : segment.withPredecessors(List.copyOf(idsByIngestor.values()));
   }
 
   private List<SegmentId> findPredecessorIds(
@@ -205,10 +197,57 @@ public final class PredecessorFinder {
       (replaced.isEmpty() ? departures.all : departures.unreplaced)
           .stream().filter(other -> canReplace(flow, segment, other)).forEach(replaced::add);
     }
+    (flow.readsJunctionStream() ? departures.all : departures.fromJunctions)
+        .stream()
+            .filter(other -> canChangeStream(flow, previous, segment, other))
+            .forEach(replaced::add);
     replaced.stream()
         .filter(other -> other.segment.closeRevision() <= segment.openRevision())
         .forEach(other -> ids.add(other.getId()));
     return ids;
+  }
+
+  /**
+   * Returns whether an ingestor's records can have moved to {@code segment} from another stream,
+   * because their path has joined or left a {@code window} or a {@code sort}.
+   */
+  private boolean canChangeStream(
+      FlowRecord flow,
+      FlowRecord.@Nullable Segment previous,
+      FlowRecord.Segment segment,
+      Predecessor other) {
+    if (other.flow.id().ingestorKey() == flow.id().ingestorKey()
+        || (previous != null
+            && (!endsAt(other, segment.openRevision())
+                || flows.getSelection(previous).equals(flows.getSelection(segment))))) {
+      return false;
+    }
+    return !Collections.disjoint(
+        ingestorIdsByDeparture.computeIfAbsent(other.getId(), _ -> findIngestorIds(other)),
+        flow.getIngestorIds(segment));
+  }
+
+  /** Returns the ids of the ingestors in the backlog of {@code departure}, and their later ids. */
+  private Set<String> findIngestorIds(Predecessor departure) {
+    Set<String> ids = new HashSet<>();
+    for (FlowRecord.Segment segment : departure.flow.segments()) {
+      if (segment.isClosed()
+          && Objects.equals(
+              segment.version().destination(), departure.segment.version().destination())) {
+        ids.addAll(departure.flow.getIngestorIds(segment));
+      }
+    }
+    return state.history.followRenames(ids, departure.flow.segments().getFirst().closeRevision());
+  }
+
+  /** Returns whether the flow of {@code other} leaves its group at {@code revision}. */
+  private boolean endsAt(Predecessor other, long revision) {
+    int lastIndex = other.flow.countSegmentsBefore(revision) - 1;
+    FlowRecord.Segment last = other.flow.segments().get(Math.max(0, lastIndex));
+    return last.closeRevision() == revision
+        && !other.flow.isContinued(lastIndex)
+        && Objects.equals(
+            flows.findGroup(other.flow, last), flows.findGroup(other.flow, other.segment));
   }
 
   /**
@@ -234,6 +273,12 @@ public final class PredecessorFinder {
     if (closedIds.isEmpty() || closedIds.equals(Set.of(flow.id()))) {
       return null;
     }
+    if (flow.readsJunctionStream()
+        && segment.version().destination() != null
+        && state.sharedSinks.canOrderRows(segment)) {
+      // Closed segments still get held rows, which the shared sink orders by key.
+      return null;
+    }
     // A redirected segment may have delivered its records to its former destination instead.
     Set<String> before =
         previous == null || BacklogEditor.isRedirected(previous)
@@ -257,13 +302,7 @@ public final class PredecessorFinder {
   private boolean canReplace(FlowRecord flow, FlowRecord.Segment segment, Predecessor other) {
     long otherKey = other.flow.id().ingestorKey();
     boolean isSameNode = other.flow.id().nodeKey() == flow.id().nodeKey();
-    int lastIndex = other.flow.countSegmentsBefore(segment.openRevision()) - 1;
-    FlowRecord.Segment last = other.flow.segments().get(Math.max(0, lastIndex));
-    boolean isSameChange =
-        last.closeRevision() == segment.openRevision()
-            && !other.flow.isContinued(lastIndex)
-            && Objects.equals(
-                flows.findGroup(other.flow, last), flows.findGroup(other.flow, other.segment));
+    boolean isSameChange = endsAt(other, segment.openRevision());
     if (otherKey == flow.id().ingestorKey()) {
       return false;
     }
@@ -316,7 +355,8 @@ public final class PredecessorFinder {
   }
 
   private Departures findDepartures(OrderGroup successor) {
-    Departures departures = new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>());
+    Departures departures =
+        new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (OrderGroup group : listClosedGroups(successor.domain())) {
       for (FlowId id : flows.getClosedIds(group)) {
         Predecessor predecessor = findFirstDeparture(flows.get(id), group);
@@ -328,6 +368,9 @@ public final class PredecessorFinder {
               .computeIfAbsent(ingestorId, _ -> new ArrayList<>())
               .add(predecessor);
           departures.all.add(predecessor);
+          if (predecessor.flow.readsJunctionStream()) {
+            departures.fromJunctions.add(predecessor);
+          }
           if (current == null || current.nodeKey() == group.ingestorKey()) {
             departures.unreplaced.add(predecessor);
           }

@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.StreamChange;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem.RemovedSource;
@@ -49,7 +50,8 @@ final class RevisionEditor {
       return;
     }
     PlannedEdit planned = PlannedEdit.findOrCompute(plannedEdits, state.graph, commit.delta());
-    GraphEdit edit = planned.edit();
+    List<StreamChange> streams = Objects.requireNonNull(view.plan()).streams();
+    GraphEdit edit = planned.edit().withStreams(planned.before(), planned.after(), streams);
     List<Long> holderKeys = state.receiptHolders.findPredecessorKeys(edit);
     List<Long> ingestorKeys =
         Stream.concat(edit.ingestorKeys().stream(), holderKeys.stream()).toList();
@@ -103,10 +105,11 @@ final class RevisionEditor {
     if (edit.ingestorKeys().isEmpty()) {
       state.history.markActive(revision, view.committedNanos());
     } else {
+      BarrierFactory barriers = new BarrierFactory(state, revision, edit, streams);
       state.addPendingChange(
           new PendingRecord(
               revision,
-              createBarriers(edit, ingestorKeys, view),
+              ingestorKeys.stream().map(barriers::createIngestorBarrier).toList(),
               participantKeys,
               edit.lockedNodeIds()));
       delta.pendingRevisions().add(revision);
@@ -139,15 +142,17 @@ final class RevisionEditor {
     state.removePendingChange(change);
     state.history.markActive(revision, epochNanos);
     delta.pendingRevisions().add(revision);
-    for (Barrier barrier : change.barriers()) {
-      long ingestorKey = barrier.ingestorKey();
-      if (isForced || !state.getNode(ingestorKey).forcedBarriers().isEmpty()) {
+    for (Barrier barrier : change.listStreamBarriers()) {
+      long streamKey = barrier.ingestorKey();
+      NodeRecord node = state.getNode(streamKey);
+      if (isForced || !node.forcedBarriers().isEmpty()) {
         // The slice item of each flow has the ingestor's forced revision.
-        delta.flowIds().addAll(state.flows.getIdsByIngestor(ingestorKey));
+        delta.flowIds().addAll(state.flows.getIdsByIngestor(streamKey));
       }
-      putNode(state.getNode(ingestorKey).withActiveBarrier(barrier, isForced));
-      barrier.flows().forEach(flow -> delta.flowIds().add(new FlowId(flow.nodeKey(), ingestorKey)));
-      releaseNode(ingestorKey);
+      // A junction appends its barrier without waiting for a forced input.
+      putNode(node.withActiveBarrier(barrier, isForced && node.isIngestor()));
+      barrier.flows().forEach(flow -> delta.flowIds().add(new FlowId(flow.nodeKey(), streamKey)));
+      releaseNode(streamKey);
     }
   }
 
@@ -325,38 +330,6 @@ final class RevisionEditor {
         putFlow(flow);
       }
     }
-  }
-
-  private List<Barrier> createBarriers(GraphEdit edit, List<Long> ingestorKeys, ChangeView change) {
-    WindowChanges windows = new WindowChanges(state, edit, change.plan());
-    Map<Long, List<Barrier.FlowChange>> changesByIngestor = new HashMap<>();
-    for (GraphEdit.FlowEdit flow : edit.flows()) {
-      FlowRecord.Version version = flow.version();
-      changesByIngestor
-          .computeIfAbsent(flow.id().ingestorKey(), _ -> new ArrayList<>())
-          .add(
-              new Barrier.FlowChange(
-                  flow.id().nodeKey(),
-                  version == null ? null : version.signature(),
-                  version == null ? List.of() : version.inputLogKeys(),
-                  windows.getIngestorKeys(flow.id().nodeKey()),
-                  version != null
-                      && state.flows.get(flow.id()).segments().getLast().hasPredecessors(),
-                  windows.keepsWindows(flow.id())));
-    }
-    List<Barrier> barriers = new ArrayList<>();
-    for (long key : ingestorKeys) {
-      NodeRecord ingestor = state.getNode(key);
-      barriers.add(
-          new Barrier(
-              change.revision(),
-              key,
-              ingestor.createIngestorLogic(),
-              changesByIngestor.getOrDefault(key, List.of()),
-              state.sharedSinks.findMemberKeys(key),
-              windows.getChanges(key)));
-    }
-    return barriers;
   }
 
   /** Drops a removed node that nothing uses, or else the sink settings that no segment uses. */

@@ -18,7 +18,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives each ingestor's {@link SharedSink}s from the flows, with an index of the emitters by
+ * Derives each stream's {@link SharedSink}s from the flows, with an index of the emitters by
  * resource.
  */
 public final class SharedSinkTable {
@@ -134,12 +134,16 @@ public final class SharedSinkTable {
             entry.getValue().size() > 1 || nodeKeysByResource.get(entry.getKey()).size() > 1);
   }
 
-  /** A {@code window} or a {@code sort} gives its outputs an order of its own. */
+  /**
+   * Returns whether a {@code window} or a {@code sort} has written the version's input at its
+   * ingestor's positions, which do not give the order of those rows. Releases before 0.4.0 did
+   * that.
+   */
   private boolean isBehindWindow(String signature, Set<String> visitedSignatures) {
     FlowNode node = state.flows.findProgram(signature);
     return node != null
         && visitedSignatures.add(signature)
-        && ((node.kind() == NodeKind.JUNCTION && node.ownsLog() && node.holdsRows())
+        && ((node.ownsLog() && node.holdsRows() && !node.isStreamRoot())
             || node.inputs().stream()
                 .anyMatch(input -> isBehindWindow(input.signature(), visitedSignatures)));
   }
@@ -194,6 +198,11 @@ public final class SharedSinkTable {
             .toList();
     List<FlowNode> versions =
         group.stream().flatMap(candidate -> listVersions(candidate).stream()).toList();
+    long firstRevision =
+        group.stream()
+            .mapToLong(candidate -> candidate.segments().getFirst().openRevision())
+            .min()
+            .orElseThrow();
     Map<Set<Output>, Boolean> coverageBySelection = new HashMap<>();
     List<SharedSink.Member> members = new ArrayList<>();
     for (Candidate candidate : group) {
@@ -210,6 +219,11 @@ public final class SharedSinkTable {
                                       other -> isCovered(other, selection, new HashSet<>()))));
       List<SharedSink.Range> ranges = mergeRanges(candidate.segments());
       long copyRevision = hasAllRecords && ranges.size() == 1 ? getStartRevision(candidate) : 0;
+      if ((copyRevision > firstRevision || candidate.segments().getLast().isClosed())
+          && state.flows.get(candidate.flowId()).readsJunctionStream()) {
+        // Rows of other revisions, of which it gets no copy, can lie between its own.
+        copyRevision = 0;
+      }
       members.add(
           new SharedSink.Member(
               candidate.flowId().nodeKey(), candidate.destination(), copyRevision, ranges));

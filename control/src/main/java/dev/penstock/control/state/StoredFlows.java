@@ -103,7 +103,8 @@ public record StoredFlows(List<FlowNode> templates, List<byte[]> blocks) {
               replace.apply(old.signature()),
               old.destination() == null ? null : replace.apply(old.destination()),
               old.programSignatures().stream().map(replace).toList(),
-              List.copyOf(old.inputLogKeys()));
+              List.copyOf(old.inputLogKeys()),
+              old.upstreamIngestorIds().stream().map(replace).toList());
       segments.add(
           new FlowRecord.Segment(
               segment.openRevision(),
@@ -111,8 +112,7 @@ public record StoredFlows(List<FlowNode> templates, List<byte[]> blocks) {
               version,
               segment.predecessors(),
               segment.overtakenAt(),
-              segment.consumed(),
-              segment.awaitedJunctionKeys()));
+              segment.consumed()));
     }
     return flow.withSegments(segments);
   }

@@ -35,7 +35,7 @@ class CursorServiceTest {
   void openSegments() {
     long ownerKey = FlowNode.getNodeKey(LOG_ID);
     Barrier.FlowChange change =
-        new Barrier.FlowChange(7, "signature", List.of(ownerKey), List.of(), false, false);
+        new Barrier.FlowChange(7, "signature", List.of(ownerKey), List.of(), false);
     for (long revision = 1; revision <= 2; revision++) {
       writer.appendBarrier(
           new Origin(LOG_ID, 0, revision, 0),

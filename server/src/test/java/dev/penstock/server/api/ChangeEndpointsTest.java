@@ -88,13 +88,7 @@ class ChangeEndpointsTest {
                     "p.x", List.of("state.n"), PlanSummary.Discard.Reason.STEP_REMOVED)),
             List.of(
                 new PlanSummary.Windows(
-                    "p.x",
-                    4096,
-                    PlanSummary.WindowEffect.SPLIT,
-                    List.of(1024L),
-                    List.of(),
-                    false,
-                    false)),
+                    "p.x", 4096, PlanSummary.WindowEffect.SPLIT, List.of(1024L), List.of())),
             Map.of(),
             List.of(),
             List.of());
