@@ -158,7 +158,14 @@ interface Change {
   waitingMillis?: number;
   discards: { node: string; state: string[]; reason: string; keys?: number }[];
   keyMoves: { from: string; to: string }[];
-  windows: { node: string; effect: string; emitters: string[]; count?: number }[];
+  windows: {
+    node: string;
+    effect: string;
+    emitters: string[];
+    count?: number;
+    estimatedWaitMillis?: number;
+    waitMillis?: number;
+  }[];
 }
 
 interface SinkPreview {

@@ -723,7 +723,9 @@ components:
       type: object
       properties:
         node: {type: string}
-        effect: {enum: [split, reroute, keep]}
+        effect: {enum: [split, reroute, keep, drain, hold]}
+        estimatedWaitMillis: {type: integer}
+        waitMillis: {type: number}
         emitters: {type: array, items: {type: string}}
         count: {type: integer}
     Scope:

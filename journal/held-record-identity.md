@@ -64,3 +64,8 @@ window's end was shortened by 5 bytes.
 | `window`, ns per row | 424, 375, 475 | 376, 474, 483 |
 | `window`, delta bytes per row; bytes per key | 81; 178 | 87; 199 |
 | Emitting all windows, ns per key | 2,283, 2,209, 2,716 | 1,427, 1,774, 1,793 |
+
+## Counterexample to S5's right
+
+Read literally, every split needs the right to the window's pipeline. Then `lab` attaches a window to `north.clean`, and no token of `north` can edit or revert
+that junction any more: a split is forbidden, and so is `keepWindows`. `ScopeCheck` therefore exempts a junction that is downstream of the edit, as before.

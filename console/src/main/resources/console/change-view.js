@@ -43,7 +43,10 @@ export function createStateEffects({ discards, keyMoves, windows, diff }) {
     ...diff
       .filter(({ node, resetState }) => resetState && !listedIds.has(node))
       .map(({ node }) => ["error", `Discards state: ${node} is reset.`]),
-    ...windows.map((entry) => [entry.effect === "keep" ? "neutral" : "warning", describeWindows(entry)]),
+    ...windows.map((entry) => [
+      ["keep", "hold"].includes(entry.effect) ? "neutral" : "warning",
+      describeWindows(entry) + describeWait(entry),
+    ]),
   ];
   return [
     createPagedList(notices, EFFECT_PAGE_SIZE, ([className, text]) =>
@@ -55,13 +58,28 @@ export function createStateEffects({ discards, keyMoves, windows, diff }) {
 
 /** @param {Change["windows"][number]} windows */
 function describeWindows({ node, effect, count, emitters }) {
-  const subject = `${count === undefined ? "the open windows" : formatCount(count, "open window")} of ${node}`;
+  const noun = ["drain", "hold"].includes(effect) ? "held record" : "open window";
+  const subject = `${count === undefined ? `the ${noun}s` : formatCount(count, noun)} of ${node}`;
+  if (effect === "drain") {
+    return `Releases ${subject} at once. Older records that arrive later pass out of order.`;
+  }
+  if (effect === "hold") {
+    return `Keeps ${subject} for the sinks of their own revision.`;
+  }
   if (effect === "split") {
     return `Splits ${subject}: each is emitted as partial, and its later records follow in a second part.`;
   }
   return effect === "reroute"
     ? `Reroutes ${subject} to the sinks of the new revision, which changes the input of ${emitters.join(", ")}.`
     : `Keeps ${subject} open, to be emitted under the new revision.`;
+}
+
+/** @param {Change["windows"][number]} windows */
+function describeWait({ waitMillis, estimatedWaitMillis }) {
+  if (waitMillis !== undefined) {
+    return ` Its inputs waited ${Math.round(waitMillis)} ms.`;
+  }
+  return estimatedWaitMillis === undefined ? "" : ` Its inputs wait about ${estimatedWaitMillis} ms.`;
 }
 
 /** @param {Change} change @returns {Child[]} */

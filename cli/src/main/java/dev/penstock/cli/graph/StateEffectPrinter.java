@@ -15,7 +15,10 @@ final class StateEffectPrinter {
         .path("keyMoves")
         .forEach(move -> printer.accept("Warning: " + formatKeyMove(move) + "."));
     boolean isPlanned = change.path("state").asString("").equals("planned");
-    change.path("windows").forEach(windows -> printer.accept(formatWindows(windows, isPlanned)));
+    change
+        .path("windows")
+        .forEach(
+            windows -> printer.accept(formatWindows(windows, isPlanned) + formatWait(windows)));
     if (!change.path("discards").isEmpty()
         || !change.path("windows").isEmpty()
         || !change.path("keyMoves").isEmpty()) {
@@ -43,24 +46,39 @@ final class StateEffectPrinter {
   }
 
   private static String formatWindows(JsonNode windows, boolean isPlanned) {
+    String effect = windows.path("effect").asString();
+    String noun = effect.matches("drain|hold") ? "held record" : "open window";
     String subject =
-        (windows.has("count") ? windows.path("count") + " open window(s)" : "the open windows")
+        (windows.has("count") ? windows.path("count") + " " + noun + "(s)" : "the " + noun + "s")
             + " of "
             + windows.path("node").asString();
-    return switch (windows.path("effect").asString()) {
+    return switch (effect) {
       case "split" ->
           "Splits windows: %s are emitted as partial, and their later records follow in a second part.%s"
               .formatted(
                   subject,
-                  isPlanned
-                      ? " --keep-windows avoids that if their step and their ingestor stay."
-                      : "");
+                  isPlanned ? " --keep-windows avoids that if their step is unchanged." : "");
       case "reroute" ->
           "Reroutes windows: %s stay open and go to the sinks of the new revision, which changes what %s receive(s)."
               .formatted(subject, joinNames(windows.path("emitters")));
+      case "drain" ->
+          "Drains a sort: %s are released at once, and older records that arrive later pass out of order."
+              .formatted(subject);
+      case "hold" ->
+          "Keeps sorting: %s stay, and go to the sinks of their own revision.".formatted(subject);
       default ->
           "Keeps windows: %s stay open and are emitted under the new revision.".formatted(subject);
     };
+  }
+
+  private static String formatWait(JsonNode windows) {
+    if (windows.has("waitMillis")) {
+      return " Its inputs waited %d ms."
+          .formatted(Math.round(windows.path("waitMillis").asDouble()));
+    }
+    return windows.has("estimatedWaitMillis")
+        ? " Its inputs wait about %s ms.".formatted(windows.path("estimatedWaitMillis"))
+        : "";
   }
 
   private static String joinNames(JsonNode names) {

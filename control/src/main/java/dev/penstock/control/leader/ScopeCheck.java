@@ -5,6 +5,7 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.state.ChangeRecord;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.graph.FlowChange;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a plan against the pipelines to which its author is limited, on any thread. */
@@ -37,7 +39,7 @@ final class ScopeCheck {
       return null;
     }
     return findEditOutsideScope(plan.summary())
-        .or(() -> findWindowsOutsideScope(plan.summary()))
+        .or(() -> findWindowsOutsideScope(plan))
         .or(() -> findNewBinding(graph, plan.summary()))
         .map(cause ->
             new ChangeView.Refusal(
@@ -56,18 +58,36 @@ final class ScopeCheck {
             "the change " + (diff.resetState() ? "discards state of " : "edits ") + diff.node());
   }
 
-  private Optional<String> findWindowsOutsideScope(PlanSummary plan) {
-    if (!request.operations().contains(new Operation.KeepWindows())) {
-      return Optional.empty();
-    }
-    Set<String> gatedIds =
-        plan.gates().stream().map(PlanSummary.Gate::node).collect(Collectors.toSet());
-    return plan.windows().stream()
-        .filter(windows -> windows.effect() != PlanSummary.WindowEffect.SPLIT)
-        .map(PlanSummary.Windows::node)
-        .filter(nodeId -> gatedIds.contains(nodeId) && !isInScope(nodeId))
-        .findFirst()
-        .map(nodeId -> "keepWindows=true would mix two revisions in the open windows of " + nodeId);
+  private Optional<String> findWindowsOutsideScope(PlanResult.Plan plan) {
+    Set<Long> downstreamKeys =
+        plan.flowChanges().stream().map(FlowChange::nodeKey).collect(Collectors.toSet());
+    return plan.summary().windows().stream()
+        .filter(windows -> !isInScope(windows.node()))
+        .flatMap(windows ->
+            Stream.ofNullable(
+                findForbiddenEffect(windows, downstreamKeys.contains(windows.nodeKey()))))
+        .findFirst();
+  }
+
+  /**
+   * A junction downstream of an edit takes its default effect. Otherwise a consumer in another
+   * pipeline could prevent every edit of the nodes that it reads.
+   */
+  private @Nullable String findForbiddenEffect(PlanSummary.Windows windows, boolean isDownstream) {
+    return switch (windows.effect()) {
+      case SPLIT ->
+          isDownstream
+              ? null
+              : "the change splits the open windows of "
+                  + windows.node()
+                  + "; keepWindows=true leaves them open";
+      case DRAIN -> isDownstream ? null : "the change drains the sort in " + windows.node();
+      case KEEP, REROUTE ->
+          isDownstream && request.operations().contains(new Operation.KeepWindows())
+              ? "keepWindows=true would mix two revisions in the open windows of " + windows.node()
+              : null;
+      case HOLD -> null;
+    };
   }
 
   private Optional<String> findNewBinding(Graph graph, PlanSummary plan) {

@@ -12,6 +12,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
+import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class JunctionStream implements Scheduler.Pollable {
   private static final int MAX_STEP_ROW_COUNT = 4096;
 
+  private final TaskContext context;
   private final Programs programs;
   private final ServingLog log;
   private final LogState state;
@@ -54,6 +56,7 @@ final class JunctionStream implements Scheduler.Pollable {
 
   private boolean isDraining;
   private long drainedRevision;
+  private long drainStartNanos;
 
   /** The stream revision under which no old part is left. */
   private long sweptRevision;
@@ -70,6 +73,7 @@ final class JunctionStream implements Scheduler.Pollable {
       JunctionServices services,
       Collection<Lane> lanes,
       Runnable wakeLanes) {
+    this.context = context;
     this.log = log;
     this.share = share;
     this.services = services;
@@ -214,6 +218,7 @@ final class JunctionStream implements Scheduler.Pollable {
     long oldestHeldRevision = revision;
     if (previous != null && holder != null) {
       if (due.release() == StreamChange.Release.DRAIN && drainedRevision < revision) {
+        drainStartNanos = isDraining ? drainStartNanos : context.loop().getEpochNanos();
         isDraining = true;
         emitRows(previous, holder::drain, () -> drainedRevision = revision);
         return;
@@ -244,8 +249,25 @@ final class JunctionStream implements Scheduler.Pollable {
     alignment.removeArrivals(revision);
     inactiveBarriers.put(revision, due.inputKeys());
     publishActiveRevision();
+    if (isDraining) {
+      reportDrain(revision);
+    }
     isDraining = false;
     wakeTask.run();
+  }
+
+  /** All inputs wait during a drain, so it counts as a pause at a gate of the junction's stream. */
+  private void reportDrain(long revision) {
+    context
+        .reports()
+        .accept(
+            new Report.GatePassed(
+                revision,
+                log.getItem().nodeId(),
+                log.getLogId(),
+                drainStartNanos,
+                drainStartNanos,
+                context.loop().getEpochNanos()));
   }
 
   /** A barrier stops being due if a forced partition becomes aligned again. */
@@ -314,7 +336,7 @@ final class JunctionStream implements Scheduler.Pollable {
                     MAX_STEP_ROW_COUNT,
                     Division.WINDOWS,
                     _ -> services.state().createContext(program, getRevision()),
-                    (context, rowCount) -> source.emitRows(context, nowNanos, rowCount),
+                    (stateContext, rowCount) -> source.emitRows(stateContext, nowNanos, rowCount),
                     result -> {
                       services.results().appendToOwnStream(0, result, 0, false);
                       services.requestDueTime();

@@ -19,8 +19,6 @@ public final class OpenWindowCounts {
   /** The revision of the windows in such a value. */
   public static final long UNKNOWN_REVISION = 0;
 
-  public static final long SEVERAL_PARTITIONS = 0;
-
   private final NavigableMap<Long, AtomicLong> counts = new ConcurrentSkipListMap<>();
 
   // Consecutive writes mostly belong to one revision. Only its count can be 0.

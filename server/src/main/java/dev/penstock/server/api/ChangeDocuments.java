@@ -44,7 +44,7 @@ final class ChangeDocuments {
     if (plan != null) {
       document.put("planHash", plan.planHash());
       StateEffectDocuments.addDiscards(discards, plan, tablesByNode);
-      StateEffectDocuments.addWindows(windows, plan, tablesByNode);
+      StateEffectDocuments.addWindows(windows, plan, tablesByNode, change.gateTimes());
       plan.keyMoves()
           .forEach(
               move -> keyMoves.addObject().put("from", move.fromNode()).put("to", move.toNode()));

@@ -1,16 +1,16 @@
 package dev.penstock.server.api;
 
+import com.google.common.collect.Sets;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.PlanSummary;
-import dev.penstock.operator.state.OpenWindowCounts;
+import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.state.StateStore.TableUsage;
 import dev.penstock.server.inspection.ClusterSample;
 import dev.penstock.server.response.Documents;
+import dev.penstock.slice.Report;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** The properties {@code discards} and {@code windows} of a change, with live counts in a plan. */
 final class StateEffectDocuments {
   private static final long TIMEOUT_MILLIS = 1000;
+
+  /** About the rate at which a junction appends the rows that it holds. */
+  private static final long DRAINED_ROWS_PER_MILLISECOND = 300;
 
   private StateEffectDocuments() {}
 
@@ -93,8 +96,15 @@ final class StateEffectDocuments {
   }
 
   static void addWindows(
-      ArrayNode array, PlanSummary plan, Map<String, List<TableUsage>> tablesByNode) {
-    Set<String> listedIds = new HashSet<>();
+      ArrayNode array,
+      PlanSummary plan,
+      Map<String, List<TableUsage>> tablesByNode,
+      List<Report.GatePassed> gateTimes) {
+    Set<Long> drainedKeys =
+        plan.streams().stream()
+            .filter(stream -> stream.release() == StreamChange.Release.DRAIN)
+            .map(StreamChange::nodeKey)
+            .collect(Collectors.toSet());
     for (PlanSummary.Windows windows : plan.windows()) {
       ObjectNode entry =
           array
@@ -102,20 +112,25 @@ final class StateEffectDocuments {
               .put("node", windows.node())
               .put("effect", Documents.formatEnum(windows.effect()));
       Documents.putStrings(entry, "emitters", windows.emitters());
-      Set<Long> ingestorKeys = new HashSet<>(windows.ingestorKeys());
-      // A window of several partitions takes the junction's first effect, which is the strongest.
-      if (listedIds.add(windows.node())) {
-        ingestorKeys.add(OpenWindowCounts.SEVERAL_PARTITIONS);
-      }
       List<TableUsage> tables = tablesByNode.get(windows.node());
       if (tables != null) {
-        entry.put(
-            "count",
+        long count =
             tables.stream()
-                .flatMap(table -> table.openWindowCounts().entrySet().stream())
-                .filter(count -> ingestorKeys.contains(FlowNode.getNodeKey(count.getKey())))
-                .mapToLong(Map.Entry::getValue)
-                .sum());
+                .flatMap(table -> table.openWindowCounts().values().stream())
+                .mapToLong(Long::longValue)
+                .sum();
+        entry.put("count", count);
+        if (drainedKeys.contains(windows.nodeKey())) {
+          entry.put("estimatedWaitMillis", Math.ceilDiv(count, DRAINED_ROWS_PER_MILLISECOND));
+        }
+      }
+      Set<String> nodeIds =
+          Sets.newHashSet(
+              windows.node(), plan.invertRenames().getOrDefault(windows.node(), windows.node()));
+      for (Report.GatePassed gate : gateTimes) {
+        if (gate.partitionId() == windows.nodeKey() && nodeIds.contains(gate.nodeId())) {
+          entry.put("waitMillis", (gate.reopenedNanos() - gate.closedNanos()) / 1e6);
+        }
       }
     }
   }
