@@ -1,6 +1,7 @@
 package dev.penstock.slice;
 
 import dev.penstock.core.data.Schema;
+import dev.penstock.graph.StreamChange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param ingestor the ingestor's logic from this revision on; null if it is deleted, or a junction
  * @param flows one element for each other node whose flow from this ingestor is in scope
  * @param sharingNodeKeys the emitters, in scope or not, that are members of a {@link SharedSink}
- * @param streams the barriers of the junctions downstream, whose own {@code streams} are empty
+ * @param streams the barriers of the junctions downstream
  */
 public record Barrier(
     long revision,
@@ -21,7 +22,7 @@ public record Barrier(
     @Nullable IngestorLogic ingestor,
     List<FlowChange> flows,
     List<Long> sharingNodeKeys,
-    List<StreamBarrier> streams) {
+    List<JunctionChange> streams) {
   public Barrier(
       long revision, long ingestorKey, @Nullable IngestorLogic ingestor, List<FlowChange> flows) {
     this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
@@ -29,16 +30,33 @@ public record Barrier(
 
   /** Returns the barrier of a junction downstream, which carries the others on, or null. */
   public @Nullable StreamBarrier findStream(long nodeKey) {
-    for (StreamBarrier stream : streams) {
-      Barrier own = stream.barrier();
-      if (own.ingestorKey == nodeKey) {
-        List<StreamBarrier> others =
-            streams.stream().filter(other -> other.barrier().ingestorKey != nodeKey).toList();
-        return stream.withBarrier(
-            new Barrier(own.revision, nodeKey, null, own.flows, own.sharingNodeKeys, others));
+    for (JunctionChange stream : streams) {
+      if (stream.nodeKey == nodeKey) {
+        List<JunctionChange> others =
+            streams.stream().filter(other -> other.nodeKey != nodeKey).toList();
+        return new StreamBarrier(
+            stream.createBarrier(revision, others),
+            stream.inputKeys,
+            stream.release,
+            stream.previousRevision,
+            stream.endsStream);
       }
     }
     return null;
+  }
+
+  /** A {@link StreamBarrier} as the barriers upstream carry it. */
+  public record JunctionChange(
+      long nodeKey,
+      List<FlowChange> flows,
+      List<Long> sharingNodeKeys,
+      List<Long> inputKeys,
+      StreamChange.Release release,
+      long previousRevision,
+      boolean endsStream) {
+    public Barrier createBarrier(long revision, List<JunctionChange> streams) {
+      return new Barrier(revision, nodeKey, null, flows, sharingNodeKeys, streams);
+    }
   }
 
   /**

@@ -17,8 +17,4 @@ public record StreamBarrier(
     List<Long> inputKeys,
     StreamChange.Release release,
     long previousRevision,
-    boolean endsStream) {
-  StreamBarrier withBarrier(Barrier newBarrier) {
-    return new StreamBarrier(newBarrier, inputKeys, release, previousRevision, endsStream);
-  }
-}
+    boolean endsStream) {}

@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import com.google.common.graph.Traverser;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.slice.Barrier;
-import dev.penstock.slice.StreamBarrier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +14,7 @@ final class BarrierFactory {
   private final ControlState state;
   private final long revision;
   private final Map<Long, List<Barrier.FlowChange>> changesByStream = new HashMap<>();
-  private final Map<Long, StreamBarrier> barriersByJunction = new HashMap<>();
+  private final Map<Long, Barrier.JunctionChange> barriersByJunction = new HashMap<>();
 
   /** The junctions in {@link #barriersByJunction} that read each stream. */
   private final SetIndex<Long, Long> junctionKeysByInput = new SetIndex<>();
@@ -34,21 +33,16 @@ final class BarrierFactory {
 
   /** Returns the ingestor's barrier, which carries those of the junctions downstream. */
   Barrier createIngestorBarrier(long ingestorKey) {
-    List<StreamBarrier> streams = new ArrayList<>();
+    List<Barrier.JunctionChange> streams = new ArrayList<>();
     Traverser.<Long>forGraph(junctionKeysByInput::get)
         .breadthFirst(junctionKeysByInput.get(ingestorKey))
         .forEach(key -> streams.add(Objects.requireNonNull(barriersByJunction.get(key))));
-    return createBarrier(ingestorKey, streams);
-  }
-
-  private Barrier createBarrier(long streamKey, List<StreamBarrier> streams) {
-    NodeRecord node = state.getNode(streamKey);
     return new Barrier(
         revision,
-        streamKey,
-        node.createIngestorLogic(),
-        changesByStream.getOrDefault(streamKey, List.of()),
-        state.sharedSinks.findMemberKeys(streamKey),
+        ingestorKey,
+        state.getNode(ingestorKey).createIngestorLogic(),
+        changesByStream.getOrDefault(ingestorKey, List.of()),
+        state.sharedSinks.findMemberKeys(ingestorKey),
         streams);
   }
 
@@ -56,8 +50,10 @@ final class BarrierFactory {
     long key = stream.nodeKey();
     barriersByJunction.put(
         key,
-        new StreamBarrier(
-            createBarrier(key, List.of()),
+        new Barrier.JunctionChange(
+            key,
+            changesByStream.getOrDefault(key, List.of()),
+            state.sharedSinks.findMemberKeys(key),
             stream.inputKeys(),
             stream.release(),
             state.getNode(key).activeRevision(),

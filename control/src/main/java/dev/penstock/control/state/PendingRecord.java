@@ -1,7 +1,6 @@
 package dev.penstock.control.state;
 
 import dev.penstock.slice.Barrier;
-import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +35,8 @@ public record PendingRecord(
 
   private static Stream<Barrier> streamWithNested(Barrier barrier) {
     return Stream.concat(
-        Stream.of(barrier), barrier.streams().stream().map(StreamBarrier::barrier));
+        Stream.of(barrier),
+        barrier.streams().stream()
+            .map(stream -> stream.createBarrier(barrier.revision(), List.of())));
   }
 }
