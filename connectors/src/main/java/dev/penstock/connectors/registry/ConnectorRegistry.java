@@ -20,9 +20,9 @@ import dev.penstock.connectors.session.RepetitionFilter;
 import dev.penstock.connectors.session.SessionSource;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
+import dev.penstock.core.connector.DecodedMessage;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
-import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
@@ -131,7 +131,8 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   @Override
-  public BiFunction<String, byte[], Batch> createMessageDecoder(JsonNode ingestor, Schema schema) {
+  public BiFunction<String, byte[], DecodedMessage> createMessageDecoder(
+      JsonNode ingestor, Schema schema) {
     JsonNode source = ingestor.path("source");
     MessageDecoders decoders =
         new MessageDecoders(ingestor, ingestor.path("format").asString("json"), schema);

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.core.connector.DecodedMessage;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
@@ -22,16 +23,16 @@ public final class RepetitionFilter {
   }
 
   /** Returns the rows that differ from the latest earlier one with their identity. */
-  public Batch selectNewRows(Batch batch) {
+  public DecodedMessage selectNewRows(Batch batch) {
     if (hasher == null) {
-      return batch;
+      return new DecodedMessage(batch, IntStream.range(0, batch.rowCount()).toArray());
     }
     long[] hashes = hasher.hashRows(batch);
     int[] rows =
         IntStream.range(0, batch.rowCount())
             .filter(row -> addRow(hashes[2 * row], hashes[2 * row + 1]))
             .toArray();
-    return batch.selectRows(rows, rows.length);
+    return new DecodedMessage(batch, rows);
   }
 
   private boolean addRow(long content, long identity) {

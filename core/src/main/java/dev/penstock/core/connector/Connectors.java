@@ -1,7 +1,6 @@
 package dev.penstock.core.connector;
 
 import dev.penstock.core.Problem;
-import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Locale;
@@ -112,10 +111,11 @@ public interface Connectors {
 
   /**
    * Returns a function that decodes a message's location and payload as the ingestor's source
-   * would, without the readings that {@code identity} shows to repeat those of earlier calls. It is
-   * not thread-safe, and throws {@code FormatException}.
+   * would, and applies its {@code identity} across calls. It is not thread-safe, and throws {@code
+   * FormatException}.
    */
-  default BiFunction<String, byte[], Batch> createMessageDecoder(JsonNode ingestor, Schema schema) {
+  default BiFunction<String, byte[], DecodedMessage> createMessageDecoder(
+      JsonNode ingestor, Schema schema) {
     throw new UnsupportedOperationException("No source types");
   }
 

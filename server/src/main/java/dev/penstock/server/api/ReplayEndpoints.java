@@ -11,6 +11,7 @@ import dev.penstock.server.inspection.DeadLetterReader;
 import dev.penstock.server.replay.LetterPages;
 import dev.penstock.server.replay.Redelivery;
 import dev.penstock.server.replay.Replay;
+import dev.penstock.server.replay.ReplayDecoders;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;
 import java.io.IOException;
@@ -33,12 +34,14 @@ final class ReplayEndpoints {
   private final ClusterServices services;
   private final NodeCalls nodeCalls;
   private final DeadLetterReader letters;
+  private final ReplayDecoders decoders;
   private final EvaluationPool pool = new EvaluationPool("replay", THREAD_COUNT);
 
   ReplayEndpoints(ClusterServices services) {
     this.services = services;
     nodeCalls = new NodeCalls(services.control());
     letters = new DeadLetterReader(services.control(), services.inspector());
+    decoders = new ReplayDecoders(services.connectors(), letters);
   }
 
   List<Endpoint> getEndpoints() {
@@ -149,15 +152,18 @@ final class ReplayEndpoints {
                     }
                     redelivery.deliverOutputs();
                   };
+              ReplayDecoders.Page pageDecoders = decoders.openPage(nodeId, offset, page);
               LetterPages.evaluateLetters(
                   services,
                   id -> call.requireScope(NodeIds.getPipeline(id)),
                   nodeId,
                   page.records(),
                   body.findIdSuffix(),
+                  pageDecoders,
                   redelivery,
                   delivery);
               delivery.run();
+              decoders.finishPage(pageDecoders);
               return redelivery.renderCounts().put("next", Long.toString(page.nextOffset()));
             })));
   }

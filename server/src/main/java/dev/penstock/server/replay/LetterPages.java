@@ -26,6 +26,7 @@ public final class LetterPages {
       String nodeId,
       List<RecordFailure> failures,
       @Nullable String idSuffix,
+      ReplayDecoders.Page decoders,
       Redelivery redelivery,
       Runnable onFull) {
     NodeSuccessors successors =
@@ -45,7 +46,8 @@ public final class LetterPages {
           NodeFlows flows = awaitResult(services.control().getNodeFlows(currentId));
           Redelivery.requireRunning(flows);
           LetterReplay replay =
-              new LetterReplay(services, flows, successors, scopeCheck, idSuffix, redelivery);
+              new LetterReplay(
+                  services, flows, successors, scopeCheck, idSuffix, decoders, redelivery);
           List<List<RecordFailure>> parts =
               flows.node().kind() == NodeKind.INGESTOR
                   ? splitLetters(group, flows.node().outputSchema().size())

@@ -3,6 +3,7 @@ package dev.penstock.server.replay;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.core.connector.DecodedMessage;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
@@ -56,17 +57,11 @@ final class LetterReplay {
   private record Letter(
       long partitionId,
       long recordNumber,
-      String suffix,
+      List<String> suffixes,
       long revision,
       long ingestTimeNanos,
       Batch rows,
       @Nullable Column key) {
-    Stream<String> listSuffixes() {
-      return rows.rowCount() == 1
-          ? Stream.of(suffix)
-          : IntStream.range(0, rows.rowCount()).mapToObj(row -> suffix + "/m" + row);
-    }
-
     /** Returns whether this may follow {@code first} to {@code last} in one {@link Records}. */
     boolean continuesGroup(Letter first, Letter last) {
       return partitionId == first.partitionId
@@ -87,7 +82,7 @@ final class LetterReplay {
   private final Schema schema;
   private final Decoder decoder;
   private final Decoder projectingDecoder;
-  private final @Nullable BiFunction<String, byte[], Batch> messageDecoder;
+  private final @Nullable BiFunction<String, byte[], DecodedMessage> messageDecoder;
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
@@ -104,6 +99,7 @@ final class LetterReplay {
       NodeSuccessors successors,
       Consumer<String> scopeCheck,
       @Nullable String idSuffix,
+      ReplayDecoders.Page decoders,
       Redelivery redelivery) {
     this.idSuffix = idSuffix;
     this.services = services;
@@ -117,11 +113,7 @@ final class LetterReplay {
     projectingDecoder =
         Formats.JSON.createDecoder(
             schema, DecodeOptions.parse(Map.of("allowNonFinite", "true", "ignoreUnknown", "true")));
-    JsonNode definition = JsonMapper.shared().readTree(node.definitionJson());
-    messageDecoder =
-        definition.path("source").isObject()
-            ? services.connectors().createMessageDecoder(definition, schema)
-            : null;
+    messageDecoder = decoders.findDecoder(node);
     junctions = services.createJunctionCache();
     this.redelivery = redelivery;
   }
@@ -161,8 +153,11 @@ final class LetterReplay {
     int suffixStart = id.contains("/") ? id.indexOf('/') : id.length();
     byte[] data = failure.dataJson().getBytes(StandardCharsets.UTF_8);
     try {
-      Batch rows =
-          isMessage ? decodeMessage(JsonMapper.shared().readTree(data)) : decodeFields(data);
+      DecodedMessage decoded =
+          isMessage
+              ? decodeMessage(messageDecoder, JsonMapper.shared().readTree(data))
+              : new DecodedMessage(decodeFields(data), new int[1]);
+      Batch rows = decoded.batch().selectRows(decoded.newRows(), decoded.newRows().length);
       if (rows.rowCount() == 0) {
         return null;
       }
@@ -170,7 +165,10 @@ final class LetterReplay {
       return new Letter(
           Long.parseLong(id, 0, numberStart - 1, Character.MAX_RADIX),
           Long.parseLong(id, numberStart, suffixStart, 10),
-          id.substring(suffixStart),
+          IntStream.of(decoded.newRows())
+              .mapToObj(row ->
+                  id.substring(suffixStart) + (decoded.batch().rowCount() == 1 ? "" : "/m" + row))
+              .toList(),
           failure.revision(),
           failure.ingestTimeNanos(),
           rows,
@@ -185,7 +183,9 @@ final class LetterReplay {
     }
   }
 
-  private Batch decodeMessage(JsonNode description) throws FormatException {
+  static DecodedMessage decodeMessage(
+      @Nullable BiFunction<String, byte[], DecodedMessage> messageDecoder, JsonNode description)
+      throws FormatException {
     if (!description.path("base64").isString()) {
       throw new FormatException("the letter reports a loss, and holds no record");
     }
@@ -266,7 +266,7 @@ final class LetterReplay {
             createKeys(group, batch, ingestorKey, nodes, start),
             createStrings(
                 group.stream()
-                    .flatMap(Letter::listSuffixes)
+                    .flatMap(letter -> letter.suffixes().stream())
                     .map(suffix ->
                         ids.convertLetterSuffix(start, ownKey, first.revision(), suffix))));
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
