@@ -48,13 +48,22 @@ def _list_inputs(
             if upstream in paths:
                 edge = Edge(upstream, route, f"/{pipeline}.{reference}")
                 input_paths[edge] = [path | {upstream: route} if route else path for path in paths[upstream]]
-        old_suffixes = {(edge.upstream, edge.route): edge.id_suffix for edge in old_edges.get(name, [])}
-        for edge, own_paths in input_paths.items():
-            is_shared = any(_can_share_record(own_paths, input_paths[other]) for other in input_paths if other != edge)
-            id_suffix = old_suffixes.get((edge.upstream, edge.route), edge.id_suffix if is_shared else "")
-            edges.setdefault(name, []).append(edge._replace(id_suffix=id_suffix))
-            paths.setdefault(name, []).extend(own_paths)
+        if input_paths:
+            edges[name] = _assign_suffixes(input_paths, old_edges.get(name, []))
+            paths[name] = list(itertools.chain(*input_paths.values()))
     return edges, paths
+
+
+def _assign_suffixes(input_paths: dict[Edge, list[Path]], old_edges: list[Edge]) -> list[Edge]:
+    """The keys of input_paths have their names as suffixes, which they lose where no id would repeat."""
+    old_suffixes = {(edge.upstream, edge.route): edge.id_suffix for edge in old_edges}
+    plain_edges: list[Edge] = []
+    for edge, paths in input_paths.items():
+        old_suffix = old_suffixes.get((edge.upstream, edge.route))
+        others = input_paths.keys() - {edge} if old_suffix is None else plain_edges
+        if not old_suffix and not any(_can_share_record(paths, input_paths[other]) for other in others):
+            plain_edges.append(edge)
+    return [edge._replace(id_suffix="") if edge in plain_edges else edge for edge in input_paths]
 
 
 def _can_share_record(first_paths: list[Path], second_paths: list[Path]) -> bool:

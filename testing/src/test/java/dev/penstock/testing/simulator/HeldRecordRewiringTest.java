@@ -107,7 +107,9 @@ final class HeldRecordRewiringTest {
     sendReadings(cluster, LongStream.range(10, 15));
     cluster.releaseAndCheck();
 
-    assertThat(listValues(cluster, newSink, "path")).hasSize(5).endsWith(totals.getTag() + 15);
+    assertThat(listValues(cluster, newSink, "path"))
+        .hasSize(5)
+        .endsWith(SORTED.getTag() + totals.getTag() + 15);
   }
 
   @Test

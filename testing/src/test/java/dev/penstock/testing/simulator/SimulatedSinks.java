@@ -155,18 +155,18 @@ final class SimulatedSinks implements Connectors {
             rejections.add(
                 new RecordFailure(
                     records.getId(row),
-                    records.origin().revision(),
+                    records.getRevision(row),
                     "Rejected by destination=" + destination,
                     JsonText.formatRow(records.batch(), row),
                     Keys.encodeKey(records.keys(), row),
-                    records.origin().ingestTimeNanos()));
+                    records.getIngestTimeNanos(row)));
           }
           history.outputs.add(
               new RunHistory.Output(
                   nodeId,
                   destination,
                   records.getId(row),
-                  records.origin().revision(),
+                  records.getRevision(row),
                   delivery.format(),
                   fields,
                   clock.getAsLong(),
