@@ -1,8 +1,11 @@
 package dev.penstock.control.state;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +34,47 @@ final class LossEditor {
         nodeKeys.add(FlowNode.getNodeKey(logId));
       }
     }
+    // A rebuilt barrier carries none for the streams downstream, which restore their own.
+    for (long streamKey : findStreamsDownstream(nodeKeys)) {
+      if (nodeKeys.add(streamKey)) {
+        incrementGeneration(streamKey);
+      }
+    }
     nodeKeys.forEach(this::recordLoss);
+  }
+
+  private Set<Long> findStreamsDownstream(Set<Long> logKeys) {
+    Set<Long> readerKeys = new TreeSet<>();
+    ArrayDeque<Long> unvisitedKeys = new ArrayDeque<>(logKeys);
+    SetMultimap<Long, Long> readersByLogKey = HashMultimap.create();
+    for (FlowRecord flow : logKeys.isEmpty() ? List.<FlowRecord>of() : state.flows.getAll()) {
+      for (FlowRecord.Segment segment : flow.segments()) {
+        segment
+            .version()
+            .inputLogKeys()
+            .forEach(key -> readersByLogKey.put(key, flow.id().nodeKey()));
+      }
+    }
+    while (!unvisitedKeys.isEmpty()) {
+      for (long key : readersByLogKey.get(unvisitedKeys.remove())) {
+        if (readerKeys.add(key)) {
+          unvisitedKeys.add(key);
+        }
+      }
+    }
+    readerKeys.removeIf(key -> !startsStream(key));
+    return readerKeys;
+  }
+
+  private boolean startsStream(long nodeKey) {
+    NodeRecord node = state.getNode(nodeKey);
+    return node.isIngestor() || node.activeRevision() > 0 || state.getPendingRevision(nodeKey) > 0;
   }
 
   private void recordLoss(long nodeKey) {
     Set<Long> ingestorKeys = new TreeSet<>();
     Set<Long> consumerKeys = new TreeSet<>();
-    if (state.getNode(nodeKey).isIngestor()) {
+    if (startsStream(nodeKey)) {
       ingestorKeys.add(nodeKey);
     }
     for (FlowRecord flow : state.flows.getAll()) {
@@ -101,12 +138,12 @@ final class LossEditor {
             new Barrier(
                 revision,
                 ingestorKey,
-                ingestor.createIngestorLogic(),
+                ingestor.isIngestor() ? ingestor.createIngestorLogic() : null,
                 List.copyOf(changes.values()))));
     List<Barrier> stored = new ArrayList<>(ingestor.forcedBarriers());
     PendingRecord pending = state.findPendingChange(state.getPendingRevision(ingestorKey));
     if (pending != null) {
-      pending.barriers().stream()
+      pending.listStreamBarriers().stream()
           .filter(barrier -> barrier.ingestorKey() == ingestorKey)
           .forEach(stored::add);
     }
@@ -114,7 +151,7 @@ final class LossEditor {
     return List.copyOf(barriers.values());
   }
 
-  /** Waiting for the slice and splitting the windows are safe whatever the original change did. */
+  /** Waiting for the slice is safe whatever the original change did. */
   private Barrier.FlowChange rebuildChange(FlowId id, long revision) {
     FlowRecord.Segment opened = state.flows.get(id).findSegment(revision);
     List<Long> ingestorKeysInScope =

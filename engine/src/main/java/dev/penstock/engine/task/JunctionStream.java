@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.execution.StepFailedException;
+import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +140,14 @@ final class JunctionStream implements Scheduler.Pollable {
   /**
    * Returns whether the partition may pass its barrier. Otherwise the lanes are woken once it may.
    */
-  boolean admitsBarrier(StreamAlignment.Arrival arrival) {
+  boolean admitsBarrier(FeedEntry entry, @Nullable Program previous) {
+    StreamBarrier own = alignment.findRequiredBarrier(Objects.requireNonNull(entry.getBarrier()));
+    if (own == null) {
+      return true;
+    }
+    StreamAlignment.Arrival arrival =
+        new StreamAlignment.Arrival(
+            own, entry.getHeader(), previous, entry.findFlowChange(log.getLogId()) != null);
     if (arrival.getRevision() <= getRevision()) {
       recordInputChange(List.of(arrival));
       services.state().appendUpdates();

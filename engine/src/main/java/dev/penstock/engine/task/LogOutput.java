@@ -19,7 +19,6 @@ import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
-import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -226,11 +225,7 @@ final class LogOutput implements TaskOutput {
     }
     boolean isConnected = state.getStream(partitionId).openRevision() > 0;
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
-    StreamBarrier own = barrier.findStream(log.getLogId());
-    if (own != null
-        && !ownStream.admitsBarrier(
-            new StreamAlignment.Arrival(
-                own, header, isConnected ? program : null, change != null))) {
+    if (!ownStream.admitsBarrier(entry, isConnected ? program : null)) {
       watermark.onWaiting(header.origin());
       if (isConnected && memory.isMemoryShort(junction)) {
         sweepWhileWaiting(program, header);

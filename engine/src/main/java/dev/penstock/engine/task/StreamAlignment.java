@@ -16,8 +16,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,20 @@ final class StreamAlignment {
     state = log.getWriter().getState();
   }
 
+  /**
+   * Returns the barrier that the stream must have before a partition passes {@code input}, or null.
+   */
+  @Nullable StreamBarrier findRequiredBarrier(Barrier input) {
+    StreamBarrier carried = input.findStream(log.getLogId());
+    return carried != null
+        ? carried
+        : streamLostBarriers()
+            .filter(lost -> lost.revision() <= input.revision())
+            .max(Comparator.comparingLong(Barrier::revision))
+            .map(this::restoreBarrier)
+            .orElse(null);
+  }
+
   /** Returns whether the partition was not waiting yet. */
   boolean addArrival(Arrival arrival) {
     if (arrivalsByPartitionId.isEmpty()) {
@@ -90,10 +106,9 @@ final class StreamAlignment {
   /** Returns the barrier that the stream must get now, or null. */
   @Nullable StreamBarrier findDueBarrier() {
     StreamBarrier next = findNextBarrier();
-    LogRecovery recovery = log.getItem().recovery();
     return next != null
-            && next.previousRevision()
-                <= Math.max(getStreamRevision(), recovery == null ? 0 : recovery.revision())
+            && (next.previousRevision() <= getStreamRevision()
+                || isBeforeLoss(next.previousRevision()))
             && findAwaitedPartition(next) == 0
         ? next
         : null;
@@ -119,6 +134,11 @@ final class StreamAlignment {
             findAwaitedPartition(next));
   }
 
+  private boolean isBeforeLoss(long revision) {
+    LogRecovery recovery = log.getItem().recovery();
+    return recovery != null && revision <= recovery.revision();
+  }
+
   private long getStreamRevision() {
     return state.getStream(log.getLogId()).barrierRevision();
   }
@@ -132,13 +152,30 @@ final class StreamAlignment {
             arrivalsByPartitionId.values().stream().map(Arrival::barrier),
             log.getItem().forcedBarriers().stream()
                 .flatMap(forced -> Stream.ofNullable(forced.findStream(log.getLogId()))),
-            streamLostBarriers()
-                .map(lost ->
-                    new StreamBarrier(lost, List.of(), StreamChange.Release.DRAIN, 0, false)))
+            streamLostBarriers().map(this::restoreBarrier))
         .flatMap(barriers -> barriers)
         .filter(candidate -> candidate.barrier().revision() > getStreamRevision())
         .min(Comparator.comparingLong(candidate -> candidate.barrier().revision()))
         .orElse(null);
+  }
+
+  /**
+   * Draining is safe whatever the change did. Any input with that barrier or a later one can have
+   * carried it.
+   */
+  private StreamBarrier restoreBarrier(Barrier lost) {
+    Set<Long> laneKeys =
+        lanes.stream()
+            .map(lane -> FlowNode.getNodeKey(lane.getPartitionId()))
+            .collect(Collectors.toSet());
+    List<Long> inputKeys =
+        Objects.requireNonNull(log.getItem().recovery()).barriers().stream()
+            .filter(barrier -> barrier.revision() >= lost.revision())
+            .map(Barrier::ingestorKey)
+            .filter(laneKeys::contains)
+            .distinct()
+            .toList();
+    return new StreamBarrier(lost, inputKeys, StreamChange.Release.DRAIN, 0, false);
   }
 
   private Stream<Barrier> streamLostBarriers() {
@@ -163,7 +200,7 @@ final class StreamAlignment {
       }
     }
     // A barrier can arrive before the slice that has the flow of a new input.
-    return unknownKeys.stream().findFirst().orElse(0L);
+    return isBeforeLoss(revision) ? 0 : unknownKeys.stream().findFirst().orElse(0L);
   }
 
   private boolean isAligned(Lane lane, StreamBarrier next) {
