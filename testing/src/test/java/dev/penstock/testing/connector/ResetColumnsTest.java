@@ -47,7 +47,9 @@ class ResetColumnsTest {
   }
 
   private static String replayRecords(ClusterApi cluster) throws Exception {
-    return cluster.postJson("/v1/nodes/p.out/replay", "{\"fromRevision\":1}").toString();
+    return cluster
+        .postJson("/v1/nodes/p.out/replay", "{\"fromRevision\":1,\"idSuffix\":\"\"}")
+        .toString();
   }
 
   private static Map<String, Object> createNodes(
