@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** One run of steps over some rows. Its writes are applied only if no row fails. */
 final class Attempt {
   private final Junction.@Nullable StateContext state;
+  private final Records stageInput;
   private final long evictionTimeNanos;
   private final NavigableMap<Integer, String> errors = new TreeMap<>();
   private final List<Runnable> writes = new ArrayList<>();
 
-  Attempt(Junction.@Nullable StateContext state, long evictionTimeNanos) {
+  Attempt(Junction.@Nullable StateContext state, long evictionTimeNanos, Records stageInput) {
+    this.stageInput = stageInput;
     this.state = state;
     this.evictionTimeNanos = evictionTimeNanos;
   }
@@ -29,6 +31,11 @@ final class Attempt {
 
   long getEvictionTimeNanos() {
     return evictionTimeNanos;
+  }
+
+  /** Returns the record number of a row. Within a stage, origin rows index the stage's input. */
+  long getRecordNumber(Records records, int row) {
+    return stageInput.getRecordNumber(records.originRows()[row]);
   }
 
   /** Returns the first error of each failed row, by its index in the stage's input. */

@@ -92,14 +92,14 @@ final class Stage {
     Records records = input.withOriginRows(indexes);
     BatchLimit limit = BatchLimit.findCurrent();
     Records prefix = runStatelessSteps(records, limit, errors);
+    Supplier<Attempt> attempts = () -> new Attempt(state, evictionTimeNanos, input);
     if (prefix == null) {
       errors.clear();
-      records = runTransactions(steps, records, state, evictionTimeNanos, limit, errors);
+      records = runTransactions(steps, records, state, attempts, limit, errors);
     } else if (transactionalSteps.isEmpty()) {
       records = prefix;
     } else {
-      records =
-          runTransactions(transactionalSteps, prefix, state, evictionTimeNanos, limit, errors);
+      records = runTransactions(transactionalSteps, prefix, state, attempts, limit, errors);
     }
     int[] originRows = new int[records.getRowCount()];
     for (int row = 0; row < originRows.length; row++) {
@@ -117,7 +117,7 @@ final class Stage {
             () -> {
               Records records = input;
               for (Step step : statelessSteps) {
-                Attempt attempt = new Attempt(null, 0);
+                Attempt attempt = new Attempt(null, 0, input);
                 records = removeFailedRows(applyStep(step, records, attempt), attempt.getErrors());
                 errors.putAll(attempt.getErrors());
               }
@@ -178,7 +178,7 @@ final class Stage {
       List<Step> steps,
       Records input,
       Junction.@Nullable StateContext state,
-      long evictionTimeNanos,
+      Supplier<Attempt> attempts,
       @Nullable BatchLimit limit,
       NavigableMap<Integer, String> errors) {
     List<Records> outputs = new ArrayList<>();
@@ -203,7 +203,7 @@ final class Stage {
       while (end > start && end < rowCount && indexes[end] == indexes[end - 1]) {
         end++;
       }
-      Attempt attempt = new Attempt(state, evictionTimeNanos);
+      Attempt attempt = attempts.get();
       Records records =
           end - start == rowCount ? input : input.selectRows(createRange(start, end), end - start);
       WorkMeter.chargeCost((long) COST_PER_STATE_ACCESS * stateCount * records.getRowCount());

@@ -250,7 +250,7 @@ final class WindowBatch {
         new OpenWindow(step.logicHash(), attempt.getState().streamRevision(), startNanos, endNanos);
     window.encodedFields = fields;
     window.partitionId = input.getPartitionId(row);
-    window.recordNumber = input.getRecordNumber(row);
+    window.recordNumber = attempt.getRecordNumber(input, row);
     if (input.suffixes() != null) {
       window.idSuffix = input.getSuffix(row).getBytes(StandardCharsets.UTF_8);
       AllocationBudget.chargeBytes(window.idSuffix.length);

@@ -228,6 +228,7 @@ final class StreamCluster {
     int checkedCount = -1;
     long deadlineNanos = 0;
     simulation.runFor(Duration.ofSeconds(2));
+    history.idleStartNanos = simulation.getNowNanos();
     do {
       simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(25)));
       simulation.runFor(Duration.ofSeconds(5));

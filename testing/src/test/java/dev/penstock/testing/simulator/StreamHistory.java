@@ -84,6 +84,9 @@ final class StreamHistory {
   /** In the send order of each meter. */
   final List<Reading> readings = new ArrayList<>();
 
+  /** From this simulated time on, keys can reach their idle timeout. */
+  long idleStartNanos = Long.MAX_VALUE;
+
   private final Map<Integer, NavigableMap<Long, Reading>> readingsByMeter = new HashMap<>();
 
   StreamHistory(Set<StreamFeature> features) {
@@ -101,6 +104,11 @@ final class StreamHistory {
 
   long getLastRevision() {
     return graphs.size() - 1L;
+  }
+
+  boolean mayBeIdle(Row row) {
+    return features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)
+        || row.output.timeNanos() >= idleStartNanos;
   }
 
   void addReading(Reading reading) {

@@ -61,13 +61,14 @@ final class StreamWindowChecker {
                   .noneMatch(kept -> kept > reading.revision() && kept <= revision))
           && !((other == null || other.isLate()) && mayBeLate(row, window))) {
         violations.putIfAbsent(
-            "P5: a window with partial=false lacks a reading", row + " lacks " + reading);
+            "P5: a window with partial=false lacks a reading",
+            row + " lacks " + reading + " of " + other);
       }
       if (other != null
           && !other.isLate()
           && other.windowIndex() == row.windowIndex()
           && other.output().revision() >= revision
-          && !history.features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)
+          && !history.mayBeIdle(row)
           && LongStream.rangeClosed(revision + 1, other.output().revision())
               .noneMatch(next -> rules.maySplit(next, row.windowIndex()))) {
         violations.putIfAbsent("P10: a window is split without a reason", row + " and " + other);
