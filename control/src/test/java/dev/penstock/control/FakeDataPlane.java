@@ -133,14 +133,14 @@ final class FakeDataPlane implements SliceConsumer {
       for (Barrier barrier : change.barriers()) {
         if (barrier.ingestorKey() == FlowNode.getNodeKey(log.logId())
             && !shared.stalledPartitionIds.contains(log.logId())) {
-          revisions.add(barrier.revision());
           if (barrier.ingestor() == null) {
             shared.deletedPartitionIds.add(log.logId());
           }
-          for (Barrier.FlowChange flow : barrier.flows()) {
-            getRevisions(shared.flowRevisions, List.of(flow.nodeKey(), log.logId()))
-                .add(barrier.revision());
-          }
+          appendBarrier(log.logId(), barrier.revision(), barrier.flows());
+          barrier
+              .streams()
+              .forEach(
+                  stream -> appendBarrier(stream.nodeKey(), barrier.revision(), stream.flows()));
         }
       }
     }
@@ -150,6 +150,12 @@ final class FakeDataPlane implements SliceConsumer {
     if (shared.deletedPartitionIds.contains(log.logId())) {
       reports.add(new Report.NoReceipts(log.logId()));
     }
+  }
+
+  private void appendBarrier(long partitionId, long revision, List<Barrier.FlowChange> flows) {
+    getRevisions(shared.barrierRevisions, partitionId).add(revision);
+    flows.forEach(flow ->
+        getRevisions(shared.flowRevisions, List.of(flow.nodeKey(), partitionId)).add(revision));
   }
 
   private void runFlow(SliceItem.Flow flow, List<Report> reports) {

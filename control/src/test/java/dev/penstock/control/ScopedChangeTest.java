@@ -52,6 +52,23 @@ final class ScopedChangeTest {
     assertCommitted(createFilter("north.filter", "in", 1));
   }
 
+  @Test
+  void refusesToSplitTheWindowsOfAnotherPipelineByLeavingThem() {
+    addSouthJunction("{'window':{'time':'time','size':'1h'}}");
+    assertCommitted(createCounter(1));
+
+    assertForbidden("splits the open windows of south.sum", Operation.delete("north.count"));
+    assertCommitted(Operation.delete("north.count"), new Operation.KeepWindows());
+  }
+
+  @Test
+  void refusesToDrainTheSortOfAnotherPipeline() {
+    addSouthJunction("{'sort':{'time':'time','lateness':'1h'}}");
+    assertCommitted(createCounter(1));
+
+    assertForbidden("drains the sort in south.sum", createCounter(2));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -141,6 +158,13 @@ final class ScopedChangeTest {
                     List.of("north"),
                     false,
                     false)));
+  }
+
+  private static Operation createCounter(int increment) {
+    return createNode(
+        "north.count",
+        "'kind':'junction','inputs':['south.sum'],'steps':[{'state':{'n':{'initial':0,'update':'state.n + %d'}}}]"
+            .formatted(increment));
   }
 
   private static Operation createEmitter(String nodeId, String sink) {

@@ -44,6 +44,7 @@ final class LogOutput implements TaskOutput {
   private final InputWatermark watermark;
   private final JunctionServices services;
   private final BarrierAlignment alignment;
+  private final ConnectionAlignment connections;
   private final MemoryAdmission memory;
   private final StateEvictor evictor;
   private final WindowSweeper sweeper;
@@ -74,6 +75,7 @@ final class LogOutput implements TaskOutput {
     junctionState = new JunctionState(context, log, watermark);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
+    connections = new ConnectionAlignment(context.loop(), state, watermark, lanes, wakeLanes);
     memory = new MemoryAdmission(context.loop(), log, watermark);
     evictor = new StateEvictor(context.loop(), log);
     sweeper = new WindowSweeper(context.loop(), log.getStateAccount(), services);
@@ -123,7 +125,9 @@ final class LogOutput implements TaskOutput {
     if (junction == null) {
       return true;
     }
-    if (junction.hasWindow() && !ownStream.admitsRecords(origin.partitionId())) {
+    if (junction.hasWindow()
+        && !(ownStream.admitsRecords(origin.partitionId())
+            && connections.admitsEntries(origin.partitionId()))) {
       return isAppended(step.getHeader());
     }
     if (!memory.isMemoryShort(junction) || isAppended(step.getHeader()) || !step.hasRows()) {
@@ -131,7 +135,11 @@ final class LogOutput implements TaskOutput {
     }
     String shortage =
         memory.findShortage(
-            junction, origin, ownStream.hasWaitingPartition() || alignment.hasWaitingPartition());
+            junction,
+            origin,
+            ownStream.hasWaitingPartition()
+                || alignment.hasWaitingPartition()
+                || connections.hasWaitingPartition());
     if (shortage == null) {
       return true;
     }
@@ -288,6 +296,7 @@ final class LogOutput implements TaskOutput {
   public @Nullable String getError() {
     String error = capacity.getError();
     error = error != null ? error : ownStream.getError();
+    error = error != null ? error : connections.getError();
     return error != null ? error : alignment.getError();
   }
 
@@ -299,6 +308,7 @@ final class LogOutput implements TaskOutput {
     state.getStoreTasks().undoAll();
     watermark.close();
     alignment.close();
+    connections.close();
     evictor.close();
     skippedSteps.close();
     failures.close();

@@ -41,7 +41,12 @@ final class LaggingIngestorTest {
     cluster.setPaused("p.right", false);
     cluster.appendTimes("p.b", 120);
 
-    assertThat(awaitWindows()).containsExactly("1 false 1", "2 true 1", "5 true 2");
+    // The split awaits 62 only if its change has p.b in scope.
+    assertThat(awaitWindows())
+        .containsExactly(
+            "1 false 1",
+            isOneChange ? "3 true 1" : "2 true 1",
+            isOneChange ? "4 true 2" : "5 true 2");
   }
 
   @Test

@@ -211,7 +211,8 @@ final class SortRewiringTest {
 
   private void resumeDelivery(String nodeId) {
     cluster.setPaused(nodeId, false);
-    cluster.simulation.runFor(Duration.ofSeconds(30));
+    // A sort that stays holds its records until its idle timeout.
+    cluster.simulation.runFor(Duration.ofSeconds(75));
     assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 100L, 101L, 102L, 103L);
   }
 

@@ -4,6 +4,7 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
@@ -160,11 +161,12 @@ final class StateChangeTest {
     finishOutputs();
 
     assertThat(cluster.getOutputs())
-        .extracting(output -> output.destination() + ":" + getSecond(output))
-        .containsExactlyElementsOf(
+        .extracting(output ->
+            output.destination() + ":" + getSecond(output) + " " + output.fields().get("n"))
+        .containsExactlyInAnyOrderElementsOf(
             deletesState
-                ? List.of("1:1", "1:5", "2:2", "2:6")
-                : List.of("1:1", "1:2", "1:5", "1:6"));
+                ? List.of("1:1 1", "1:5 2", "2:2 null", "2:6 null")
+                : List.of("1:1 1", "1:2 2", "1:5 3", "1:6 4"));
   }
 
   @ParameterizedTest
@@ -259,7 +261,7 @@ final class StateChangeTest {
         List.of(createFilter("p.sorted", "junction", true), createEmitter("sorted")));
 
     assertEachRecordArrivesOnce();
-    assertThat(listSeconds(2)).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(listSeconds(2)).containsExactly(3L, 4L);
   }
 
   @Test
@@ -340,7 +342,7 @@ final class StateChangeTest {
   }
 
   @Test
-  void keepsTheOrderWhenALaterChangeAddsThePathAroundAKeptSort() {
+  void needsAllowReorderWhenALaterChangeAddsThePathAroundAKeptSort() {
     startGraph(SORT);
     cluster.applyChange(
         List.of(
@@ -354,15 +356,35 @@ final class StateChangeTest {
         List.of(
             createStep("p.classify", "a", "{'set': {'isLarge': 'size(key) > 1'}}"),
             new Operation.KeepWindows()));
-    cluster.applyChange(
+    List<Operation> bypass =
         List.of(
             createStep("p.direct", "classify", "{'filter': '!isLarge'}"),
-            createEmitter("sorted', 'direct")));
+            createEmitter("sorted', 'direct"));
+    ChangeRequest orderedRequest =
+        new ChangeRequest(
+            "ordered",
+            "operator",
+            "",
+            null,
+            List.of(),
+            null,
+            false,
+            bypass,
+            List.of(),
+            true,
+            false);
+    assertThat(
+            cluster
+                .members
+                .await(member -> member.control().submitChange(orderedRequest))
+                .refusal()
+                .detail())
+        .contains("both through and around", "allowReorder");
+    cluster.applyChange(bypass);
     cluster.appendTimes("p.a", 3, 4);
     finishOutputs();
 
     assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
-    assertThat(listSeconds(1)).isSorted();
   }
 
   @ParameterizedTest
@@ -531,11 +553,11 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 1, 2);
   }
 
-  /** Sends the seconds 3 and 4, which must follow 1 and 2 at the first sink. */
+  /** Sends the seconds 3 and 4, which can overtake 1 and 2 on a path around the sort. */
   private void assertEachRecordArrivesOnce() {
     cluster.appendTimes("p.a", 3, 4);
     finishOutputs();
-    assertThat(listSeconds(1)).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
   }
 
   private static Operation createFilter(String nodeId, String input, boolean passesRecords) {

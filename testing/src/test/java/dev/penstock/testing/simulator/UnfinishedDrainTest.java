@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sort reaches a barrier while its backlog is full. */
 final class UnfinishedDrainTest {
@@ -46,8 +48,9 @@ final class UnfinishedDrainTest {
     assertHeldKeysAreSorted();
   }
 
-  @Test
-  void exceedsMaxBacklogIfADownstreamWindowAwaitsTheDrain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesADrainOnceItsBacklogHasSpace(boolean failsOver) {
     createGraph();
     cluster.applyChange(
         List.of(
@@ -57,10 +60,13 @@ final class UnfinishedDrainTest {
                 "'kind': 'junction', 'inputs': ['sort'], 'steps': [{'window': {'time': 'time', 'size': '1h', 'idleTimeout': '8s'}}]"),
             createEmitter("p.totals", "data-2", "window", 3)));
     editUpstream();
+    if (failsOver) {
+      cluster.simulation.getServer(getSortPrimary()).kill();
+    }
 
+    cluster.setPaused("p.out", false);
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
-    // p.out is still paused, so only a drain beyond maxBacklog can have emitted all keys of p.a.
     assertThat(
             cluster.getOutputs().stream()
                 .filter(output -> output.destination() == 3)

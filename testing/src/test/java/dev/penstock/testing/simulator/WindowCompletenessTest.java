@@ -8,6 +8,7 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,7 +134,11 @@ final class WindowCompletenessTest {
     cluster.appendTimes("p.a", 0);
     cluster.setPaused("p.minutes", true);
     cluster.appendTimes("p.a", 1);
-    AdminCommand discard = cluster.createWholeDiscard("p.minutes", "p.a");
+    cluster.applyChange(
+        List.of(
+            createJunction("minutes", "'a'", "{'filter': true}, " + MINUTE),
+            new Operation.KeepWindows()));
+    AdminCommand discard = new AdminCommand.DiscardBacklog("p.minutes", 2, Map.of());
     cluster.members.await(member -> member.control().runCommand("operator", discard));
     cluster.setPaused("p.minutes", false);
     appendLaterMinute();
