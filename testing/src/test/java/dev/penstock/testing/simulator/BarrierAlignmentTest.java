@@ -144,10 +144,22 @@ final class BarrierAlignmentTest {
     }
     setPaused(false);
 
-    assertThat(awaitValues()).containsExactlyInAnyOrderElementsOf(listAllSeconds());
-    if (editedName.equals("junction")) {
-      assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
-    }
+    releaseHeldRecords();
+    assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsALateRecordOfAnInputThatIsNewToTheKey(boolean lags) {
+    startGraph(SORT);
+    cluster.appendTimes("p.a", 0, 1, 2, 3);
+    setPaused(lags);
+    cluster.appendTimes("p.a", 4, 6, 8);
+    cluster.appendTimes("p.b", 5, 7);
+    setPaused(false);
+    releaseHeldRecords();
+
+    assertThat(awaitValues()).containsExactly(0L, 1L, 2L, 3L, 4L, 6L, 7L, 8L);
   }
 
   @Test
@@ -158,6 +170,7 @@ final class BarrierAlignmentTest {
 
     applyChange(createJunction("left", "'a'", FILTER));
     setPaused(false);
+    releaseHeldRecords();
 
     assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
   }
@@ -174,7 +187,9 @@ final class BarrierAlignmentTest {
         createJunction("right", "'first'", ""));
     cluster.appendTimes("p.c", 1);
     cluster.simulation.getServer("data-1").stepClock(Duration.ofSeconds(30));
-    applyChange(createJunction("left", "'a', 'c'", FILTER));
+    applyChange(
+        createJunction("left", "'a', 'c'", FILTER),
+        createJunction("junction", BOTH_INPUTS, SORT.replace("1h", "2h")));
     for (int round = 0; round < 3; round++) {
       // The window emits times beyond maxClockSkew at once.
       cluster.appendTimes("p.a", LongStream.range(8_000_000_000L, 8_000_003_000L).toArray());
@@ -202,6 +217,7 @@ final class BarrierAlignmentTest {
     }
     setPaused(false);
 
+    releaseHeldRecords();
     assertThat(awaitValues()).hasSize(11);
     assertThat(listValues(2)).containsExactlyElementsOf(listAllSeconds());
     assertThat(listValues(3)).containsExactly(7L, 9L);
@@ -358,6 +374,7 @@ final class BarrierAlignmentTest {
 
     applyChange(createJunction("left", "'a'", FILTER));
     setPaused(false);
+    releaseHeldRecords();
 
     assertThat(awaitValues()).containsExactly(0L, 1L, 2L);
   }
@@ -383,7 +400,7 @@ final class BarrierAlignmentTest {
     applyChange(createEmitter("p.out", 1));
     cluster.appendTimes("p.a", 4, 3, 100);
 
-    assertThat(awaitValues()).containsExactly(5L, 3L, 4L);
+    assertThat(awaitValues()).containsExactly(3L, 4L, 5L);
   }
 
   private List<Object> listValues(int destination) {
@@ -411,8 +428,13 @@ final class BarrierAlignmentTest {
     cluster.appendTimes(ownerId, 0, 1, 2, 3);
     assertThat(awaitValues()).isNotEmpty();
     setPaused(true);
-    cluster.appendTimes("p.a", 4, 6, 8);
     cluster.appendTimes("p.b", 5, 7);
+    cluster.appendTimes("p.a", 4, 6, 8);
+  }
+
+  private void releaseHeldRecords() {
+    cluster.appendTimes("p.a", 100);
+    cluster.appendTimes("p.b", 100);
   }
 
   private static List<Long> listAllSeconds() {
