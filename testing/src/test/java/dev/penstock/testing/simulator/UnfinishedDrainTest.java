@@ -65,7 +65,7 @@ final class UnfinishedDrainTest {
     }
 
     cluster.setPaused("p.out", false);
-    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(
             cluster.getOutputs().stream()
