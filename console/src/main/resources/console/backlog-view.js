@@ -169,7 +169,7 @@ function describeCommand(
             `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} ${stateless && !paused ? "will write no dead letters here. Its consumers still receive them: to drop records, pause the junction first, or discard a consumer's backlog" : "will never be delivered"}.`,
             !complete && " The count is a lower bound, because a server did not answer.",
             hasHeldRecords &&
-              " The count is inexact for records that a window or sort upstream holds: they are discarded only if it releases them within that range, as a change does.",
+              " The count omits the windows that a junction upstream has yet to emit into an ended range, which are discarded too.",
           ),
           hasChoice &&
             createElement(

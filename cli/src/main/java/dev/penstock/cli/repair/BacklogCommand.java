@@ -260,7 +260,7 @@ public final class BacklogCommand {
           + subject
           + (all ? ", and the backlogs of removed junctions that have no other consumer?" : "?")
           + (backlog.path("hasHeldRecords").asBoolean()
-              ? " The count is inexact for records that a window or sort upstream holds: they are discarded only if it releases them within that range, as a change does."
+              ? " The count omits the windows that a junction upstream has yet to emit into an ended range, which are discarded too."
               : "");
     }
   }

@@ -41,11 +41,17 @@ final class MovedRecordCheck {
     this.node = node;
     earlierIds.put(node.nodeId(), node.nodeId());
     for (FlowRecord flow : flows) {
-      ingestorIds.add(flow.ingestorId());
+      flow.segments().forEach(segment -> ingestorIds.addAll(flow.getIngestorIds(segment)));
       state.flows.getIdsByIngestor(flow.id().ingestorKey()).stream()
           .map(id -> state.getNode(id.nodeKey()).definition())
           .filter(other -> other.kind() == NodeKind.EMITTER)
           .forEach(other -> earlierIds.put(other.nodeId(), other.nodeId()));
+    }
+    for (GraphNode other : state.graph.getNodes()) {
+      // Such an emitter can read another stream.
+      if (other.kind() == NodeKind.EMITTER && state.graph.getFlows(other.nodeId()).values().stream().anyMatch(flow -> ingestorIds.contains(flow.getIngestorId()))) {
+        earlierIds.put(other.nodeId(), other.nodeId());
+      }
     }
     ownNow = new RecordSelections(this::findCurrentDefinition, ingestorIds).getPaths(node.nodeId());
     current = selectPathsAround(node.nodeId(), this::findCurrentDefinition);

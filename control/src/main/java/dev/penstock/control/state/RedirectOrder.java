@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import java.util.Collections;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.Flow;
@@ -204,8 +205,11 @@ public final class RedirectOrder {
   }
 
   private boolean selectsWholeKeys(SinkUse use) {
-    Flow flow = state.graph.getFlows(use.nodeId()).get(use.flowId().ingestorKey());
-    return use.closeRevision() == 0 && flow != null && flow.selectsWholeKeys();
+    long streamKey = use.flowId().ingestorKey();
+    Map<Long, Flow> flows = state.graph.getFlows(use.nodeId());
+    Flow flow = flows.get(streamKey);
+    return use.closeRevision() == 0
+        && (flow != null ? flow.selectsWholeKeys() : state.graph.startsStream(streamKey) && flows.values().stream().allMatch(Flow::selectsWholeKeys));
   }
 
   /**
@@ -315,7 +319,13 @@ public final class RedirectOrder {
         .filter(use ->
             ownKeys.contains(use.flowId().nodeKey())
                 || (isDeleted && use.startRevision() == endRevision)
-                || pipelines.contains(NodeIds.getPipeline(use.ingestorId())));
+                || pipelines.contains(NodeIds.getPipeline(use.ingestorId())) || sharesIngestor(flow, use));
+  }
+
+  private boolean sharesIngestor(FlowRecord flow, SinkUse use) {
+    Set<String> ids = new HashSet<>(GraphEdit.listUpstreamIngestors(state.graph, use.flowId().ingestorKey()));
+    ids.add(use.ingestorId());
+    return flow.segments().stream().anyMatch(segment -> !Collections.disjoint(ids, flow.getIngestorIds(segment)));
   }
 
   /**

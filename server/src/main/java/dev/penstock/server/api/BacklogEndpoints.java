@@ -110,12 +110,7 @@ final class BacklogEndpoints {
             .put("canDropRecords", flows.paused() && !flows.getStatelessJunctionKeys().isEmpty())
             .put(
                 "hasHeldRecords",
-                flows.flows().stream()
-                    .flatMap(flow -> flow.nodes().stream())
-                    .anyMatch(node ->
-                        node.nodeKey() != flows.node().nodeKey()
-                            && node.ownsLog()
-                            && node.holdsRows()))
+                flows.segments().stream().anyMatch(segment -> segment.origin() == NodeFlows.StreamOrigin.WINDOW))
             .put("end", formatEnd(flows.revision(), backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());

@@ -1,5 +1,9 @@
 package dev.penstock.server.inspection;
 
+import java.util.stream.Collectors;
+import dev.penstock.engine.entry.RevisionRange;
+import dev.penstock.slice.CursorKey;
+import dev.penstock.graph.NodeKind;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
@@ -28,23 +32,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BacklogCounter {
   private final ClusterServices services;
-  private final Set<Long> ingestorKeys = new HashSet<>();
-  private final Map<Long, SliceItem.Location> logsById = new TreeMap<>();
+  private final Set<Long> streamKeys = new HashSet<>();
+  
+/** Empty unless a log owner is upstream. */
+ private final Set<Long> ingestorKeys = new HashSet<>();
+
+ private final Map<Long, SliceItem.Location> logsById = new TreeMap<>();
   private final Map<Long, Inspector.EntryPage> boundsByPartition = new TreeMap<>();
 
   /** By partition id, the unfinished cursor of a log owner upstream that lags most. */
   private final Map<Long, Inspector.Backlog> upstreamCursors = new TreeMap<>();
 
-  private final ClusterSample sample;
+  /** As {@link #upstreamCursors}, including those of the junctions whose streams the node reads. */
+ private final Map<Long, Inspector.Backlog> slowestCursors = new TreeMap<>();
+
+ private final ClusterSample sample;
   private final BacklogSample inputs;
   private final WindowCounter windows;
+ private final InterleavedRowCounter interleavedRows;
   private final FormerInputCounter formerInputs;
   private boolean isComplete = true;
 
   public BacklogCounter(ClusterServices services, NodeFlows flows, NodePlacement placement) {
     this.services = services;
-    flows.segments().forEach(segment -> ingestorKeys.add(segment.ingestorKey()));
-    locateLogs(flows.inputLogs());
+    flows.segments().forEach(segment -> streamKeys.add(segment.ingestorKey()));
+    locateLogs(flows);
     // The bounds precede the sample, so that every record below them is counted.
     readBounds();
     sample =
@@ -58,11 +70,10 @@ public final class BacklogCounter {
     List<InputCursors.Cursor> formerInputCursors = new ArrayList<>();
     logsById.values().forEach(log -> addUpstreamCursors(log, formerInputCursors));
     formerInputs = new FormerInputCounter(services.inspector(), formerInputCursors);
-    windows =
-        new WindowCounter(
-            services.inspector(),
-            new InputCursors(services.inspector(), flows, sample).listCursors(flows.getNodeKeys()),
-            getEndPositions());
+    List<InputCursors.Cursor> cursors = new InputCursors(services.inspector(), flows, sample).listCursors(flows.getNodeKeys());
+    windows = new WindowCounter(services.inspector(), cursors, getEndPositions());
+    Set<Long> junctionKeys = flows.segments().stream().filter(segment -> segment.origin() != NodeFlows.StreamOrigin.INGESTOR).map(NodeFlows.Segment::ingestorKey).collect(Collectors.toSet());
+ interleavedRows = new InterleavedRowCounter(services.inspector(), cursors.stream().filter(cursor -> junctionKeys.contains(FlowNode.getNodeKey(cursor.getKey().partitionId()))).toList(), getEndPositions());
   }
 
   public ClusterSample getSample() {
@@ -71,7 +82,7 @@ public final class BacklogCounter {
 
   /** Returns false if the results of {@link #countSegment} so far are only lower bounds. */
   public boolean isComplete() {
-    return isComplete && windows.isComplete() && formerInputs.isComplete();
+    return isComplete && windows.isComplete() && interleavedRows.isComplete() && formerInputs.isComplete();
   }
 
   /**
@@ -94,8 +105,8 @@ public final class BacklogCounter {
           bounds == null
               ? 0
               : Math.max(0, cursor.endRecordNumber() - bounds.head().nextRecordNumber());
-      parts.add(
-          copyWithSize(cursor, Math.max(0, cursor.recordCount() - laterCount), cursor.sizeBytes()));
+      long otherCount = laterCount + interleavedRows.countOtherRows(segment, cursor);
+ parts.add(copyWithSize(cursor, Math.max(0, cursor.recordCount() - otherCount), cursor.sizeBytes()));
     }
     upstreamCursors.forEach((id, upstream) -> {
       if (FlowNode.getNodeKey(id) == segment.ingestorKey()) {
@@ -113,14 +124,61 @@ public final class BacklogCounter {
     if (windowCount > 0) {
       parts.add(copyWithSize(parts.getFirst(), windowCount, 0));
     }
+    if (segment.origin() == NodeFlows.StreamOrigin.SORT && segment.closeRevision() != 0) {
+      CursorKey key = new CursorKey(segment.node().nodeKey(), segment.ingestorKey(), segment.openRevision());
+      try {
+        parts.add(new Inspector.Backlog(key, countUnreleased(segment), 0, 0, 0, 0));
+      } catch (HttpProblem _) {
+        isComplete = false;
+      }
+    }
     return parts;
   }
 
-  private void locateLogs(List<SliceItem.Location> inputLogs) {
+  /** Counts the records that a sort will release into a closed segment. */
+  private long countUnreleased(NodeFlows.Segment segment) {
+    long count = 0;
+    boolean hasPassedBarrier = true;
+    for (Map.Entry<Long, Inspector.EntryPage> bounds : boundsByPartition.entrySet()) {
+      long logId = bounds.getKey();
+      Inspector.LogUsage log = sample.findLog(Objects.requireNonNull(logsById.get(logId)).primary(), logId);
+      if (log != null && FlowNode.getNodeKey(logId) == segment.ingestorKey()) {
+        count += log.tables().stream()
+            .flatMap(table -> table.openWindowCounts().entrySet().stream())
+            .filter(held -> segment.containsRevision(held.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+        RevisionRange revisions = bounds.getValue().head().revisions();
+        hasPassedBarrier &= revisions != null && revisions.barrierRevision() >= segment.closeRevision();
+      }
+    }
+    return hasPassedBarrier ? count : count + countBeforeSort(segment);
+  }
+
+  private long countBeforeSort(NodeFlows.Segment segment) {
+    long count = 0;
+    for (Map.Entry<Long, Inspector.Backlog> upstream : slowestCursors.entrySet()) {
+      long streamKey = FlowNode.getNodeKey(upstream.getKey());
+      SliceItem.Location log = logsById.get(upstream.getKey());
+      if (log != null && ingestorKeys.contains(streamKey)) {
+        count += Math.max(0, countUpstream(segment, null, upstream.getValue(), new LogReader(services.inspector(), log).readBounds()));
+      } else if (!streamKeys.contains(streamKey)) {
+        isComplete = false;
+      }
+    }
+    return count;
+  }
+
+  private void locateLogs(NodeFlows flows) {
+ List<SliceItem.Location> inputLogs = flows.inputLogs();
     Map<Long, List<SliceItem.Location>> inputsByOwner = new HashMap<>();
-    if (!inputLogs.stream().allMatch(this::isPartition)) {
-      awaitResult(services.control().listNodes())
-          .forEach(node -> inputsByOwner.put(node.nodeKey(), node.inputLogs()));
+    if (flows.readsJunctionStream() || !inputLogs.stream().allMatch(this::isPartition)) {
+      for (NodePlacement node : awaitResult(services.control().listNodes())) {
+        inputsByOwner.put(node.nodeKey(), node.inputLogs());
+        if (node.kind() == NodeKind.INGESTOR) {
+          ingestorKeys.add(node.nodeKey());
+        }
+      }
     }
     ArrayDeque<SliceItem.Location> unvisited = new ArrayDeque<>(inputLogs);
     while (!unvisited.isEmpty()) {
@@ -157,13 +215,15 @@ public final class BacklogCounter {
     for (Inspector.Backlog cursor : log.backlogs()) {
       long nodeKey = cursor.cursor().nodeKey();
       if (cursor.recordCount() > 0
-          && logsById.containsKey(nodeKey)
-          && !ingestorKeys.contains(nodeKey)) {
+          && logsById.containsKey(nodeKey)) {
         long partitionId = cursor.cursor().partitionId();
-        upstreamCursors.merge(
-            partitionId, cursor, (a, b) -> a.nextRecordNumber() <= b.nextRecordNumber() ? a : b);
+        slowestCursors.merge(partitionId, cursor, BacklogCounter::selectSlower);
+        if (streamKeys.contains(nodeKey)) {
+          continue;
+        }
+        upstreamCursors.merge(partitionId, cursor, BacklogCounter::selectSlower);
         if (!logsById.containsKey(partitionId)
-            && ingestorKeys.contains(FlowNode.getNodeKey(partitionId))) {
+            && streamKeys.contains(FlowNode.getNodeKey(partitionId))) {
           formerInputCursors.add(new InputCursors.Cursor(location, cursor));
         }
       }
@@ -189,6 +249,9 @@ public final class BacklogCounter {
         new LogReader(
             services.inspector(),
             Objects.requireNonNull(logsById.get(upstream.cursor().partitionId())));
+    if (segment.origin() != NodeFlows.StreamOrigin.INGESTOR && bounds.head().revisions() != null) {
+      return interleavedRows.countOwnRows(segment, upstream.cursor().partitionId(), reader, bounds, firstNumber);
+    }
     if (cursor != null && segment.closeRevision() == 0 && bounds.head().skippedNumberCount() == 0) {
       return bounds.head().nextRecordNumber() - firstNumber;
     }
@@ -221,8 +284,12 @@ public final class BacklogCounter {
     return entry == null ? bounds.head().getRecordCount() : entry.getPrecedingRecordCount();
   }
 
-  private boolean isPartition(SliceItem.Location log) {
-    return ingestorKeys.contains(FlowNode.getNodeKey(log.logId()));
+  private static Inspector.Backlog selectSlower(Inspector.Backlog a, Inspector.Backlog b) {
+ return a.nextRecordNumber() <= b.nextRecordNumber() ? a : b;
+}
+
+ private boolean isPartition(SliceItem.Location log) {
+    return streamKeys.contains(FlowNode.getNodeKey(log.logId()));
   }
 
   private static Inspector.Backlog copyWithSize(

@@ -17,8 +17,7 @@ import java.util.stream.Collectors;
  * confined to one thread.
  */
 final class FormerInputCounter {
-  /** The revision of each record number, so that a record in several logs counts once. */
-  private final Map<Long, RangeMap<Long, Long>> revisionsByPartition = new HashMap<>();
+  private final RecordRevisions revisions = new RecordRevisions();
 
   private boolean isComplete;
 
@@ -47,29 +46,9 @@ final class FormerInputCounter {
 
   /** Counts a partition's waiting records in {@code segment}, from {@code firstNumber} on. */
   long countRecords(NodeFlows.Segment segment, long partitionId, long firstNumber) {
-    return getRevisions(partitionId)
-        .subRangeMap(Range.atLeast(firstNumber))
-        .asMapOfRanges()
-        .entrySet()
-        .stream()
-        .filter(entry -> segment.containsRevision(entry.getValue()))
-        .mapToLong(entry -> entry.getKey().upperEndpoint() - entry.getKey().lowerEndpoint())
-        .sum();
+    return revisions.countRecords(partitionId, firstNumber, Long.MAX_VALUE, segment::containsRevision);
   }
 
   private void addEntry(List<InputCursors.Cursor> cursors, LogReader.Entry entry) {
-    long endNumber = entry.header().mark().nextRecordNumber();
-    for (InputCursors.Cursor cursor : cursors) {
-      long firstNumber =
-          Math.max(cursor.backlog().nextRecordNumber(), entry.getOrigin().firstRecordNumber());
-      if (cursor.containsEntry(entry) && firstNumber < endNumber) {
-        getRevisions(cursor.getKey().partitionId())
-            .put(Range.closedOpen(firstNumber, endNumber), entry.getOrigin().revision());
-      }
-    }
-  }
-
-  private RangeMap<Long, Long> getRevisions(long partitionId) {
-    return revisionsByPartition.computeIfAbsent(partitionId, _ -> TreeRangeMap.create());
-  }
+    for (InputCursors.Cursor cursor : cursors) { if (cursor.containsEntry(entry)) { revisions.addEntry(entry, cursor.backlog().nextRecordNumber()); } } }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.server.inspection;
 
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.server.response.HttpProblem;
@@ -76,6 +77,11 @@ public final class InputCursors {
         cursors.stream().mapToLong(cursor -> cursor.getRange().startOffset()).min().orElseThrow();
     long endOffset =
         cursors.stream().mapToLong(cursor -> cursor.getRange().endOffset()).max().orElseThrow();
+    return scanEntries(reader, offset, endOffset, visitor);
+  }
+
+  /** As the other {@code scanEntries}, for the entries from {@code offset} to {@code endOffset}. */
+  static boolean scanEntries(LogReader reader, long offset, long endOffset, Consumer<LogReader.Entry> visitor) {
     for (int pageCount = 0; offset < endOffset && pageCount < MAX_SCAN_PAGE_COUNT; pageCount++) {
       Inspector.EntryPage page = reader.readPage(offset);
       LogReader.getEntries(page).forEach(visitor);
@@ -137,6 +143,10 @@ public final class InputCursors {
             new LogReader(inspector, cursor.log()).readPage(range.startOffset()))) {
       if (entry.getOrigin().partitionId() == cursor.getKey().partitionId()) {
         revision = entry.getOrigin().revision();
+        RevisionRange revisions = entry.header().mark().revisions();
+        if (revisions != null) {
+          return Math.min(revision, revisions.oldestHeldRevision());
+        }
         // Only a node's log has windows, which belong to none of the ingestor's records.
         if (entry.getRecordCount() > 0 || cursor.log().logId() != cursor.getKey().partitionId()) {
           break;

@@ -86,7 +86,7 @@ public final class LogReader {
   /** Returns the entry's records, divided as for a task so that the same size limits apply. */
   public List<Junction.Output> decodeRecords(Entry entry) {
     Junction.Output output = decoder.decode(entry.payload(), entry.getOrigin());
-    if (output == null || entry.getOrigin().partitionId() != log.logId()) {
+    if (output == null || entry.getOrigin().partitionId() != log.logId() || entry.header().mark().revisions() != null) {
       return output == null ? List.of() : List.of(output);
     }
     return EntrySlices.splitRecords(
@@ -129,10 +129,18 @@ public final class LogReader {
   }
 
   private @Nullable Entry searchEntries(Inspector.EntryPage bounds, Predicate<Entry> isReached) {
+    return searchStream(log.logId(), bounds.startOffset(), bounds.endOffset(), isReached);
+  }
+
+  /** As {@link #searchEntry}, among one stream's entries in {@code [startOffset, endOffset)}. */
+  @Nullable Entry searchStream(long partitionId, long startOffset, long endOffset, Predicate<Entry> isReached) {
     Entry found = null;
-    for (long low = bounds.startOffset(), high = bounds.endOffset(); low < high; ) {
+    for (long low = startOffset, high = endOffset; low < high; ) {
       long middle = (low + high) >>> 1;
       Entry entry = findFirstEntry(middle, high);
+      while (entry != null && entry.getOrigin().partitionId() != partitionId) {
+        entry = findFirstEntry(entry.getOffset() + 1, high);
+      }
       if (entry != null && !isReached.test(entry)) {
         low = entry.getOffset() + 1;
       } else {

@@ -1,5 +1,8 @@
 package dev.penstock.server.inspection;
 
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Range;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeKind;
@@ -53,13 +56,9 @@ public final class NodeStatus {
     }
   }
 
-  /** Returns whether the node reads the log of a junction or a relay. */
+  /** Returns whether the node reads the log of a junction or a relay, which also run a task. */
   public boolean hasUpstreamOwner() {
-    return logs.stream()
-            .anyMatch(log ->
-                log.backlogs().stream()
-                    .noneMatch(backlog -> backlog.cursor().partitionId() == log.logId()))
-        && node.kind() != NodeKind.INGESTOR;
+    return node.inputLogs().stream().anyMatch(log -> sample.findTask(log.primary(), log.logId()) != null);
   }
 
   /** A healthy emitter's cursor always trails by the interval of its advances. */
@@ -195,14 +194,13 @@ public final class NodeStatus {
     } else {
       logs.add(log);
       Map<CursorKey, Long> recordCountsByFlow = new HashMap<>();
-      for (Inspector.Backlog backlog : log.backlogs()) {
+      Map<CursorKey, RangeSet<Long>> numbersByFlow = new HashMap<>();
+ for (Inspector.Backlog backlog : log.backlogs()) {
         CursorKey cursor = backlog.cursor();
         if (node.kind() == NodeKind.INGESTOR || cursor.nodeKey() == node.nodeKey()) {
           ageNanos = Math.max(ageNanos, backlog.ageNanos());
-          recordCountsByFlow.merge(
-              new CursorKey(cursor.nodeKey(), cursor.partitionId(), 0),
-              backlog.recordCount(),
-              Long::sum);
+          CursorKey flow = new CursorKey(cursor.nodeKey(), cursor.partitionId(), 0);
+          recordCountsByFlow.merge(flow, addNumbers(numbersByFlow.computeIfAbsent(flow, _ -> TreeRangeSet.create()), backlog), Long::sum);
         }
       }
       if (owner != null) {
@@ -213,11 +211,28 @@ public final class NodeStatus {
     }
   }
 
+  /**
+   * Adds the record numbers of {@code backlog}, and returns how many records are new. In a junction's stream, the cursors of consecutive segments can overlap.
+   */
+  private static long addNumbers(RangeSet<Long> numbers, Inspector.Backlog backlog) {
+    if (backlog.recordCount() == 0) {
+      return 0;
+    }
+    Range<Long> range = Range.closedOpen(backlog.nextRecordNumber(), Math.max(backlog.nextRecordNumber(), backlog.endRecordNumber()));
+    long knownCount = numbers.subRangeSet(range).asRanges().stream().mapToLong(known -> known.upperEndpoint() - known.lowerEndpoint()).sum();
+    numbers.add(range);
+    return Math.max(0, backlog.recordCount() - knownCount);
+  }
+
   /** A node that was added or removed behind the waiting records gets an unknown part of them. */
   private void addUpstreamCounts(NodeStatus owner, Map<CursorKey, Long> recordCountsByFlow) {
     hasAllLogs &= owner.hasAllLogs;
     owner.recordCountsByPartition.forEach((partitionId, count) -> {
       CursorKey flow = new CursorKey(node.nodeKey(), partitionId, 0);
+      if (!recordCountsByFlow.containsKey(flow)) {
+        // The records continue in the owner's own stream, if it has one.
+        flow = new CursorKey(node.nodeKey(), owner.node.nodeKey(), 0);
+      }
       if (!node.removed() && recordCountsByFlow.containsKey(flow)) {
         recordCountsByFlow.merge(flow, count, Long::sum);
         ageNanos = Math.max(ageNanos, owner.ageNanos);

@@ -1,5 +1,7 @@
 package dev.penstock.server.repair;
 
+import dev.penstock.graph.FlowNode;
+import java.util.Set;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
@@ -67,8 +69,7 @@ public record BacklogRepair(
     long firstRevision = tasks.findFirstRevision();
     GraphNode.Sink sink = flows.node().sink();
     if (sink != null && !flows.removed() && !allowReorder) {
-      List<Long> ingestorKeys =
-          flows.flows().stream().map(flow -> flow.getIngestor().nodeKey()).toList();
+      Set<Long> streamKeys = flows.getOpenStreamKeys();
       limits =
           limits.withHold(
               ReorderCheck.requireOrder(
@@ -77,7 +78,7 @@ public record BacklogRepair(
                   sink.destination(),
                   segment ->
                       segment.isClosedBy(beforeRevision)
-                          && ingestorKeys.contains(segment.ingestorKey())));
+                          && streamKeys.contains(segment.ingestorKey())));
     }
     Map<Long, Long> consumedNumbers = Map.of();
     if (flows.isStatelessJunction()) {
@@ -100,12 +101,12 @@ public record BacklogRepair(
 
   public static Map<Long, Long> readEndPositions(ClusterServices services, NodeFlows flows) {
     Map<Long, Long> positions = new TreeMap<>();
-    for (FlowGraph flow : flows.flows()) {
-      for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
-        var bounds = new LogReader(services.inspector(), partition).readBounds();
-        positions.put(partition.logId(), bounds.getEndPosition());
-      }
-    }
+    Set<Long> streamKeys = flows.getOpenStreamKeys();
+    flows.flows().stream()
+        .flatMap(flow -> flow.logs().stream())
+        .filter(log -> streamKeys.contains(FlowNode.getNodeKey(log.logId())))
+        .distinct()
+        .forEach(log -> positions.put(log.logId(), new LogReader(services.inspector(), log).readBounds().getEndPosition()));
     return positions;
   }
 }

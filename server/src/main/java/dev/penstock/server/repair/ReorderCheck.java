@@ -35,7 +35,7 @@ final class ReorderCheck {
    */
   private final boolean hasAllCursors;
 
-  /** Whether a {@code window} or a {@code sort} is upstream in the current revision. */
+  /** Whether a {@code window} or a {@code sort} is upstream. */
   private final boolean holdsRows;
 
   /** Oldest first. */
@@ -55,10 +55,9 @@ final class ReorderCheck {
             .sorted(Comparator.comparingLong(NodeFlows.Segment::openRevision))
             .collect(Collectors.groupingBy(NodeFlows.Segment::ingestorKey));
     holdsRows =
-        flows.flows().stream().flatMap(flow -> flow.nodes().stream()).anyMatch(FlowNode::holdsRows);
+        flows.readsJunctionStream();
     hasAllCursors =
-        backlog.isComplete()
-            && flows.inputLogs().stream()
+        backlog.isComplete() && !holdsRows && flows.inputLogs().stream()
                 .map(log -> FlowNode.getNodeKey(log.logId()))
                 .allMatch(segmentsByIngestor::containsKey);
   }

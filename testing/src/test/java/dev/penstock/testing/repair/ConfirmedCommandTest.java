@@ -193,11 +193,59 @@ final class ConfirmedCommandTest {
     pauseJunction(pipeline, "sorted.step");
     pipeline.sendValues(4, 7);
     pipeline.applyGraph(steps.formatted(1), "sorted");
-    waitUntil(() -> assertThat(countBacklog("sorted.out")).containsExactly(4L, 0L));
+    pipeline.sendValues(8, 9);
+    waitUntil(() -> assertThat(countBacklog("sorted.out")).containsExactly(7L, 0L));
 
-    assertThat(api.get("/v1/nodes/sorted.out/backlog").path("hasHeldRecords").asBoolean()).isTrue();
-    List<Long> counts = countBacklog("sorted.out");
-    expectFailure("operator-75", () -> assertThat(counts).containsExactly(7L, 0L));
+    pipeline.runJson("resume", "sorted.step", "--yes");
+    waitUntil(() -> assertThat(countBacklog("sorted.step")).containsExactly(0L));
+    assertThat(countBacklog("sorted.out")).containsExactly(7L, 0L);
+
+    api.post("/v1/nodes/sorted.out/backlog/discard", parseJson("{}"));
+    pipeline.applyGraph(steps.formatted(1).replace("1h", "2h"), "sorted");
+
+    waitUntil(() -> assertThat(countBacklog("sorted.out")).containsExactly(0L));
+    assertThat(sink.getValues("sorted", "value")).containsExactlyInAnyOrder(8L, 9L);
+  }
+
+  @Test
+  void countsInterleavedRecordsInTheirOwnRanges() throws IOException {
+    String steps = "{set: {time: timestamp(value + %d)}}, {sort: {time: time, lateness: %dh}}";
+    Pipeline pipeline = createPipeline("mixed");
+    pipeline.applyGraph(steps.formatted(0, 1), "dead");
+    pipeline.sendValues(1, 3);
+    pipeline.applyGraph(steps.formatted(1, 1), "dead");
+    pipeline.sendValues(4, 8);
+    pipeline.applyGraph(steps.formatted(1, 2), "mixed");
+
+    waitUntil(() -> assertThat(countBacklog("mixed.step")).containsExactly(0L));
+    waitUntil(() -> assertThat(countBacklog("mixed.out")).containsExactly(3L, 5L, 0L));
+    waitUntil(() -> assertThat(api.get("/v1/nodes/mixed.out").path("backlogRecords").asLong()).isEqualTo(8));
+
+    api.post("/v1/nodes/mixed.out/backlog/redirect", parseJson("{'idSuffix':'','allowReorder':true}"));
+    waitUntil(() -> assertThat(countBacklog("mixed.out")).containsExactly(0L));
+    assertThat(sink.getValues("mixed", "value")).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
+  }
+
+  @Test
+  void continuesTheStreamOfASortWhoseBacklogIsDiscarded() throws IOException {
+    String steps = "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: %dh}}";
+    Pipeline pipeline = createPipeline("skipped");
+    pipeline.applyGraph(steps.formatted(1), "skipped");
+    pipeline.sendValues(1, 2);
+    waitUntil(() -> assertThat(countBacklog("skipped.step")).containsExactly(0L));
+    pauseJunction(pipeline, "skipped.step");
+    pipeline.sendValues(3, 4);
+    pipeline.applyGraph(steps.formatted(2), "skipped");
+    pipeline.sendValues(5, 6);
+    pipeline.applyGraph(steps.formatted(3), "skipped");
+    pipeline.sendValues(7, 8);
+
+    api.post("/v1/nodes/skipped.step/backlog/discard", parseJson("{}"));
+    pipeline.runJson("resume", "skipped.step", "--yes");
+    pipeline.applyGraph(steps.formatted(4), "skipped");
+
+    waitUntil(() -> assertThat(countBacklog("skipped.out")).containsExactly(0L));
+    assertThat(sink.getValues("skipped", "value")).containsExactlyInAnyOrder(1L, 2L, 7L, 8L);
   }
 
   @Test
@@ -210,7 +258,7 @@ final class ConfirmedCommandTest {
     waitUntil(
         () -> assertThat(api.get("/v1/nodes/idle.out").path("error").asString("")).contains("503"));
     waitUntil(
-        () -> assertThat(api.get("/v1/nodes/idle.out").path("backlogRecords").asLong()).isZero());
+        () -> assertThat(api.get("/v1/nodes/idle.out").path("backlogRecords").asLong()).isEqualTo(7));
 
     waitUntil(() -> assertThat(countBacklog("idle.out")).containsExactly(7L));
   }
