@@ -57,7 +57,7 @@ public final class PredecessorFinder {
    * The flows that have left one domain with a backlog, each with its first departure.
    *
    * @param unreplaced those whose ingestor's id does not belong to a newer ingestor
-   * @param fromJunctions those whose stream is a junction's
+   * @param fromJunctions the first closed segment of each flow from a junction's stream, also if the flow continues, because one of its ingestors can have left
    */
   private record Departures(
       Map<String, List<Predecessor>> byIngestorId,
@@ -197,8 +197,7 @@ public final class PredecessorFinder {
       (replaced.isEmpty() ? departures.all : departures.unreplaced)
           .stream().filter(other -> canReplace(flow, segment, other)).forEach(replaced::add);
     }
-    (flow.readsJunctionStream() ? departures.all : departures.fromJunctions)
-        .stream()
+    Stream.concat(departures.fromJunctions.stream(), flow.readsJunctionStream() ? departures.all.stream() : Stream.empty())
             .filter(other -> canChangeStream(flow, previous, segment, other))
             .forEach(replaced::add);
     replaced.stream()
@@ -216,28 +215,30 @@ public final class PredecessorFinder {
       FlowRecord.@Nullable Segment previous,
       FlowRecord.Segment segment,
       Predecessor other) {
-    if (other.flow.id().ingestorKey() == flow.id().ingestorKey()
-        || (previous != null
-            && (!endsAt(other, segment.openRevision())
-                || flows.getSelection(previous).equals(flows.getSelection(segment))))) {
+    if (other.flow.id().ingestorKey() == flow.id().ingestorKey()) {
       return false;
     }
-    return !Collections.disjoint(
-        ingestorIdsByDeparture.computeIfAbsent(other.getId(), _ -> findIngestorIds(other)),
-        flow.getIngestorIds(segment));
+    Set<String> movedIds = new HashSet<>(flow.getIngestorIds(segment));
+    movedIds.retainAll(ingestorIdsByDeparture.computeIfAbsent(other.getId(), _ -> findDepartedIngestors(other)));
+    return !movedIds.isEmpty()
+        && (previous == null
+            || !new HashSet<>(flow.getIngestorIds(previous)).containsAll(movedIds)
+            || !flows.getSelection(previous).equals(flows.getSelection(segment)));
   }
 
-  /** Returns the ids of the ingestors in the backlog of {@code departure}, and their later ids. */
-  private Set<String> findIngestorIds(Predecessor departure) {
-    Set<String> ids = new HashSet<>();
-    for (FlowRecord.Segment segment : departure.flow.segments()) {
-      if (segment.isClosed()
-          && Objects.equals(
-              segment.version().destination(), departure.segment.version().destination())) {
-        ids.addAll(departure.flow.getIngestorIds(segment));
+  /**
+   * Returns the ingestors that have a backlog in the flow and group of {@code other}, and no longer reach the group that way, with their ids since then.
+   */
+  private Set<String> findDepartedIngestors(Predecessor other) {
+    Set<String> formerIds = new HashSet<>();
+    Set<String> currentIds = new HashSet<>();
+    for (FlowRecord.Segment segment : other.flow.segments()) {
+      if (Objects.equals(segment.version().destination(), other.segment.version().destination())) {
+        (segment.isClosed() ? formerIds : currentIds).addAll(other.flow.getIngestorIds(segment));
       }
     }
-    return state.history.followRenames(ids, departure.flow.segments().getFirst().closeRevision());
+    formerIds.removeAll(currentIds);
+    return formerIds.isEmpty() ? formerIds : state.history.followRenames(formerIds, other.segment.closeRevision());
   }
 
   /** Returns whether the flow of {@code other} leaves its group at {@code revision}. */
@@ -359,7 +360,11 @@ public final class PredecessorFinder {
         new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (OrderGroup group : listClosedGroups(successor.domain())) {
       for (FlowId id : flows.getClosedIds(group)) {
-        Predecessor predecessor = findFirstDeparture(flows.get(id), group);
+        FlowRecord flow = flows.get(id);
+        if (flow.readsJunctionStream()) {
+          departures.fromJunctions.add(new Predecessor(flow, flow.getSegment(flows.getClosedRevisions(id, group.findDestination()).getFirst())));
+        }
+        Predecessor predecessor = findFirstDeparture(flow, group);
         if (predecessor != null) {
           String ingestorId = predecessor.flow.ingestorId();
           GraphNode current = state.graph.findNode(ingestorId);
@@ -368,9 +373,7 @@ public final class PredecessorFinder {
               .computeIfAbsent(ingestorId, _ -> new ArrayList<>())
               .add(predecessor);
           departures.all.add(predecessor);
-          if (predecessor.flow.readsJunctionStream()) {
-            departures.fromJunctions.add(predecessor);
-          }
+          
           if (current == null || current.nodeKey() == group.ingestorKey()) {
             departures.unreplaced.add(predecessor);
           }
