@@ -68,6 +68,14 @@ public final class PredecessorFinder {
   /** The revision at which a flow of a deleted ingestor left its domain. */
   private record IngestorDeparture(String ingestorId, long revision) {}
 
+  /**
+   * The ingestors of a flow's closed segments in one group.
+   *
+   * @param ids includes those that renames have given them since
+   * @param remainingIds the ingestors of its open segment there
+   */
+  private record BacklogIngestors(Set<String> ids, Set<String> remainingIds) {}
+
   private final ControlState state;
   private final FlowTable flows;
   private final Map<OrderGroup, List<Predecessor>> predecessorsByGroup = new HashMap<>();
@@ -77,7 +85,7 @@ public final class PredecessorFinder {
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
   private final Map<IngestorDeparture, Set<Long>> laterIngestorsByDeparture = new HashMap<>();
   private final boolean ordersAliases;
-  private final Map<SegmentId, Set<String>> ingestorIdsByDeparture = new HashMap<>();
+  private final Map<SegmentId, BacklogIngestors> ingestorsByBacklog = new HashMap<>();
 
   public PredecessorFinder(ControlState state, boolean ordersAliases) {
     this.state = state;
@@ -218,18 +226,16 @@ public final class PredecessorFinder {
     if (other.flow.id().ingestorKey() == flow.id().ingestorKey()) {
       return false;
     }
-    Set<String> movedIds = new HashSet<>(flow.getIngestorIds(segment));
-    movedIds.retainAll(ingestorIdsByDeparture.computeIfAbsent(other.getId(), _ -> findDepartedIngestors(other)));
-    return !movedIds.isEmpty()
-        && (previous == null
-            || !new HashSet<>(flow.getIngestorIds(previous)).containsAll(movedIds)
-            || !flows.getSelection(previous).equals(flows.getSelection(segment)));
+    BacklogIngestors backlog = ingestorsByBacklog.computeIfAbsent(other.getId(), _ -> findIngestors(other));
+    Set<String> previousIds = previous == null ? Set.of() : new HashSet<>(flow.getIngestorIds(previous));
+    List<String> ids = flow.getIngestorIds(segment);
+    return ids.stream().anyMatch(id -> backlog.ids.contains(id) && !previousIds.contains(id))
+        || (previous != null
+            && ids.stream().anyMatch(id -> backlog.ids.contains(id) && !backlog.remainingIds.contains(id))
+            && !flows.getSelection(previous).equals(flows.getSelection(segment)));
   }
 
-  /**
-   * Returns the ingestors that have a backlog in the flow and group of {@code other}, and no longer reach the group that way, with their ids since then.
-   */
-  private Set<String> findDepartedIngestors(Predecessor other) {
+  private BacklogIngestors findIngestors(Predecessor other) {
     Set<String> formerIds = new HashSet<>();
     Set<String> currentIds = new HashSet<>();
     for (FlowRecord.Segment segment : other.flow.segments()) {
@@ -237,8 +243,13 @@ public final class PredecessorFinder {
         (segment.isClosed() ? formerIds : currentIds).addAll(other.flow.getIngestorIds(segment));
       }
     }
-    formerIds.removeAll(currentIds);
-    return formerIds.isEmpty() ? formerIds : state.history.followRenames(formerIds, other.segment.closeRevision());
+    return new BacklogIngestors(state.history.followRenames(formerIds, other.segment.closeRevision()), currentIds);
+  }
+
+  private boolean hasDeletedIngestor(Predecessor other) {
+    return other.flow.readsJunctionStream()
+        ? other.flow.getIngestorIds(other.segment).stream().anyMatch(id -> state.graph.findNode(id) == null)
+        : state.graph.findNodeByKey(other.flow.id().ingestorKey()) == null;
   }
 
   /** Returns whether the flow of {@code other} leaves its group at {@code revision}. */
@@ -307,7 +318,7 @@ public final class PredecessorFinder {
     if (otherKey == flow.id().ingestorKey()) {
       return false;
     }
-    if (state.graph.findNodeByKey(otherKey) != null) {
+    if (!hasDeletedIngestor(other)) {
       return isSameChange && isSameNode;
     }
     return isSameChange
