@@ -49,7 +49,10 @@ public record NodeFlows(
 
   /** Returns the keys of the streams that the node reads at {@code revision}. */
   public Set<Long> getOpenStreamKeys() {
-    return segments.stream().filter(segment -> segment.closeRevision == 0).map(Segment::ingestorKey).collect(Collectors.toSet());
+    return segments.stream()
+        .filter(segment -> segment.closeRevision == 0)
+        .map(Segment::ingestorKey)
+        .collect(Collectors.toSet());
   }
 
   public boolean readsJunctionStream() {
@@ -61,10 +64,14 @@ public record NodeFlows(
   }
 
   /** The kinds of nodes that start a stream. */
- public enum StreamOrigin { INGESTOR, SORT, WINDOW }
+  public enum StreamOrigin {
+    INGESTOR,
+    SORT,
+    WINDOW
+  }
 
-/**
- * The part of a flow between two barriers. If the node has very many, it stands for consecutive
+  /**
+   * The part of a flow between two barriers. If the node has very many, it stands for consecutive
    * ones that have one destination and format.
    *
    * @param closeRevision 0 while the segment is open
@@ -73,7 +80,7 @@ public record NodeFlows(
    * @param openedWhilePaused whether the node has been paused since before the segment opened
    * @param firstCloseRevision the closing revision of the first of several merged segments, or 0
    * @param origin what starts the stream that {@code ingestorId} names
- */
+   */
   public record Segment(
       String ingestorId,
       long ingestorKey,
@@ -83,7 +90,8 @@ public record NodeFlows(
       boolean discarded,
       List<String> overtakenAt,
       boolean openedWhilePaused,
-      long firstCloseRevision, StreamOrigin origin) {
+      long firstCloseRevision,
+      StreamOrigin origin) {
     public boolean containsCursor(CursorKey cursor) {
       return cursor.nodeKey() == node.nodeKey()
           && FlowNode.getNodeKey(cursor.partitionId()) == ingestorKey

@@ -128,7 +128,8 @@ final class FlowQueries {
         repair.isSegmentDiscarded(flow.id().ingestorKey(), first.openRevision()),
         first.overtakenAt(),
         repair.isPausedBefore(first.openRevision()),
-        range.size() == 1 ? 0 : first.closeRevision(), findOrigin(flow, first.openRevision()));
+        range.size() == 1 ? 0 : first.closeRevision(),
+        findOrigin(flow, first.openRevision()));
   }
 
   /** A junction without a segment of {@code revision} has its current step, or has been drained. */
@@ -141,10 +142,17 @@ final class FlowQueries {
     boolean isSort =
         state.getFlows().getIdsByNode(junctionKey).stream()
             .map(state.getFlows()::get)
-            .flatMap(input -> input.segments().subList(0, input.countSegmentsBefore(revision + 1)).reversed().stream().limit(1))
+            .flatMap(input ->
+                input
+                    .segments()
+                    .subList(0, input.countSegmentsBefore(revision + 1))
+                    .reversed()
+                    .stream()
+                    .limit(1))
             .filter(segment -> segment.closeRevision() > revision)
             .findFirst()
-            .map(segment -> state.getFlows().getProgram(segment.version().signature()).getLogic().hasSort())
+            .map(segment ->
+                state.getFlows().getProgram(segment.version().signature()).getLogic().hasSort())
             .orElse(junction != null && junction.definition().getLogic().hasSort());
     return isSort ? NodeFlows.StreamOrigin.SORT : NodeFlows.StreamOrigin.WINDOW;
   }

@@ -31,7 +31,8 @@ record BacklogRange(FlowRecord flow, List<FlowRecord.Segment> segments) {
   /** Returns the segments of the same revisions that evaluate this range's node or read its log. */
   Stream<BacklogRange> streamReaders(ControlState state) {
     FlowId id = flow.id();
-    return Stream.of(id.ingestorKey(), id.nodeKey()).flatMap(streamKey -> state.flows.getIdsByIngestor(streamKey).stream())
+    return Stream.of(id.ingestorKey(), id.nodeKey())
+        .flatMap(streamKey -> state.flows.getIdsByIngestor(streamKey).stream())
         .filter(other -> !other.equals(id))
         .map(state.flows::get)
         .map(reader ->

@@ -49,7 +49,9 @@ final class MovedRecordCheck {
     }
     for (GraphNode other : state.graph.getNodes()) {
       // Such an emitter can read another stream.
-      if (other.kind() == NodeKind.EMITTER && state.graph.getFlows(other.nodeId()).values().stream().anyMatch(flow -> ingestorIds.contains(flow.getIngestorId()))) {
+      if (other.kind() == NodeKind.EMITTER
+          && state.graph.getFlows(other.nodeId()).values().stream()
+              .anyMatch(flow -> ingestorIds.contains(flow.getIngestorId()))) {
         earlierIds.put(other.nodeId(), other.nodeId());
       }
     }

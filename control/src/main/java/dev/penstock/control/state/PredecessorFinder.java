@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -57,7 +56,8 @@ public final class PredecessorFinder {
    * The flows that have left one domain with a backlog, each with its first departure.
    *
    * @param unreplaced those whose ingestor's id does not belong to a newer ingestor
-   * @param fromJunctions the first closed segment of each flow from a junction's stream, also if the flow continues, because one of its ingestors can have left
+   * @param fromJunctions the first closed segment of each flow from a junction's stream, also if
+   *     the flow continues, because one of its ingestors can have left
    */
   private record Departures(
       Map<String, List<Predecessor>> byIngestorId,
@@ -205,9 +205,11 @@ public final class PredecessorFinder {
       (replaced.isEmpty() ? departures.all : departures.unreplaced)
           .stream().filter(other -> canReplace(flow, segment, other)).forEach(replaced::add);
     }
-    Stream.concat(departures.fromJunctions.stream(), flow.readsJunctionStream() ? departures.all.stream() : Stream.empty())
-            .filter(other -> canChangeStream(flow, previous, segment, other))
-            .forEach(replaced::add);
+    Stream.concat(
+            departures.fromJunctions.stream(),
+            flow.readsJunctionStream() ? departures.all.stream() : Stream.empty())
+        .filter(other -> canChangeStream(flow, previous, segment, other))
+        .forEach(replaced::add);
     replaced.stream()
         .filter(other -> other.segment.closeRevision() <= segment.openRevision())
         .forEach(other -> ids.add(other.getId()));
@@ -226,12 +228,15 @@ public final class PredecessorFinder {
     if (other.flow.id().ingestorKey() == flow.id().ingestorKey()) {
       return false;
     }
-    BacklogIngestors backlog = ingestorsByBacklog.computeIfAbsent(other.getId(), _ -> findIngestors(other));
-    Set<String> previousIds = previous == null ? Set.of() : new HashSet<>(flow.getIngestorIds(previous));
+    BacklogIngestors backlog =
+        ingestorsByBacklog.computeIfAbsent(other.getId(), _ -> findIngestors(other));
+    Set<String> previousIds =
+        previous == null ? Set.of() : new HashSet<>(flow.getIngestorIds(previous));
     List<String> ids = flow.getIngestorIds(segment);
     return ids.stream().anyMatch(id -> backlog.ids.contains(id) && !previousIds.contains(id))
         || (previous != null
-            && ids.stream().anyMatch(id -> backlog.ids.contains(id) && !backlog.remainingIds.contains(id))
+            && ids.stream()
+                .anyMatch(id -> backlog.ids.contains(id) && !backlog.remainingIds.contains(id))
             && !flows.getSelection(previous).equals(flows.getSelection(segment)));
   }
 
@@ -243,12 +248,14 @@ public final class PredecessorFinder {
         (segment.isClosed() ? formerIds : currentIds).addAll(other.flow.getIngestorIds(segment));
       }
     }
-    return new BacklogIngestors(state.history.followRenames(formerIds, other.segment.closeRevision()), currentIds);
+    return new BacklogIngestors(
+        state.history.followRenames(formerIds, other.segment.closeRevision()), currentIds);
   }
 
   private boolean hasDeletedIngestor(Predecessor other) {
     return other.flow.readsJunctionStream()
-        ? other.flow.getIngestorIds(other.segment).stream().anyMatch(id -> state.graph.findNode(id) == null)
+        ? other.flow.getIngestorIds(other.segment).stream()
+            .anyMatch(id -> state.graph.findNode(id) == null)
         : state.graph.findNodeByKey(other.flow.id().ingestorKey()) == null;
   }
 
@@ -373,7 +380,11 @@ public final class PredecessorFinder {
       for (FlowId id : flows.getClosedIds(group)) {
         FlowRecord flow = flows.get(id);
         if (flow.readsJunctionStream()) {
-          departures.fromJunctions.add(new Predecessor(flow, flow.getSegment(flows.getClosedRevisions(id, group.findDestination()).getFirst())));
+          departures.fromJunctions.add(
+              new Predecessor(
+                  flow,
+                  flow.getSegment(
+                      flows.getClosedRevisions(id, group.findDestination()).getFirst())));
         }
         Predecessor predecessor = findFirstDeparture(flow, group);
         if (predecessor != null) {
@@ -384,7 +395,7 @@ public final class PredecessorFinder {
               .computeIfAbsent(ingestorId, _ -> new ArrayList<>())
               .add(predecessor);
           departures.all.add(predecessor);
-          
+
           if (current == null || current.nodeKey() == group.ingestorKey()) {
             departures.unreplaced.add(predecessor);
           }

@@ -1,6 +1,5 @@
 package dev.penstock.control.state;
 
-import java.util.Collections;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.Flow;
@@ -10,6 +9,7 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.slice.EmitterRepair;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -209,7 +209,10 @@ public final class RedirectOrder {
     Map<Long, Flow> flows = state.graph.getFlows(use.nodeId());
     Flow flow = flows.get(streamKey);
     return use.closeRevision() == 0
-        && (flow != null ? flow.selectsWholeKeys() : state.graph.startsStream(streamKey) && flows.values().stream().allMatch(Flow::selectsWholeKeys));
+        && (flow != null
+            ? flow.selectsWholeKeys()
+            : state.graph.startsStream(streamKey)
+                && flows.values().stream().allMatch(Flow::selectsWholeKeys));
   }
 
   /**
@@ -319,13 +322,16 @@ public final class RedirectOrder {
         .filter(use ->
             ownKeys.contains(use.flowId().nodeKey())
                 || (isDeleted && use.startRevision() == endRevision)
-                || pipelines.contains(NodeIds.getPipeline(use.ingestorId())) || sharesIngestor(flow, use));
+                || pipelines.contains(NodeIds.getPipeline(use.ingestorId()))
+                || sharesIngestor(flow, use));
   }
 
   private boolean sharesIngestor(FlowRecord flow, SinkUse use) {
-    Set<String> ids = new HashSet<>(GraphEdit.listUpstreamIngestors(state.graph, use.flowId().ingestorKey()));
+    Set<String> ids =
+        new HashSet<>(GraphEdit.listUpstreamIngestors(state.graph, use.flowId().ingestorKey()));
     ids.add(use.ingestorId());
-    return flow.segments().stream().anyMatch(segment -> !Collections.disjoint(ids, flow.getIngestorIds(segment)));
+    return flow.segments().stream()
+        .anyMatch(segment -> !Collections.disjoint(ids, flow.getIngestorIds(segment)));
   }
 
   /**

@@ -252,7 +252,7 @@ public interface Inspector {
    * Stream entries of a log, without their state updates.
    *
    * @param startOffset the first offset that the log still holds
-   * @param head the newest stream entry, which may be uncommitted
+   * @param head the newest entry of the log's own stream, or else of any; it may be uncommitted
    * @param endOffset the end of the committed stream entries
    * @param nextOffset the offset at which to continue
    * @param deletedOffsets null from release 0.2.0, which deletes only below {@code startOffset}
@@ -278,7 +278,8 @@ public interface Inspector {
      * not offsets.
      */
     public long getEndPosition() {
-      return head.position() - (head.nextOffset() - endOffset) * Mark.POSITIONS_PER_ENTRY;
+      return head.position()
+          - Math.max(0, head.nextOffset() - endOffset) * Mark.POSITIONS_PER_ENTRY;
     }
   }
 

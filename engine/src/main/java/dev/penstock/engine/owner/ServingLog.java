@@ -189,8 +189,14 @@ public final class ServingLog {
             .map(StateUpdate.StreamState::head)
             .max(Comparator.comparingLong(Mark::nextOffset))
             .orElse(Mark.START);
+    Mark ownHead = writer.getState().getStream(log.getLogId()).head();
     readEntries(
-        log, head, Math.min(head.nextOffset(), log.getCommitOffset()), offset, maxBytes, callback);
+        log,
+        ownHead.revisions() == null ? head : ownHead,
+        Math.min(head.nextOffset(), log.getCommitOffset()),
+        offset,
+        maxBytes,
+        callback);
   }
 
   static void readEntries(

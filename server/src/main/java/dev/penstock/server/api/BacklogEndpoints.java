@@ -110,7 +110,8 @@ final class BacklogEndpoints {
             .put("canDropRecords", flows.paused() && !flows.getStatelessJunctionKeys().isEmpty())
             .put(
                 "hasHeldRecords",
-                flows.segments().stream().anyMatch(segment -> segment.origin() == NodeFlows.StreamOrigin.WINDOW))
+                flows.segments().stream()
+                    .anyMatch(segment -> segment.origin() == NodeFlows.StreamOrigin.WINDOW))
             .put("end", formatEnd(flows.revision(), backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());

@@ -1,16 +1,15 @@
 package dev.penstock.server.inspection;
 
-import java.util.stream.Collectors;
-import dev.penstock.engine.entry.RevisionRange;
-import dev.penstock.slice.CursorKey;
-import dev.penstock.graph.NodeKind;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.server.response.HttpProblem;
+import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,23 +33,23 @@ import org.jspecify.annotations.Nullable;
 public final class BacklogCounter {
   private final ClusterServices services;
   private final Set<Long> streamKeys = new HashSet<>();
-  
-/** Empty unless a log owner is upstream. */
- private final Set<Long> ingestorKeys = new HashSet<>();
 
- private final Map<Long, SliceItem.Location> logsById = new TreeMap<>();
+  /** Empty unless a log owner is upstream. */
+  private final Set<Long> ingestorKeys = new HashSet<>();
+
+  private final Map<Long, SliceItem.Location> logsById = new TreeMap<>();
   private final Map<Long, Inspector.EntryPage> boundsByPartition = new TreeMap<>();
 
   /** By partition id, the unfinished cursor of a log owner upstream that lags most. */
   private final Map<Long, Inspector.Backlog> upstreamCursors = new TreeMap<>();
 
   /** As {@link #upstreamCursors}, including those of the junctions whose streams the node reads. */
- private final Map<Long, Inspector.Backlog> slowestCursors = new TreeMap<>();
+  private final Map<Long, Inspector.Backlog> slowestCursors = new TreeMap<>();
 
- private final ClusterSample sample;
+  private final ClusterSample sample;
   private final BacklogSample inputs;
   private final WindowCounter windows;
- private final InterleavedRowCounter interleavedRows;
+  private final InterleavedRowCounter interleavedRows;
   private final FormerInputCounter formerInputs;
   private boolean isComplete = true;
 
@@ -70,10 +70,22 @@ public final class BacklogCounter {
     List<InputCursors.Cursor> formerInputCursors = new ArrayList<>();
     logsById.values().forEach(log -> addUpstreamCursors(log, formerInputCursors));
     formerInputs = new FormerInputCounter(services.inspector(), formerInputCursors);
-    List<InputCursors.Cursor> cursors = new InputCursors(services.inspector(), flows, sample).listCursors(flows.getNodeKeys());
+    List<InputCursors.Cursor> cursors =
+        new InputCursors(services.inspector(), flows, sample).listCursors(flows.getNodeKeys());
     windows = new WindowCounter(services.inspector(), cursors, getEndPositions());
-    Set<Long> junctionKeys = flows.segments().stream().filter(segment -> segment.origin() != NodeFlows.StreamOrigin.INGESTOR).map(NodeFlows.Segment::ingestorKey).collect(Collectors.toSet());
- interleavedRows = new InterleavedRowCounter(services.inspector(), cursors.stream().filter(cursor -> junctionKeys.contains(FlowNode.getNodeKey(cursor.getKey().partitionId()))).toList(), getEndPositions());
+    Set<Long> junctionKeys =
+        flows.segments().stream()
+            .filter(segment -> segment.origin() != NodeFlows.StreamOrigin.INGESTOR)
+            .map(NodeFlows.Segment::ingestorKey)
+            .collect(Collectors.toSet());
+    interleavedRows =
+        new InterleavedRowCounter(
+            services.inspector(),
+            cursors.stream()
+                .filter(cursor ->
+                    junctionKeys.contains(FlowNode.getNodeKey(cursor.getKey().partitionId())))
+                .toList(),
+            getEndPositions());
   }
 
   public ClusterSample getSample() {
@@ -82,7 +94,10 @@ public final class BacklogCounter {
 
   /** Returns false if the results of {@link #countSegment} so far are only lower bounds. */
   public boolean isComplete() {
-    return isComplete && windows.isComplete() && interleavedRows.isComplete() && formerInputs.isComplete();
+    return isComplete
+        && windows.isComplete()
+        && interleavedRows.isComplete()
+        && formerInputs.isComplete();
   }
 
   /**
@@ -106,7 +121,8 @@ public final class BacklogCounter {
               ? 0
               : Math.max(0, cursor.endRecordNumber() - bounds.head().nextRecordNumber());
       long otherCount = laterCount + interleavedRows.countOtherRows(segment, cursor);
- parts.add(copyWithSize(cursor, Math.max(0, cursor.recordCount() - otherCount), cursor.sizeBytes()));
+      parts.add(
+          copyWithSize(cursor, Math.max(0, cursor.recordCount() - otherCount), cursor.sizeBytes()));
     }
     upstreamCursors.forEach((id, upstream) -> {
       if (FlowNode.getNodeKey(id) == segment.ingestorKey()) {
@@ -125,7 +141,8 @@ public final class BacklogCounter {
       parts.add(copyWithSize(parts.getFirst(), windowCount, 0));
     }
     if (segment.origin() == NodeFlows.StreamOrigin.SORT && segment.closeRevision() != 0) {
-      CursorKey key = new CursorKey(segment.node().nodeKey(), segment.ingestorKey(), segment.openRevision());
+      CursorKey key =
+          new CursorKey(segment.node().nodeKey(), segment.ingestorKey(), segment.openRevision());
       try {
         parts.add(new Inspector.Backlog(key, countUnreleased(segment), 0, 0, 0, 0));
       } catch (HttpProblem _) {
@@ -141,15 +158,18 @@ public final class BacklogCounter {
     boolean hasPassedBarrier = true;
     for (Map.Entry<Long, Inspector.EntryPage> bounds : boundsByPartition.entrySet()) {
       long logId = bounds.getKey();
-      Inspector.LogUsage log = sample.findLog(Objects.requireNonNull(logsById.get(logId)).primary(), logId);
+      Inspector.LogUsage log =
+          sample.findLog(Objects.requireNonNull(logsById.get(logId)).primary(), logId);
       if (log != null && FlowNode.getNodeKey(logId) == segment.ingestorKey()) {
-        count += log.tables().stream()
-            .flatMap(table -> table.openWindowCounts().entrySet().stream())
-            .filter(held -> segment.containsRevision(held.getKey()))
-            .mapToLong(Map.Entry::getValue)
-            .sum();
+        count +=
+            log.tables().stream()
+                .flatMap(table -> table.openWindowCounts().entrySet().stream())
+                .filter(held -> segment.containsRevision(held.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
         RevisionRange revisions = bounds.getValue().head().revisions();
-        hasPassedBarrier &= revisions != null && revisions.barrierRevision() >= segment.closeRevision();
+        hasPassedBarrier &=
+            revisions != null && revisions.barrierRevision() >= segment.closeRevision();
       }
     }
     return hasPassedBarrier ? count : count + countBeforeSort(segment);
@@ -161,7 +181,14 @@ public final class BacklogCounter {
       long streamKey = FlowNode.getNodeKey(upstream.getKey());
       SliceItem.Location log = logsById.get(upstream.getKey());
       if (log != null && ingestorKeys.contains(streamKey)) {
-        count += Math.max(0, countUpstream(segment, null, upstream.getValue(), new LogReader(services.inspector(), log).readBounds()));
+        count +=
+            Math.max(
+                0,
+                countUpstream(
+                    segment,
+                    null,
+                    upstream.getValue(),
+                    new LogReader(services.inspector(), log).readBounds()));
       } else if (!streamKeys.contains(streamKey)) {
         isComplete = false;
       }
@@ -170,7 +197,7 @@ public final class BacklogCounter {
   }
 
   private void locateLogs(NodeFlows flows) {
- List<SliceItem.Location> inputLogs = flows.inputLogs();
+    List<SliceItem.Location> inputLogs = flows.inputLogs();
     Map<Long, List<SliceItem.Location>> inputsByOwner = new HashMap<>();
     if (flows.readsJunctionStream() || !inputLogs.stream().allMatch(this::isPartition)) {
       for (NodePlacement node : awaitResult(services.control().listNodes())) {
@@ -214,8 +241,7 @@ public final class BacklogCounter {
     }
     for (Inspector.Backlog cursor : log.backlogs()) {
       long nodeKey = cursor.cursor().nodeKey();
-      if (cursor.recordCount() > 0
-          && logsById.containsKey(nodeKey)) {
+      if (cursor.recordCount() > 0 && logsById.containsKey(nodeKey)) {
         long partitionId = cursor.cursor().partitionId();
         slowestCursors.merge(partitionId, cursor, BacklogCounter::selectSlower);
         if (streamKeys.contains(nodeKey)) {
@@ -250,7 +276,8 @@ public final class BacklogCounter {
             services.inspector(),
             Objects.requireNonNull(logsById.get(upstream.cursor().partitionId())));
     if (segment.origin() != NodeFlows.StreamOrigin.INGESTOR && bounds.head().revisions() != null) {
-      return interleavedRows.countOwnRows(segment, upstream.cursor().partitionId(), reader, bounds, firstNumber);
+      return interleavedRows.countOwnRows(
+          segment, upstream.cursor().partitionId(), reader, bounds, firstNumber);
     }
     if (cursor != null && segment.closeRevision() == 0 && bounds.head().skippedNumberCount() == 0) {
       return bounds.head().nextRecordNumber() - firstNumber;
@@ -285,10 +312,10 @@ public final class BacklogCounter {
   }
 
   private static Inspector.Backlog selectSlower(Inspector.Backlog a, Inspector.Backlog b) {
- return a.nextRecordNumber() <= b.nextRecordNumber() ? a : b;
-}
+    return a.nextRecordNumber() <= b.nextRecordNumber() ? a : b;
+  }
 
- private boolean isPartition(SliceItem.Location log) {
+  private boolean isPartition(SliceItem.Location log) {
     return streamKeys.contains(FlowNode.getNodeKey(log.logId()));
   }
 

@@ -1,14 +1,9 @@
 package dev.penstock.server.inspection;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
-import com.google.common.collect.TreeRangeMap;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.server.response.HttpProblem;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -46,9 +41,15 @@ final class FormerInputCounter {
 
   /** Counts a partition's waiting records in {@code segment}, from {@code firstNumber} on. */
   long countRecords(NodeFlows.Segment segment, long partitionId, long firstNumber) {
-    return revisions.countRecords(partitionId, firstNumber, Long.MAX_VALUE, segment::containsRevision);
+    return revisions.countRecords(
+        partitionId, firstNumber, Long.MAX_VALUE, segment::containsRevision);
   }
 
   private void addEntry(List<InputCursors.Cursor> cursors, LogReader.Entry entry) {
-    for (InputCursors.Cursor cursor : cursors) { if (cursor.containsEntry(entry)) { revisions.addEntry(entry, cursor.backlog().nextRecordNumber()); } } }
+    for (InputCursors.Cursor cursor : cursors) {
+      if (cursor.containsEntry(entry)) {
+        revisions.addEntry(entry, cursor.backlog().nextRecordNumber());
+      }
+    }
+  }
 }

@@ -1,8 +1,8 @@
 package dev.penstock.server.inspection;
 
-import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.server.response.HttpProblem;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
@@ -81,7 +81,8 @@ public final class InputCursors {
   }
 
   /** As the other {@code scanEntries}, for the entries from {@code offset} to {@code endOffset}. */
-  static boolean scanEntries(LogReader reader, long offset, long endOffset, Consumer<LogReader.Entry> visitor) {
+  static boolean scanEntries(
+      LogReader reader, long offset, long endOffset, Consumer<LogReader.Entry> visitor) {
     for (int pageCount = 0; offset < endOffset && pageCount < MAX_SCAN_PAGE_COUNT; pageCount++) {
       Inspector.EntryPage page = reader.readPage(offset);
       LogReader.getEntries(page).forEach(visitor);

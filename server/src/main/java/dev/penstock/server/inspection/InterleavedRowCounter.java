@@ -1,18 +1,13 @@
 package dev.penstock.server.inspection;
 
-import java.util.ArrayList;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
-import com.google.common.collect.TreeRangeMap;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.server.response.HttpProblem;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -31,7 +26,8 @@ final class InterleavedRowCounter {
   private boolean isComplete = true;
 
   /** {@code cursors} are in streams of junctions, and count up to {@code endPositions}. */
-  InterleavedRowCounter(Inspector inspector, List<InputCursors.Cursor> cursors, Map<Long, Long> endPositions) {
+  InterleavedRowCounter(
+      Inspector inspector, List<InputCursors.Cursor> cursors, Map<Long, Long> endPositions) {
     this.inspector = inspector;
     this.endPositions = endPositions;
     cursors.stream()
@@ -39,7 +35,8 @@ final class InterleavedRowCounter {
         .collect(Collectors.groupingBy(InputCursors.Cursor::log))
         .forEach((log, logCursors) -> {
           try {
-            if (!InputCursors.scanEntries(new LogReader(inspector, log), logCursors, this::addEntry)) {
+            if (!InputCursors.scanEntries(
+                new LogReader(inspector, log), logCursors, this::addEntry)) {
               longCursors.addAll(logCursors);
             }
           } catch (HttpProblem _) {
@@ -57,34 +54,61 @@ final class InterleavedRowCounter {
     long partitionId = cursor.cursor().partitionId();
     if (segment.closeRevision() != 0) {
       longCursors.stream()
-          .filter(other -> other.getKey().partitionId() == partitionId && segment.containsCursor(other.getKey()))
+          .filter(other ->
+              other.getKey().partitionId() == partitionId && segment.containsCursor(other.getKey()))
           .forEach(other -> scanFromBarrier(other, segment.closeRevision()));
     }
-    return scannedRows.countRecords(partitionId, cursor.nextRecordNumber(), cursor.endRecordNumber(), revision -> !segment.containsRevision(revision));
+    return scannedRows.countRecords(
+        partitionId,
+        cursor.nextRecordNumber(),
+        cursor.endRecordNumber(),
+        revision -> !segment.containsRevision(revision));
   }
 
   /** Counts the rows of {@code segment} in the junction's own log, from {@code firstNumber} on. */
-  long countOwnRows(NodeFlows.Segment segment, long partitionId, LogReader reader, Inspector.EntryPage bounds, long firstNumber) {
-    LogReader.Entry first = reader.searchStream(partitionId, bounds.startOffset(), bounds.endOffset(), entry -> entry.header().mark().nextRecordNumber() > firstNumber);
+  long countOwnRows(
+      NodeFlows.Segment segment,
+      long partitionId,
+      LogReader reader,
+      Inspector.EntryPage bounds,
+      long firstNumber) {
+    LogReader.Entry first =
+        reader.searchStream(
+            partitionId,
+            bounds.startOffset(),
+            bounds.endOffset(),
+            entry -> entry.header().mark().nextRecordNumber() > firstNumber);
     if (first == null) {
       return 0;
     }
-    if (segment.closeRevision() == 0 && first.getOrigin().revision() >= segment.openRevision() && !first.header().mark().holdsRowsBefore(segment.openRevision())) {
+    if (segment.closeRevision() == 0
+        && first.getOrigin().revision() >= segment.openRevision()
+        && !first.header().mark().holdsRowsBefore(segment.openRevision())) {
       return bounds.head().nextRecordNumber() - firstNumber;
     }
-    isComplete &= InputCursors.scanEntries(reader, first.getOffset(), bounds.endOffset(), this::addEntry);
-    return scannedRows.countRecords(partitionId, firstNumber, Long.MAX_VALUE, segment::containsRevision);
+    isComplete &=
+        InputCursors.scanEntries(reader, first.getOffset(), bounds.endOffset(), this::addEntry);
+    return scannedRows.countRecords(
+        partitionId, firstNumber, Long.MAX_VALUE, segment::containsRevision);
   }
 
   private void scanFromBarrier(InputCursors.Cursor cursor, long revision) {
     LogReader reader = new LogReader(inspector, cursor.log());
     Inspector.CursorRange range = cursor.getRange();
     try {
-      LogReader.Entry barrier = reader.searchStream(cursor.getKey().partitionId(), range.startOffset(), range.endOffset(), entry -> {
-        RevisionRange revisions = entry.header().mark().revisions();
-        return revisions != null && revisions.barrierRevision() >= revision;
-      });
-      isComplete &= barrier == null || InputCursors.scanEntries(reader, barrier.getOffset(), range.endOffset(), this::addEntry);
+      LogReader.Entry barrier =
+          reader.searchStream(
+              cursor.getKey().partitionId(),
+              range.startOffset(),
+              range.endOffset(),
+              entry -> {
+                RevisionRange revisions = entry.header().mark().revisions();
+                return revisions != null && revisions.barrierRevision() >= revision;
+              });
+      isComplete &=
+          barrier == null
+              || InputCursors.scanEntries(
+                  reader, barrier.getOffset(), range.endOffset(), this::addEntry);
     } catch (HttpProblem _) {
       isComplete = false;
     }
@@ -97,6 +121,4 @@ final class InterleavedRowCounter {
       scannedRows.addEntry(entry, 0);
     }
   }
-
-  
 }

@@ -86,7 +86,9 @@ public final class LogReader {
   /** Returns the entry's records, divided as for a task so that the same size limits apply. */
   public List<Junction.Output> decodeRecords(Entry entry) {
     Junction.Output output = decoder.decode(entry.payload(), entry.getOrigin());
-    if (output == null || entry.getOrigin().partitionId() != log.logId() || entry.header().mark().revisions() != null) {
+    if (output == null
+        || entry.getOrigin().partitionId() != log.logId()
+        || entry.header().mark().revisions() != null) {
       return output == null ? List.of() : List.of(output);
     }
     return EntrySlices.splitRecords(
@@ -133,7 +135,8 @@ public final class LogReader {
   }
 
   /** As {@link #searchEntry}, among one stream's entries in {@code [startOffset, endOffset)}. */
-  @Nullable Entry searchStream(long partitionId, long startOffset, long endOffset, Predicate<Entry> isReached) {
+  @Nullable Entry searchStream(
+      long partitionId, long startOffset, long endOffset, Predicate<Entry> isReached) {
     Entry found = null;
     for (long low = startOffset, high = endOffset; low < high; ) {
       long middle = (low + high) >>> 1;

@@ -1,8 +1,8 @@
 package dev.penstock.server.inspection;
 
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeKind;
@@ -58,7 +58,8 @@ public final class NodeStatus {
 
   /** Returns whether the node reads the log of a junction or a relay, which also run a task. */
   public boolean hasUpstreamOwner() {
-    return node.inputLogs().stream().anyMatch(log -> sample.findTask(log.primary(), log.logId()) != null);
+    return node.inputLogs().stream()
+        .anyMatch(log -> sample.findTask(log.primary(), log.logId()) != null);
   }
 
   /** A healthy emitter's cursor always trails by the interval of its advances. */
@@ -195,12 +196,15 @@ public final class NodeStatus {
       logs.add(log);
       Map<CursorKey, Long> recordCountsByFlow = new HashMap<>();
       Map<CursorKey, RangeSet<Long>> numbersByFlow = new HashMap<>();
- for (Inspector.Backlog backlog : log.backlogs()) {
+      for (Inspector.Backlog backlog : log.backlogs()) {
         CursorKey cursor = backlog.cursor();
         if (node.kind() == NodeKind.INGESTOR || cursor.nodeKey() == node.nodeKey()) {
           ageNanos = Math.max(ageNanos, backlog.ageNanos());
           CursorKey flow = new CursorKey(cursor.nodeKey(), cursor.partitionId(), 0);
-          recordCountsByFlow.merge(flow, addNumbers(numbersByFlow.computeIfAbsent(flow, _ -> TreeRangeSet.create()), backlog), Long::sum);
+          recordCountsByFlow.merge(
+              flow,
+              addNumbers(numbersByFlow.computeIfAbsent(flow, _ -> TreeRangeSet.create()), backlog),
+              Long::sum);
         }
       }
       if (owner != null) {
@@ -212,14 +216,21 @@ public final class NodeStatus {
   }
 
   /**
-   * Adds the record numbers of {@code backlog}, and returns how many records are new. In a junction's stream, the cursors of consecutive segments can overlap.
+   * Adds the record numbers of {@code backlog}, and returns how many records are new. In a
+   * junction's stream, the cursors of consecutive segments can overlap.
    */
   private static long addNumbers(RangeSet<Long> numbers, Inspector.Backlog backlog) {
     if (backlog.recordCount() == 0) {
       return 0;
     }
-    Range<Long> range = Range.closedOpen(backlog.nextRecordNumber(), Math.max(backlog.nextRecordNumber(), backlog.endRecordNumber()));
-    long knownCount = numbers.subRangeSet(range).asRanges().stream().mapToLong(known -> known.upperEndpoint() - known.lowerEndpoint()).sum();
+    Range<Long> range =
+        Range.closedOpen(
+            backlog.nextRecordNumber(),
+            Math.max(backlog.nextRecordNumber(), backlog.endRecordNumber()));
+    long knownCount =
+        numbers.subRangeSet(range).asRanges().stream()
+            .mapToLong(known -> known.upperEndpoint() - known.lowerEndpoint())
+            .sum();
     numbers.add(range);
     return Math.max(0, backlog.recordCount() - knownCount);
   }

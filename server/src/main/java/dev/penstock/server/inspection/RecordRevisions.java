@@ -13,11 +13,21 @@ final class RecordRevisions {
 
   /** Adds the records of {@code entry} from {@code minNumber} on. */
   void addEntry(LogReader.Entry entry, long minNumber) {
-    getRevisions(entry.getOrigin().partitionId()).put(createRange(Math.max(minNumber, entry.getOrigin().firstRecordNumber()), entry.header().mark().nextRecordNumber()), entry.getOrigin().revision());
+    getRevisions(entry.getOrigin().partitionId())
+        .put(
+            createRange(
+                Math.max(minNumber, entry.getOrigin().firstRecordNumber()),
+                entry.header().mark().nextRecordNumber()),
+            entry.getOrigin().revision());
   }
 
-  long countRecords(long partitionId, long firstNumber, long endNumber, LongPredicate acceptsRevision) {
-    return getRevisions(partitionId).subRangeMap(createRange(firstNumber, endNumber)).asMapOfRanges().entrySet().stream()
+  long countRecords(
+      long partitionId, long firstNumber, long endNumber, LongPredicate acceptsRevision) {
+    return getRevisions(partitionId)
+        .subRangeMap(createRange(firstNumber, endNumber))
+        .asMapOfRanges()
+        .entrySet()
+        .stream()
         .filter(entry -> acceptsRevision.test(entry.getValue()))
         .mapToLong(entry -> entry.getKey().upperEndpoint() - entry.getKey().lowerEndpoint())
         .sum();

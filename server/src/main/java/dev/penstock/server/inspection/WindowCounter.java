@@ -13,7 +13,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * Counts the windows that a release before 0.4.0 has left in a backlog at positions without a record, so that only their entries show them. Blocks; confined to one thread.
+ * Counts the windows that a release before 0.4.0 has left in a backlog at positions without a
+ * record, so that only their entries show them. Blocks; confined to one thread.
  */
 final class WindowCounter {
   private final Inspector inspector;

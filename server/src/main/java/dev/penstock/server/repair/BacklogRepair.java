@@ -1,21 +1,18 @@
 package dev.penstock.server.repair;
 
-import dev.penstock.graph.FlowNode;
-import java.util.Set;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.EmitterHold;
-import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.Planner;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.response.HttpProblem;
-import dev.penstock.slice.SliceItem;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -106,7 +103,10 @@ public record BacklogRepair(
         .flatMap(flow -> flow.logs().stream())
         .filter(log -> streamKeys.contains(FlowNode.getNodeKey(log.logId())))
         .distinct()
-        .forEach(log -> positions.put(log.logId(), new LogReader(services.inspector(), log).readBounds().getEndPosition()));
+        .forEach(log ->
+            positions.put(
+                log.logId(),
+                new LogReader(services.inspector(), log).readBounds().getEndPosition()));
     return positions;
   }
 }

@@ -54,10 +54,11 @@ final class ReorderCheck {
         flows.segments().stream()
             .sorted(Comparator.comparingLong(NodeFlows.Segment::openRevision))
             .collect(Collectors.groupingBy(NodeFlows.Segment::ingestorKey));
-    holdsRows =
-        flows.readsJunctionStream();
+    holdsRows = flows.readsJunctionStream();
     hasAllCursors =
-        backlog.isComplete() && !holdsRows && flows.inputLogs().stream()
+        backlog.isComplete()
+            && !holdsRows
+            && flows.inputLogs().stream()
                 .map(log -> FlowNode.getNodeKey(log.logId()))
                 .allMatch(segmentsByIngestor::containsKey);
   }

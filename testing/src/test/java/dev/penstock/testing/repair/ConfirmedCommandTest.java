@@ -1,6 +1,5 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.parseJson;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -219,11 +218,14 @@ final class ConfirmedCommandTest {
 
     waitUntil(() -> assertThat(countBacklog("mixed.step")).containsExactly(0L));
     waitUntil(() -> assertThat(countBacklog("mixed.out")).containsExactly(3L, 5L, 0L));
-    waitUntil(() -> assertThat(api.get("/v1/nodes/mixed.out").path("backlogRecords").asLong()).isEqualTo(8));
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/mixed.out").path("backlogRecords").asLong()).isEqualTo(8));
 
-    api.post("/v1/nodes/mixed.out/backlog/redirect", parseJson("{'idSuffix':'','allowReorder':true}"));
+    api.post(
+        "/v1/nodes/mixed.out/backlog/redirect", parseJson("{'idSuffix':'','allowReorder':true}"));
     waitUntil(() -> assertThat(countBacklog("mixed.out")).containsExactly(0L));
-    assertThat(sink.getValues("mixed", "value")).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
+    assertThat(sink.getValues("mixed", "value"))
+        .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
   }
 
   @Test
@@ -257,8 +259,8 @@ final class ConfirmedCommandTest {
     pipeline.sendValues(1, 7);
     waitUntil(
         () -> assertThat(api.get("/v1/nodes/idle.out").path("error").asString("")).contains("503"));
-    waitUntil(
-        () -> assertThat(api.get("/v1/nodes/idle.out").path("backlogRecords").asLong()).isEqualTo(7));
+    waitUntil(() ->
+        assertThat(api.get("/v1/nodes/idle.out").path("backlogRecords").asLong()).isEqualTo(7));
 
     waitUntil(() -> assertThat(countBacklog("idle.out")).containsExactly(7L));
   }

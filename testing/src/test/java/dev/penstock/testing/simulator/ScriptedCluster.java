@@ -50,8 +50,24 @@ final class ScriptedCluster {
   }
 
   void applyChange(List<Operation> operations) {
+    applyChange(operations, false);
+  }
+
+  /** {@code keepsBacklog} stands for {@code redirectBacklog=false}. */
+  void applyChange(List<Operation> operations, boolean keepsBacklog) {
     ChangeRequest request =
-        new ChangeRequest("change" + nextSequence++, "operator", "", null, null, false, operations);
+        new ChangeRequest(
+            "change" + nextSequence++,
+            "operator",
+            "",
+            null,
+            List.of(),
+            null,
+            false,
+            operations,
+            List.of(),
+            false,
+            keepsBacklog);
     assertThat(members.await(member -> member.control().submitChange(request)).refusal()).isNull();
     simulation.runFor(Duration.ofSeconds(2));
   }

@@ -28,7 +28,7 @@ final class SinkAliasTest {
       if (change.contains("replace")) {
         operations.addAll(List.of(Operation.delete("p.in"), createIngestor("p.in", 2)));
       }
-      cluster.scripted.applyChange(operations);
+      cluster.scripted.applyChange(operations, true);
     }
     cluster.appendRecords("p.in", 5);
     cluster.assertDeliveries(1, LongStream.empty());
@@ -48,7 +48,7 @@ final class SinkAliasTest {
         createEmitter("127.0.0.1", 2));
     cluster.stalledDestinations.add(2);
     cluster.appendRecords("p.source", 5);
-    cluster.applyChange(createEmitter("localhost", 1));
+    cluster.scripted.applyChange(List.of(createEmitter("localhost", 1)), true);
     cluster.appendRecords("p.source", 5);
     cluster.assertDeliveries(1, LongStream.empty());
 
