@@ -47,8 +47,8 @@ final class StreamCluster {
           new Field("path", FieldType.STRING, false),
           new Field("isPartial", FieldType.BOOL, false));
 
-  /** The longest time without an output. Idle keys are found at heartbeats, 1 min apart. */
-  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(130);
+  /** The longest time without an output. A new primary needs 2 min to find a partition idle. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofMinutes(5);
 
   final StreamHistory history;
 

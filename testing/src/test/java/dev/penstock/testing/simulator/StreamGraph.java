@@ -117,6 +117,14 @@ final class StreamGraph {
         .collect(Collectors.toSet());
   }
 
+  /** Returns whether edges lead from an ingestor to {@code destination} around a node. */
+  boolean hasBypass(int nodeIndex, String destination) {
+    StreamGraph bypasses = new StreamGraph(nodes.values());
+    bypasses.nodes.computeIfPresent(nodeIndex, (_, node) -> node.withInputs(List.of()));
+    return listIngestorIndexes().stream()
+        .anyMatch(index -> bypasses.findDestinations(index).contains(destination));
+  }
+
   /** Returns all that an ingestor's records pass up to a node's output; empty without a flow. */
   List<Object> describeFlow(int ingestorIndex, int nodeIndex) {
     StreamNode node = nodes.get(nodeIndex);

@@ -203,8 +203,11 @@ record StreamNode(
     return isJunction() ? getInputTag() + getOutputTag() : "";
   }
 
+  /** A kept window has the fields of an earlier version, so only its output tag has the version. */
   private String getInputTag() {
-    return (hasWindow() ? "w" + logic.holder.seconds : "") + "/" + index + "v" + logic.version;
+    return hasWindow()
+        ? "w%d/%dv".formatted(logic.holder.seconds, index)
+        : "/" + index + "v" + logic.version;
   }
 
   private String getOutputTag() {

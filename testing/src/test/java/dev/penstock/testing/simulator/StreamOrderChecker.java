@@ -77,12 +77,31 @@ final class StreamOrderChecker {
         && !firstSorts.isEmpty()
         && firstSorts.equals(secondSorts)
         && !history.features.contains(StreamFeature.SHORT_HOLD_TIME)
+        && !mayWaitForOtherPath(destination, firstSorts, readings.getFirst(), readings.getLast())
         && !mayBeDrained(firstSorts.getLast(), readings.getFirst(), readings.getLast())) {
       return true;
     }
     return isSentEarlier
         && (isOlder || Collections.disjoint(firstSorts, secondSorts))
         && hasOneOrderedPath(destination, readings, 0);
+  }
+
+  /**
+   * Returns whether a change can have made {@code older} wait for another path to the destination.
+   * The records of earlier revisions then pass it, in send order.
+   */
+  private boolean mayWaitForOtherPath(
+      String destination, List<String> sorts, Reading older, Reading newer) {
+    List<Integer> ingestorIndexes = history.graphs.getLast().listIngestorIndexes();
+    long lastRevision = ingestorIndexes.size() > 1 ? history.getLastRevision() : older.revision();
+    return lastRevision > newer.revision()
+        && LongStream.rangeClosed(1, lastRevision)
+            .anyMatch(revision ->
+                history.getGraph(revision).hasBypass(getSortIndex(sorts.getLast()), destination));
+  }
+
+  private static int getSortIndex(String sortName) {
+    return Integer.parseInt(sortName.substring("sort".length()));
   }
 
   private List<String> findHolders(Reading reading, String destination) {
@@ -112,7 +131,7 @@ final class StreamOrderChecker {
    * Returns whether a drain can have released {@code newer}, or made it late, before {@code older}.
    */
   private boolean mayBeDrained(String sortName, Reading older, Reading newer) {
-    int sortIndex = Integer.parseInt(sortName.substring("sort".length()));
+    int sortIndex = getSortIndex(sortName);
     long minRevision =
         history.getReadings(newer.recordClass().meter()).tailMap(newer.seconds()).values().stream()
             .limit(StreamNode.LATENESS_SECONDS)

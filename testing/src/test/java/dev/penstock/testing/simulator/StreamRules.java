@@ -1,8 +1,6 @@
 package dev.penstock.testing.simulator;
 
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,16 +71,12 @@ final class StreamRules {
   /** Returns whether a change edits the way from a window to a destination that has had another. */
   private boolean editsBypassedPath(long revision, int windowIndex) {
     StreamGraph graph = history.getGraph(revision);
-    Set<String> bypassed = new HashSet<>();
-    for (StreamGraph earlier : history.graphs.subList(0, (int) revision + 1)) {
-      StreamGraph bypasses = new StreamGraph(earlier.nodes.values());
-      bypasses.nodes.computeIfPresent(windowIndex, (_, window) -> window.withInputs(List.of()));
-      graph.listIngestorIndexes().stream()
-          .filter(index -> graph.isUpstream(index, graph.nodes.get(windowIndex)))
-          .forEach(index -> bypassed.addAll(bypasses.findDestinations(index)));
-    }
     return graph.findDownstream(windowIndex).stream()
-        .filter(node -> !Collections.disjoint(node.listDestinations(), bypassed))
+        .filter(node ->
+            history.graphs.subList(0, (int) revision + 1).stream()
+                .anyMatch(earlier ->
+                    node.listDestinations().stream()
+                        .anyMatch(name -> earlier.hasBypass(windowIndex, name))))
         .anyMatch(node ->
             graph.listIngestorIndexes().stream()
                 .anyMatch(index -> editsFlow(revision, index, node.index())));
