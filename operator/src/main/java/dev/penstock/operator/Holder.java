@@ -33,6 +33,11 @@ public interface Holder {
     StreamHistory.read(store).addDiscard(ingestTimeNanos);
   }
 
+  /** Returns whether {@link #passBarrier} has ended a revision of the store's rows. */
+  static boolean hasPassedBarrier(StateStore store) {
+    return StreamHistory.read(store).getFirstRevision() != 0;
+  }
+
   /** Runs the steps and routes. The old parts of a key precede its other outputs. */
   Emission processRecords(Records input, StateContext state);
 

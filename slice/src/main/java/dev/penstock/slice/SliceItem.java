@@ -49,7 +49,8 @@ public sealed interface SliceItem {
       List<Barrier> forcedBarriers,
       @Nullable LogRecovery recovery,
       List<SharedSink> sharedSinks,
-      List<ForcedDeletion> forcedDeletions)
+      List<ForcedDeletion> forcedDeletions,
+      StreamConversion conversion)
       implements SliceItem {
     public static String createKey(long logId) {
       return "log/" + logId;

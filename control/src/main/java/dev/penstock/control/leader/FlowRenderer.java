@@ -148,7 +148,7 @@ final class FlowRenderer {
         getPredecessorKeys(flow, segment).stream()
             .map(key ->
                 SliceItem.Predecessors.createKey(
-                    key.group().domain(), key.group().ingestorKey(), key.revision()))
+                    key.formatDomain(), key.group().ingestorKey(), key.revision()))
             .toList(),
         isHeldSeparately(flow) || hasPausedJunction(flow, segment),
         omittedRevision,
@@ -207,7 +207,7 @@ final class FlowRenderer {
           });
     }
     return new SliceItem.Predecessors(
-        group.domain(),
+        key.formatDomain(),
         group.ingestorKey(),
         key.revision(),
         partitionCount,
@@ -220,7 +220,11 @@ final class FlowRenderer {
     PredecessorFinder finder = new PredecessorFinder(state, true);
 
     return finder.listAliases(group).stream()
-        .flatMap(alias -> finder.listPredecessors(alias, key.revision()).stream())
+        .flatMap(alias ->
+            (key.mirrored()
+                    ? finder.listMirroredSegments(alias, key.revision())
+                    : finder.listPredecessors(alias, key.revision()))
+                .stream())
         .toList();
   }
 
@@ -264,12 +268,17 @@ final class FlowRenderer {
   private List<SliceKey.Predecessors> getPredecessorKeys(
       FlowRecord flow, FlowRecord.Segment segment) {
     OrderGroup group = segment.hasPredecessors() ? state.getFlows().findGroup(flow, segment) : null;
-    return group == null
-        ? List.of()
-        : segment.predecessors().stream()
-            .map(id -> new OrderGroup(group.domain(), id.flowId().ingestorKey()))
-            .distinct()
-            .map(awaited -> new SliceKey.Predecessors(awaited, segment.openRevision()))
-            .toList();
+    if (group == null) {
+      return List.of();
+    }
+    Set<SliceKey.Predecessors> keys = new LinkedHashSet<>();
+    for (SegmentId id : segment.predecessors()) {
+      OrderGroup awaited = new OrderGroup(group.domain(), id.flowId().ingestorKey());
+      keys.add(new SliceKey.Predecessors(awaited, segment.openRevision(), false));
+      if (segment.mirrors(id)) {
+        keys.add(new SliceKey.Predecessors(awaited, segment.openRevision(), true));
+      }
+    }
+    return List.copyOf(keys);
   }
 }

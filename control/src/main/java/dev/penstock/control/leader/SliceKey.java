@@ -2,6 +2,7 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.OrderGroup;
+import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,12 @@ sealed interface SliceKey {
 
   record Flow(FlowId id) implements SliceKey {}
 
-  record Predecessors(OrderGroup group, long revision) implements SliceKey {}
+  /** With {@code mirrored}, they are those of {@link PredecessorFinder#listMirroredSegments}. */
+  record Predecessors(OrderGroup group, long revision, boolean mirrored) implements SliceKey {
+    String formatDomain() {
+      return mirrored ? "mirrored/" + group.domain() : group.domain();
+    }
+  }
 
   record Preparation(long preparationId) implements SliceKey {}
 

@@ -10,6 +10,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.StreamConversion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -214,6 +215,7 @@ final class SliceRenderer {
         recipientsByRevision.getOrDefault(key.revision(), BarrierHolds.Recipients.ALL);
     if (change == null
         || progress.isActive(key.revision())
+        || key.revision() == state.getQueuedRevision()
         || recipients == BarrierHolds.Recipients.NONE) {
       return;
     }
@@ -260,7 +262,8 @@ final class SliceRenderer {
           List.of(),
           null,
           List.of(),
-          List.of());
+          List.of(),
+          StreamConversion.NONE);
     }
 
     return new SliceItem.Log(
@@ -277,7 +280,8 @@ final class SliceRenderer {
             .map(holder ->
                 new SliceItem.ForcedDeletion(
                     holder.getKey(), holder.instanceCount(), holder.activeRevision()))
-            .toList());
+            .toList(),
+        state.getStreamConversions().getOrDefault(node.getKey(), StreamConversion.NONE));
   }
 
   private long getActiveRevision(NodeRecord ingestor) {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Creates the barriers of one revision from a state that already has its nodes and segments. */
-final class BarrierFactory {
+public final class BarrierFactory {
   private final ControlState state;
   private final long revision;
   private final Map<Long, List<Barrier.FlowChange>> changesByStream = new HashMap<>();
@@ -19,7 +19,8 @@ final class BarrierFactory {
   /** The junctions in {@link #barriersByJunction} that read each stream. */
   private final SetIndex<Long, Long> junctionKeysByInput = new SetIndex<>();
 
-  BarrierFactory(ControlState state, long revision, GraphEdit edit, List<StreamChange> streams) {
+  public BarrierFactory(
+      ControlState state, long revision, GraphEdit edit, List<StreamChange> streams) {
     this.state = state;
     this.revision = revision;
     addFlowChanges(edit.flows());
@@ -32,7 +33,7 @@ final class BarrierFactory {
   }
 
   /** Returns the ingestor's barrier, which carries those of the junctions downstream. */
-  Barrier createIngestorBarrier(long ingestorKey) {
+  public Barrier createIngestorBarrier(long ingestorKey) {
     List<Barrier.JunctionChange> streams = new ArrayList<>();
     Traverser.<Long>forGraph(junctionKeysByInput::get)
         .breadthFirst(junctionKeysByInput.get(ingestorKey))

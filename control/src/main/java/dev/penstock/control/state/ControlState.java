@@ -6,6 +6,7 @@ import dev.penstock.graph.Graph;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
+import dev.penstock.slice.StreamConversion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,6 +43,7 @@ public final class ControlState {
   final ChangeHistory history = new ChangeHistory(recorder);
   final AccessTable access = new AccessTable(recorder);
   private final List<PlainIdClaim> plainIdClaims = new ArrayList<>();
+  private final Map<Long, StreamConversion> streamConversions = new TreeMap<>();
   final AppliedEntries appliedEntries = new AppliedEntries();
   Graph graph = Graph.EMPTY;
   int featureLevel = Release.FIRST_FEATURE_LEVEL;
@@ -61,6 +63,8 @@ public final class ControlState {
   final SharedSinkTable sharedSinks = new SharedSinkTable(this);
   private final NavigableMap<Long, PendingRecord> pendingChanges = new TreeMap<>();
   private final Map<Long, Long> pendingRevisionsByStream = new HashMap<>();
+
+  private @Nullable PendingRecord queuedChange;
 
   public int getFeatureLevel() {
     return featureLevel;
@@ -82,6 +86,11 @@ public final class ControlState {
   /** Returns a mutable list, which is empty once the state is converted. */
   public List<PlainIdClaim> getPlainIdClaims() {
     return plainIdClaims;
+  }
+
+  /** Returns them by junction key. Only the conversion of an earlier release's state adds any. */
+  public Map<Long, StreamConversion> getStreamConversions() {
+    return streamConversions;
   }
 
   public AppliedEntries getAppliedEntries() {
@@ -203,6 +212,11 @@ public final class ControlState {
     return pendingChanges.get(revision);
   }
 
+  /** Returns the pending revision whose barriers wait for an earlier pending one, or 0. */
+  public long getQueuedRevision() {
+    return queuedChange == null ? 0 : queuedChange.revision();
+  }
+
   /** Returns the pending revision that has a barrier for the stream, or 0. */
   public long getPendingRevision(long ingestorKey) {
     return pendingRevisionsByStream.getOrDefault(ingestorKey, 0L);
@@ -222,7 +236,7 @@ public final class ControlState {
   /**
    * Closes and opens the segments of {@code edit}, which belongs to the last {@link #editGraph}.
    */
-  void cutFlows(GraphEdit edit, long revision) {
+  public void cutFlows(GraphEdit edit, long revision) {
     recorder.recordUpdate(() -> new TableUpdate.CutFlows(revision));
     recorder.collectUpdates(() -> {
       flows.addPrograms(edit.programs().values());
@@ -293,14 +307,23 @@ public final class ControlState {
     nodes.remove(node.getKey());
     sharedSinks.setDestinations(node.getKey(), Set.of());
     recoveries.remove(node.getKey());
+    streamConversions.remove(node.getKey());
     nodeKeysById.update(node.definition().nodeId(), node.getKey(), false);
   }
 
   void addPendingChange(PendingRecord change) {
     recorder.recordUpdate(() -> new TableUpdate.SetPendingChange(change.revision(), change));
     pendingChanges.put(change.revision(), change);
+    indexPendingChange(change);
+  }
+
+  /** The change of an upgrade can share a stream with an earlier one, and then follows it. */
+  private void indexPendingChange(PendingRecord change) {
     for (Barrier barrier : change.listStreamBarriers()) {
-      pendingRevisionsByStream.put(barrier.ingestorKey(), change.revision());
+      Long earlier = pendingRevisionsByStream.putIfAbsent(barrier.ingestorKey(), change.revision());
+      if (earlier != null && earlier < change.revision()) {
+        queuedChange = change;
+      }
     }
   }
 
@@ -309,7 +332,13 @@ public final class ControlState {
     pendingChanges.remove(change.revision());
     change
         .listStreamBarriers()
-        .forEach(barrier -> pendingRevisionsByStream.remove(barrier.ingestorKey()));
+        .forEach(
+            barrier -> pendingRevisionsByStream.remove(barrier.ingestorKey(), change.revision()));
+    PendingRecord queued = queuedChange;
+    queuedChange = null;
+    if (queued != null && queued.revision() != change.revision()) {
+      indexPendingChange(queued);
+    }
   }
 
   /** Avoids the size of a range view, which takes linear time. */

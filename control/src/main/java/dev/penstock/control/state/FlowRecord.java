@@ -66,6 +66,14 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
       return !predecessors.isEmpty();
     }
 
+    /**
+     * Returns whether this segment continues one of its {@code predecessors} in the same revisions,
+     * because an upgrade has moved the flow to a junction's stream.
+     */
+    public boolean mirrors(SegmentId predecessor) {
+      return predecessor.openRevision() == openRevision;
+    }
+
     Segment withPredecessors(List<SegmentId> ids) {
       return new Segment(openRevision, closeRevision, version, ids, overtakenAt, consumed);
     }

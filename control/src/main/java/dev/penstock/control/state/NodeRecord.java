@@ -84,7 +84,7 @@ public record NodeRecord(
   }
 
   /** A barrier that is not forced is in every partition, and so are all before it. */
-  NodeRecord withActiveBarrier(Barrier barrier, boolean isForced) {
+  public NodeRecord withActiveBarrier(Barrier barrier, boolean isForced) {
     List<Barrier> barriers =
         isForced ? Stream.concat(forcedBarriers.stream(), Stream.of(barrier)).toList() : List.of();
     return new NodeRecord(

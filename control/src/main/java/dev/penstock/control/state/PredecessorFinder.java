@@ -135,10 +135,35 @@ public final class PredecessorFinder {
   }
 
   /**
+   * Returns each flow's last closed segment in {@code group} that has opened by {@code revision}
+   * and reads a junction's or relay's log. A segment that {@linkplain FlowRecord.Segment#mirrors
+   * mirrors} one of them waits for all.
+   */
+  public List<SegmentId> listMirroredSegments(OrderGroup group, long revision) {
+    List<SegmentId> ids = new ArrayList<>();
+    for (FlowId id : flows.getClosedIds(group)) {
+      FlowRecord flow = flows.get(id);
+      flows
+          .getClosedRevisions(id, group.findDestination())
+          .listBefore(revision + 1)
+          .reversed()
+          .stream()
+          .filter(openRevision ->
+              !flow.getSegment(openRevision)
+                  .version()
+                  .inputLogKeys()
+                  .equals(List.of(id.ingestorKey())))
+          .findFirst()
+          .ifPresent(openRevision -> ids.add(new SegmentId(id, openRevision)));
+    }
+    return ids;
+  }
+
+  /**
    * Returns {@code flow} with the predecessors that its segments from {@code startIndex} on need,
    * or null if they have all of them.
    */
-  @Nullable FlowRecord addPredecessors(FlowRecord flow, int startIndex) {
+  public @Nullable FlowRecord addPredecessors(FlowRecord flow, int startIndex) {
     List<FlowRecord.Segment> segments = null;
     for (int index = startIndex; index < flow.segments().size(); index++) {
       FlowRecord.Segment previous =

@@ -139,6 +139,9 @@ final class RevisionEditor {
     if (change == null) {
       return;
     }
+    if (state.getQueuedRevision() != 0) {
+      delta.pendingRevisions().add(state.getQueuedRevision());
+    }
     state.removePendingChange(change);
     state.history.markActive(revision, epochNanos);
     delta.pendingRevisions().add(revision);

@@ -11,7 +11,7 @@ public record StateDelta(
     Set<FlowId> flowIds,
     Set<Long> pendingRevisions,
     Set<String> tokenNames) {
-  StateDelta() {
+  public StateDelta() {
     this(
         new TreeSet<>(),
         new TreeSet<>(),

@@ -2,6 +2,7 @@ package dev.penstock.control.state;
 
 import dev.penstock.slice.LogRecovery;
 import dev.penstock.slice.SliceItem.RemovedSource;
+import dev.penstock.slice.StreamConversion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +17,8 @@ public record StoredSnapshot(
     long historyId,
     Map<Long, LogRecovery> recoveries,
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm,
-    long decisionSequence) {
+    long decisionSequence,
+    Map<Long, StreamConversion> streamConversions) {
   /** The first byte of the stored form. */
   public static final byte VERSION = 3;
 
@@ -40,6 +42,7 @@ public record StoredSnapshot(
 
   private static Supplier<StoredSnapshot> capture(ControlState state, Supplier<Snapshot> snapshot) {
     long decisionSequence = state.decisionSequence;
+    Map<Long, StreamConversion> streamConversions = new TreeMap<>(state.getStreamConversions());
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
     List<RemovedSource> removedSources = state.removedSources.copyAll();
     int featureLevel = state.featureLevel;
@@ -56,7 +59,8 @@ public record StoredSnapshot(
             historyId,
             recoveries,
             sequencesByTerm,
-            decisionSequence);
+            decisionSequence,
+            streamConversions);
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -72,11 +76,20 @@ public record StoredSnapshot(
                   0,
                   Map.of(),
                   Map.of(),
-                  0);
+                  0,
+                  Map.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
             yield new StoredSnapshot(
-                old.snapshot, old.expiredChangeIds, List.of(), 0, 0, Map.of(), Map.of(), 0);
+                old.snapshot,
+                old.expiredChangeIds,
+                List.of(),
+                0,
+                0,
+                Map.of(),
+                Map.of(),
+                0,
+                Map.of());
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
@@ -89,6 +102,7 @@ public record StoredSnapshot(
     state.featureLevel = Math.max(state.featureLevel, stored.featureLevel);
     state.historyId = stored.historyId;
     state.appliedEntries.rangesByTerm.putAll(stored.sequencesByTerm);
+    state.getStreamConversions().putAll(stored.streamConversions);
     state.recoveries.putAll(stored.recoveries);
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);

@@ -4,9 +4,15 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.CommandApplier;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.GraphEdit;
+import dev.penstock.control.state.PlannedEdit;
+import dev.penstock.control.state.StateDelta;
 import dev.penstock.control.state.StorageFormat;
 import dev.penstock.control.state.StoredSnapshot;
+import dev.penstock.graph.Graph;
+import dev.penstock.graph.GraphDelta;
 import dev.penstock.protocol.Release;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the commands that a release before 0.4.0 has logged, with that release's result. */
@@ -76,12 +82,24 @@ public final class CommandReplay {
 
   private static void applyCommit(
       ControlState state, Command command, Command.CommitChange commit) {
-    Runnable apply = () -> CommandApplier.applyCommand(state, command);
+    List<PlannedEdit> edits =
+        commit.change().view().revision() == state.getHistory().getRevision() + 1
+            ? List.of(planByIngestor(state.getGraph(), commit.delta()))
+            : List.of();
+    Runnable apply = () -> CommandApplier.applyCommand(state, new StateDelta(), command, edits);
     if (commit.redirectBacklog()) {
       new RepairedIds(state).runRepair(false, apply);
     } else {
       apply.run();
     }
+  }
+
+  /** The flows of those releases passed through windows and sorts. */
+  private static PlannedEdit planByIngestor(Graph before, GraphDelta delta) {
+    Graph.Transition transition = before.apply(delta);
+    Graph after = transition.graph();
+    return new PlannedEdit(
+        before, delta, after, GraphEdit.derive(before, delta, after, transition.flowChanges()));
   }
 
   private static void applyAdminCommand(ControlState state, Command.Administer stored) {

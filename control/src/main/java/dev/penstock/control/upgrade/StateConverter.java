@@ -35,6 +35,7 @@ public final class StateConverter {
       markSegmentsConsumed(state);
     }
     raiseTaskGenerations(state);
+    new StreamConverter(state).convertStreams(epochNanos);
     state.getPlainIdClaims().clear();
     DecisionApplier.applyUpdate(
         state, new TableUpdate.SetIdentity(TARGET_FEATURE_LEVEL, state.getHistoryId()));

@@ -155,6 +155,7 @@ final class JunctionStream implements Scheduler.Pollable {
     }
     if (alignment.addArrival(arrival)) {
       wake();
+      onInputStopped();
     }
     return false;
   }
@@ -163,7 +164,9 @@ final class JunctionStream implements Scheduler.Pollable {
   boolean admitsRecords(long partitionId) {
     return !isDraining
         && getRevision() >= Math.max(1, state.getStream(partitionId).openRevision())
-        && !alignment.lacksPassedBarrier(partitionId);
+        && !alignment.lacksPassedBarrier(partitionId)
+        && (state.getStream(partitionId).head().revisions() == null
+            || !alignment.awaitsFormerRows());
   }
 
   /**
@@ -186,6 +189,13 @@ final class JunctionStream implements Scheduler.Pollable {
                     && segment.closeRevision() <= getRevision());
     String signature = isLate ? findCurrentSignature() : null;
     return signature == null ? own : programs.find(signature, wakeTask);
+  }
+
+  /** Wakes the inputs that wait for another one's rows from before the upgrade. */
+  void onInputStopped() {
+    if (!log.getItem().conversion().formerInputEnds().isEmpty()) {
+      wakeLanes.run();
+    }
   }
 
   boolean hasWaitingPartition() {
@@ -223,10 +233,17 @@ final class JunctionStream implements Scheduler.Pollable {
       return;
     }
     state.getStoreTasks().finishAll();
-    Holder holder = previous == null || getRevision() == 0 ? null : previous.getHolder();
+    boolean wasPassed =
+        alignment.isConverted(revision)
+            && arrivals.stream().noneMatch(arrival -> arrival.header().mark().revisions() == null);
+    StreamChange.Release release = wasPassed ? StreamChange.Release.KEEP : due.release();
+    // What an earlier release has stored belongs to the last barrier that its inputs had passed.
+    boolean precedesState =
+        getRevision() == 0 || (wasPassed && !Holder.hasPassedBarrier(state.getStore()));
+    Holder holder = previous == null || precedesState ? null : previous.getHolder();
     long oldestHeldRevision = revision;
     if (previous != null && holder != null) {
-      if (due.release() == StreamChange.Release.DRAIN && drainedRevision < revision) {
+      if (release == StreamChange.Release.DRAIN && drainedRevision < revision) {
         drainStartNanos = isDraining ? drainStartNanos : context.loop().getEpochNanos();
         isDraining = true;
         emitRows(previous, holder::drain, () -> drainedRevision = revision);
@@ -235,8 +252,8 @@ final class JunctionStream implements Scheduler.Pollable {
       holder.passBarrier(
           services.state().createContext(previous, getRevision()),
           revision,
-          due.release() != StreamChange.Release.KEEP);
-      if (due.release() != StreamChange.Release.DRAIN) {
+          release != StreamChange.Release.KEEP);
+      if (release != StreamChange.Release.DRAIN) {
         oldestHeldRevision =
             holder.getOldestHeldRevision(services.state().createContext(previous, revision));
       }

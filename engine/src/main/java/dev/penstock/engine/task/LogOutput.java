@@ -256,6 +256,7 @@ final class LogOutput implements TaskOutput {
       long position = Math.max(entry.getPosition(), stream.head().getNextEntryPosition());
       writer.appendBarrier(
           header.origin(), position, header.mark().revisions(), barrier, List.of());
+      ownStream.onInputStopped();
       watermark.onLanesChanged();
       alignment.onLanesChanged();
     }

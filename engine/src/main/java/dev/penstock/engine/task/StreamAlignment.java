@@ -72,6 +72,9 @@ final class StreamAlignment {
    */
   @Nullable StreamBarrier findRequiredBarrier(Barrier input) {
     StreamBarrier carried = input.findStream(log.getLogId());
+    if (carried == null) {
+      carried = log.getItem().conversion().findBarrier(input.revision());
+    }
     return carried != null
         ? carried
         : streamLostBarriers()
@@ -115,13 +118,42 @@ final class StreamAlignment {
   }
 
   /**
-   * Returns whether the stream has lost a barrier, in a declared loss, that the partition has
-   * passed.
+   * Returns whether the stream lacks a barrier that the partition has passed, after a declared loss
+   * or an upgrade.
    */
   boolean lacksPassedBarrier(long partitionId) {
+    StreamBarrier converted = findConvertedBarrier();
+    if (converted != null
+        && converted.barrier().revision() <= state.getStream(partitionId).barrierRevision()) {
+      return true;
+    }
     return log.getItem().recovery() != null
         && streamLostBarriers()
             .anyMatch(lost -> lost.revision() <= state.getStream(partitionId).barrierRevision());
+  }
+
+  /**
+   * Returns whether a junction upstream has unread rows from before the upgrade, which come first.
+   */
+  boolean awaitsFormerRows() {
+    Map<Long, Long> endRevisions = log.getItem().conversion().formerInputEnds();
+    return !endRevisions.isEmpty()
+        && lanes.stream()
+            .anyMatch(lane -> {
+              long partitionId = lane.getPartitionId();
+              return state.getStream(partitionId).barrierRevision()
+                      < endRevisions.getOrDefault(FlowNode.getNodeKey(partitionId), 0L)
+                  && !arrivalsByPartitionId.containsKey(partitionId)
+                  && !lane.listUnfinishedSegments().isEmpty();
+            });
+  }
+
+  boolean isConverted(long revision) {
+    return log.getItem().conversion().findBarrier(revision) != null;
+  }
+
+  private @Nullable StreamBarrier findConvertedBarrier() {
+    return log.getItem().conversion().findNextBarrier(getStreamRevision());
   }
 
   @Nullable String getError() {
@@ -150,6 +182,7 @@ final class StreamAlignment {
   private @Nullable StreamBarrier findNextBarrier() {
     return Stream.of(
             arrivalsByPartitionId.values().stream().map(Arrival::barrier),
+            Stream.ofNullable(findConvertedBarrier()),
             log.getItem().forcedBarriers().stream()
                 .flatMap(forced -> Stream.ofNullable(forced.findStream(log.getLogId()))),
             streamLostBarriers().map(this::restoreBarrier))
@@ -200,7 +233,9 @@ final class StreamAlignment {
       }
     }
     // A barrier can arrive before the slice that has the flow of a new input.
-    return isBeforeLoss(revision) ? 0 : unknownKeys.stream().findFirst().orElse(0L);
+    return isBeforeLoss(revision) || isConverted(revision)
+        ? 0
+        : unknownKeys.stream().findFirst().orElse(0L);
   }
 
   private boolean isAligned(Lane lane, StreamBarrier next) {
