@@ -121,6 +121,7 @@ final class StreamCluster {
 
   /** Moves the sink of {@code emitter}, which no other emitter has had, with its backlog. */
   void submitRedirect(StreamNode emitter, Runnable onActive) {
+    history.redirectedIndexesByRevision.put(history.getLastRevision() + 1, emitter.index());
     names.moveSink(emitter.parameter());
     submitChange(
         "redirect " + emitter.index(),

@@ -80,6 +80,7 @@ final class StreamHistory {
   final Set<Long> keepingRevisions = new HashSet<>();
 
   final Set<Long> renamingRevisions = new HashSet<>();
+  final Map<Long, Integer> redirectedIndexesByRevision = new HashMap<>();
 
   /** In the send order of each meter. */
   final List<Reading> readings = new ArrayList<>();

@@ -101,7 +101,19 @@ final class StreamRules {
             .anyMatch(node ->
                 history.renamingRevisions.contains(revision)
                     || isInScope(revision, node.index())
-                    || (node.hasWindow() && maySplit(revision, node.index())));
+                    || (node.hasWindow() && maySplit(revision, node.index()))
+                    || (node.hasSort()
+                        && node.index() != sortIndex
+                        && hasConsumerInScope(revision, node.index())));
+  }
+
+  /** Such a change gives the stream of a sort a barrier, and so has that stream in scope. */
+  private boolean hasConsumerInScope(long revision, int sortIndex) {
+    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
+        .flatMap(graph -> graph.findDownstream(sortIndex).stream())
+        .anyMatch(node ->
+            isInScope(revision, node.index())
+                || history.redirectedIndexesByRevision.getOrDefault(revision, 0) == node.index());
   }
 
   /** The consumers of a split window are in scope too. */
