@@ -40,6 +40,8 @@ None of these was built; they were rejected on paper.
   counterexample: `in → window → filter(meter < 3) → out` beside `in → filter(meter >= 3) → out`, and a change that swaps the filters. No destination leaves or
   joins, yet some readings arrive twice and others never. The added condition reads no expression: any edit of steps or edges between the window and
   a destination that has, or had, a path around it.
+- Simulator seeds then found two more: a sink that was reached only through the window was remembered as a former destination, which split needlessly (seeds 8
+  and 699), and a later junction that exchanged its `window` for a `sort` was not seen as a step that leaves (seed 939).
 - The first version derived streams only for nodes whose flows by ingestor had changed. A split from downstream changes none of the junction's, so its siblings
   stayed out of scope. The planner's test showed it.
 

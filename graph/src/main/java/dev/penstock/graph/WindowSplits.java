@@ -100,7 +100,9 @@ final class WindowSplits {
     }
     Map<String, GraphNode> before = findDestinations(oldGraph, old);
     Map<String, GraphNode> after = findDestinations(graph, node);
-    List<GraphNode> leaving = subtract(findDestinations(redirectedGraph, old), after);
+    List<GraphNode> leaving =
+        new ArrayList<>(subtract(findDestinations(redirectedGraph, old), after));
+    before.values().stream().filter(this::losesStatefulStep).forEach(leaving::add);
     List<GraphNode> joining = subtract(after, before);
     GraphNode.State state = Objects.requireNonNull(node.state());
     Set<Long> formerHashes = new TreeSet<>(state.formerDestinationHashes());
@@ -131,7 +133,7 @@ final class WindowSplits {
       // The count puts the junction's consumers in scope.
       splitCount += isInScope ? 0 : 1;
     } else {
-      formerHashes.addAll(reach.endedHashes);
+      formerHashes.addAll(Sets.difference(reach.endedHashes, hashDestinations(before)));
     }
     reroutedIdsByKey.put(
         old.nodeKey(),
@@ -195,6 +197,14 @@ final class WindowSplits {
     return destinations.values().stream()
         .map(WindowSplits::hashDestination)
         .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private boolean losesStatefulStep(GraphNode old) {
+    GraphNode node = graph.findNodeByKey(old.nodeKey());
+    return old.state() != null
+        && node != null
+        && node.state() != null
+        && !node.state().layouts().keySet().containsAll(old.state().layouts().keySet());
   }
 
   private Reach findReach(Set<Long> ingestorKeys) {

@@ -137,6 +137,21 @@ class WindowEffectsTest {
   }
 
   @Test
+  void keepsWindowsForEachReplacementOfAnEmitterOfOneSink() {
+    assertThat(commit(Operation.delete("p.out"), putEmitter("p.next", "old", "window")))
+        .containsExactly("KEEP p.window []");
+    assertThat(commit(Operation.delete("p.next"), putEmitter("p.out", "old", "window")))
+        .containsExactly("KEEP p.window []");
+  }
+
+  @Test
+  void splitsWindowsWhenALaterJunctionLosesAStatefulStep() {
+    graph.commit(putJunction("p.next", WINDOW, "window"));
+
+    assertThat(commit(putJunction("p.next", SORT, "window"))).contains("SPLIT p.window [p.next]");
+  }
+
+  @Test
   void releasesSplitWindowsBeforeTheBarrierOnlyForALaterStatefulStep() {
     assertThat(formatBarriers(graph.commit(putJunction("p.sum", STATE, "window"))))
         .containsExactly("KEEP p.window<-[p.a, p.b]");
