@@ -1,5 +1,7 @@
 package dev.penstock.engine.link;
 
+import dev.penstock.engine.entry.RevisionRange;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
@@ -28,6 +30,7 @@ public final class OrderedSender implements LogLink.Participant {
   private static final class HeldRecords {
     final Records records;
     final long endRecordNumber;
+final RevisionRange revisions;
     final long sizeBytes;
     final BiConsumer<Records, Runnable> sink;
     final Runnable onDone;
@@ -36,11 +39,11 @@ public final class OrderedSender implements LogLink.Participant {
 
     HeldRecords(
         Records records,
-        long endRecordNumber,
+        StreamHeader header,
         BiConsumer<Records, Runnable> sink,
         Runnable onDone) {
       this.records = records;
-      this.endRecordNumber = endRecordNumber;
+      endRecordNumber = header.mark().nextRecordNumber(); revisions = header.getRevisionRange();
       this.sink = sink;
       this.onDone = onDone;
       sizeBytes = records.getSizeBytes();
@@ -125,14 +128,13 @@ public final class OrderedSender implements LogLink.Participant {
   /**
    * Takes the rows of the lane's next step.
    *
-   * @param endRecordNumber the record number after the step, which also stands for its windows
    * @param sink sends a part of {@code records}, and runs its second argument after the
    *     acknowledgement
    * @param onDone runs once every part is acknowledged
    */
   public void addRecords(
-      Records records, long endRecordNumber, BiConsumer<Records, Runnable> sink, Runnable onDone) {
-    HeldRecords held = new HeldRecords(records, endRecordNumber, sink, onDone);
+      Records records, StreamHeader header, BiConsumer<Records, Runnable> sink, Runnable onDone) {
+    HeldRecords held = new HeldRecords(records, header, sink, onDone);
     heldBytes += held.sizeBytes;
     budget.addUsage(0, held.sizeBytes);
     unadmitted.add(held);
@@ -324,6 +326,6 @@ public final class OrderedSender implements LogLink.Participant {
         row.rowId(),
         records.origin().revision(),
         row.order(),
-        Keys.hashKey(records.keys(), row.index()));
+        Keys.hashKey(records.keys(), row.index()), row.held().revisions);
   }
 }

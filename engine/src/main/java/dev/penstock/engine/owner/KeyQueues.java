@@ -1,5 +1,7 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.protocol.RowOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ final class KeyQueues<S> {
     final S sender;
     final long rowId;
     final long revision;
+final RevisionRange revisions;
     final RowOrder order;
     final long keyHash;
 
@@ -31,17 +34,11 @@ final class KeyQueues<S> {
     boolean isGranted;
 
     /**
-     * False behind a window, whose rows only borrow the number of the record that releases them.
+     * False for a window that a release up to 0.3.0 has stored under the number of an input record.
      */
     boolean isCopy;
 
-    Row(S sender, long rowId, long revision, RowOrder order, long keyHash) {
-      this.sender = sender;
-      this.rowId = rowId;
-      this.revision = revision;
-      this.order = order;
-      this.keyHash = keyHash;
-    }
+Row(S sender, LogRequest.PendingRow pending) { this.sender = sender; rowId = pending.rowId(); revision = pending.revision(); revisions = pending.revisions(); order = pending.order(); keyHash = pending.keyHash(); }
 
     /** Returns the order below which all senders must have added their rows. */
     RowOrder getRequiredProgress() {

@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.RowOrder;
@@ -112,7 +113,7 @@ final class OrderService {
     for (LogRequest.PendingRow pending : report.addedRows()) {
       KeyQueues.Row<Session> row =
           new KeyQueues.Row<>(
-              session, pending.rowId(), pending.revision(), pending.order(), pending.keyHash());
+              session, pending);
       session.rowsById.put(row.rowId, row);
       session.enqueueRow(row);
     }
@@ -187,12 +188,12 @@ final class OrderService {
   }
 
   private void markEligibleRows(Group group) {
-    Map<Long, RowOrder> limitsByRevision = new HashMap<>();
+    Map<RevisionRange, RowOrder> limitsByRevisions = new HashMap<>();
     for (SharedSink.Member member : group.sink().members()) {
       Session session = findSession(member);
       while (session != null && !session.ineligibleRows.isEmpty()) {
         KeyQueues.Row<Session> row = session.ineligibleRows.getFirst();
-        if (row.revision > group.sink().barrierRevision()) {
+        if (row.revisions.barrierRevision() > group.sink().barrierRevision()) {
           break;
         }
         long copyRevision = Math.max(member.copyRevision(), session.unrepairedRevision);
@@ -206,8 +207,7 @@ final class OrderService {
           grantRow(row);
         } else if (row.getRequiredProgress()
                 .compareTo(
-                    limitsByRevision.computeIfAbsent(
-                        row.revision, revision -> computeLimit(group.sink(), revision)))
+                    limitsByRevisions.computeIfAbsent(row.revisions, revisions -> computeLimit(group.sink(), revisions)))
             > 0) {
           break;
         }
@@ -216,23 +216,30 @@ final class OrderService {
     }
   }
 
-  /** Returns the order below which the members have reported all rows up to {@code revision}. */
-  private RowOrder computeLimit(SharedSink sink, long revision) {
-    return sink.members().stream()
-        .map(member -> computeLimit(member, revision))
-        .min(RowOrder::compareTo)
-        .orElseThrow();
-  }
+/** Returns the order below which the members have reported all rows, where the stream has {@code revisions}. */
+private RowOrder computeLimit(SharedSink sink, RevisionRange revisions) {
+return sink.members().stream().filter(member -> !mayAwaitHeldRows(sink, getProgress(member), revisions))
+.map(member -> computeLimit(member, revisions.barrierRevision())).min(RowOrder::compareTo).orElse(RowOrder.MAX); }
 
-  private RowOrder computeLimit(SharedSink.Member member, long revision) {
-    Session session = findSession(member);
-    LogRequest.LaneProgress progress =
-        session == null ? LogRequest.LaneProgress.NONE : session.progress;
-    if (progress.awaitsPredecessors() && revision <= progress.passedRevision()) {
-      // Held rows of that revision follow the member's next row, which waits for them.
-      return RowOrder.MAX;
-    }
-    return member.ranges().stream()
+/**
+ * Returns whether a lane's predecessors may wait for older rows of the sink that a junction upstream
+ * still holds at {@code revisions}. Those follow in the stream, so no row there can wait for the lane.
+ */
+private boolean mayAwaitHeldRows(SharedSink sink, LogRequest.LaneProgress progress, RevisionRange revisions) {
+long revision = progress.passedRevision();
+return progress.awaitsPredecessors() && revisions.oldestHeldRevision() <= revision
+ && sink.members().stream().anyMatch(other -> hasUndeliveredRows(other, revision)); }
+
+/** Returns whether {@code member} can have undelivered rows up to {@code revision}. */
+private boolean hasUndeliveredRows(SharedSink.Member member, long revision) {
+Session session = findSession(member);
+return (getProgress(member).passedRevision() < revision && !computeLimit(member, revision).equals(RowOrder.MAX))
+ || (session != null && session.rowsById.values().stream().anyMatch(row -> row.revision <= revision)); }
+
+private LogRequest.LaneProgress getProgress(SharedSink.Member member) { Session session = findSession(member);
+return session == null ? LogRequest.LaneProgress.NONE : session.progress; }
+
+  private RowOrder computeLimit(SharedSink.Member member, long revision) { LogRequest.LaneProgress progress = getProgress(member);return member.ranges().stream()
             .anyMatch(range ->
                 range.firstOpenRevision() <= revision
                     && range.lastOpenRevision() > progress.passedRevision())

@@ -66,6 +66,7 @@ public final class PartitionWriter {
   private List<Queued> queue = new ArrayList<>();
   private long queuedBytes;
   private byte[] bodyPrefix = EntryFormat.NO_BYTES;
+private boolean isReplacement;
 
   PartitionWriter(
       EventLoop loop,
@@ -200,9 +201,14 @@ public final class PartitionWriter {
         recovery != null && barrier.revision() <= recovery.revision()
             ? state.getStream(partitionId).head().getNextEntryPosition()
             : getNextPosition();
-    writer.appendBarrier(createOrigin(), position, barrier, updates);
-    bodyPrefix = EntryFormat.NO_BYTES;
-  }
+    Origin origin = createOrigin();
+if (origin.revision() == 0) {
+// A record number above 0 tells the windows downstream that records may precede the barrier.
+origin = new Origin(partitionId, isReplacement ? 1 : 0, 0, origin.ingestTimeNanos()); }
+writer.appendBarrier(origin, position, barrier, updates); bodyPrefix = EntryFormat.NO_BYTES; }
+
+/** Notes, before the first barrier, that the ingestor continues one that the same change deletes. */
+void markAsReplacement() { isReplacement = true; }
 
   /**
    * Appends, in one entry, what the ingestor's source has read.

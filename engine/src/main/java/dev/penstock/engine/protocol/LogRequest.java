@@ -1,5 +1,6 @@
 package dev.penstock.engine.protocol;
 
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.entry.Mark;
@@ -105,8 +106,12 @@ public sealed interface LogRequest {
     public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), false);
   }
 
-  /** A row that a lane has to deliver. */
-  record PendingRow(long rowId, long revision, RowOrder order, long keyHash) {}
+/**
+ * A row that a lane has to deliver.
+ *
+ * @param revisions those of the stream at the row, including its own
+ */
+record PendingRow(long rowId, long revision, RowOrder order, long keyHash, RevisionRange revisions) {}
 
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}

@@ -41,11 +41,7 @@ final class StreamAlignment {
       return barrier.barrier().revision();
     }
 
-    /** The first generations of a new partition can skip numbers without having had a record. */
-    boolean followsRecords() {
-      return header.origin().firstRecordNumber() > 0
-          && (header.origin().revision() > 0 || header.mark().revisions() != null);
-    }
+boolean followsRecords() { return header.origin().firstRecordNumber() > 0; }
 
     /** Returns whether keys can have moved to the junction from elsewhere. */
     boolean mayMoveKeys() {

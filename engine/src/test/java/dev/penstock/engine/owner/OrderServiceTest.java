@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.entry.RevisionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.protocol.LogRequest;
@@ -37,8 +38,8 @@ final class OrderServiceTest {
     List<LogResponse> responses = new ArrayList<>();
     List<LogRequest.PendingRow> rows =
         List.of(
-            new LogRequest.PendingRow(0, 1, RowOrder.of(0), 5),
-            new LogRequest.PendingRow(1, 2, RowOrder.of(1), 5));
+            new LogRequest.PendingRow(0, 1, RowOrder.of(0), 5, new RevisionRange(1, 1)),
+            new LogRequest.PendingRow(1, 2, RowOrder.of(1), 5, new RevisionRange(2, 2)));
     simulation.addServer(
         "primary",
         process -> {
