@@ -9,11 +9,18 @@ import dev.penstock.core.data.Origin;
  * @param previousPosition the position of the stream's previous entry in this log
  */
 public record StreamHeader(Origin origin, long previousPosition, Mark mark) {
-  /** Returns the revisions that this entry's records and later ones before the next barrier can have. */
-public RevisionRange getRevisionRange() { RevisionRange revisions = mark.revisions();
-return revisions == null ? new RevisionRange(origin.revision(), origin.revision()) : revisions.includeRevision(origin.revision()); }
+  /**
+   * Returns the revisions that this entry's records and later ones before the next barrier can
+   * have.
+   */
+  public RevisionRange getRevisionRange() {
+    RevisionRange revisions = mark.revisions();
+    return revisions == null
+        ? new RevisionRange(origin.revision(), origin.revision())
+        : revisions.includeRevision(origin.revision());
+  }
 
-/** Returns the revision of the last barrier before this entry, which must not be a barrier. */
+  /** Returns the revision of the last barrier before this entry, which must not be a barrier. */
   public long getStreamRevision() {
     RevisionRange revisions = mark.revisions();
     return revisions == null ? origin.revision() : revisions.barrierRevision();

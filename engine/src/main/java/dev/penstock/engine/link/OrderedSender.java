@@ -1,10 +1,10 @@
 package dev.penstock.engine.link;
 
-import dev.penstock.engine.entry.RevisionRange;
-import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.RevisionRange;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.RowOrder;
@@ -30,7 +30,7 @@ public final class OrderedSender implements LogLink.Participant {
   private static final class HeldRecords {
     final Records records;
     final long endRecordNumber;
-final RevisionRange revisions;
+    final RevisionRange revisions;
     final long sizeBytes;
     final BiConsumer<Records, Runnable> sink;
     final Runnable onDone;
@@ -38,12 +38,10 @@ final RevisionRange revisions;
     int deliveredCount;
 
     HeldRecords(
-        Records records,
-        StreamHeader header,
-        BiConsumer<Records, Runnable> sink,
-        Runnable onDone) {
+        Records records, StreamHeader header, BiConsumer<Records, Runnable> sink, Runnable onDone) {
       this.records = records;
-      endRecordNumber = header.mark().nextRecordNumber(); revisions = header.getRevisionRange();
+      endRecordNumber = header.mark().nextRecordNumber();
+      revisions = header.getRevisionRange();
       this.sink = sink;
       this.onDone = onDone;
       sizeBytes = records.getSizeBytes();
@@ -326,6 +324,7 @@ final RevisionRange revisions;
         row.rowId(),
         records.origin().revision(),
         row.order(),
-        Keys.hashKey(records.keys(), row.index()), row.held().revisions);
+        Keys.hashKey(records.keys(), row.index()),
+        row.held().revisions);
   }
 }

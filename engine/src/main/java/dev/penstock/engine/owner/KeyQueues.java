@@ -1,7 +1,7 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.entry.RevisionRange;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.RowOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class KeyQueues<S> {
     final S sender;
     final long rowId;
     final long revision;
-final RevisionRange revisions;
+    final RevisionRange revisions;
     final RowOrder order;
     final long keyHash;
 
@@ -38,7 +38,14 @@ final RevisionRange revisions;
      */
     boolean isCopy;
 
-Row(S sender, LogRequest.PendingRow pending) { this.sender = sender; rowId = pending.rowId(); revision = pending.revision(); revisions = pending.revisions(); order = pending.order(); keyHash = pending.keyHash(); }
+    Row(S sender, LogRequest.PendingRow pending) {
+      this.sender = sender;
+      rowId = pending.rowId();
+      revision = pending.revision();
+      revisions = pending.revisions();
+      order = pending.order();
+      keyHash = pending.keyHash();
+    }
 
     /** Returns the order below which all senders must have added their rows. */
     RowOrder getRequiredProgress() {

@@ -111,9 +111,7 @@ final class OrderService {
       }
     }
     for (LogRequest.PendingRow pending : report.addedRows()) {
-      KeyQueues.Row<Session> row =
-          new KeyQueues.Row<>(
-              session, pending);
+      KeyQueues.Row<Session> row = new KeyQueues.Row<>(session, pending);
       session.rowsById.put(row.rowId, row);
       session.enqueueRow(row);
     }
@@ -207,7 +205,8 @@ final class OrderService {
           grantRow(row);
         } else if (row.getRequiredProgress()
                 .compareTo(
-                    limitsByRevisions.computeIfAbsent(row.revisions, revisions -> computeLimit(group.sink(), revisions)))
+                    limitsByRevisions.computeIfAbsent(
+                        row.revisions, revisions -> computeLimit(group.sink(), revisions)))
             > 0) {
           break;
         }
@@ -216,30 +215,48 @@ final class OrderService {
     }
   }
 
-/** Returns the order below which the members have reported all rows, where the stream has {@code revisions}. */
-private RowOrder computeLimit(SharedSink sink, RevisionRange revisions) {
-return sink.members().stream().filter(member -> !mayAwaitHeldRows(sink, getProgress(member), revisions))
-.map(member -> computeLimit(member, revisions.barrierRevision())).min(RowOrder::compareTo).orElse(RowOrder.MAX); }
+  /**
+   * Returns the order below which the members have reported all rows, where the stream has {@code
+   * revisions}.
+   */
+  private RowOrder computeLimit(SharedSink sink, RevisionRange revisions) {
+    return sink.members().stream()
+        .filter(member -> !mayAwaitHeldRows(sink, getProgress(member), revisions))
+        .map(member -> computeLimit(member, revisions.barrierRevision()))
+        .min(RowOrder::compareTo)
+        .orElse(RowOrder.MAX);
+  }
 
-/**
- * Returns whether a lane's predecessors may wait for older rows of the sink that a junction upstream
- * still holds at {@code revisions}. Those follow in the stream, so no row there can wait for the lane.
- */
-private boolean mayAwaitHeldRows(SharedSink sink, LogRequest.LaneProgress progress, RevisionRange revisions) {
-long revision = progress.passedRevision();
-return progress.awaitsPredecessors() && revisions.oldestHeldRevision() <= revision
- && sink.members().stream().anyMatch(other -> hasUndeliveredRows(other, revision)); }
+  /**
+   * Returns whether a lane's predecessors may wait for older rows of the sink that a junction
+   * upstream still holds at {@code revisions}. Those follow in the stream, so no row there can wait
+   * for the lane.
+   */
+  private boolean mayAwaitHeldRows(
+      SharedSink sink, LogRequest.LaneProgress progress, RevisionRange revisions) {
+    long revision = progress.passedRevision();
+    return progress.awaitsPredecessors()
+        && revisions.oldestHeldRevision() <= revision
+        && sink.members().stream().anyMatch(other -> hasUndeliveredRows(other, revision));
+  }
 
-/** Returns whether {@code member} can have undelivered rows up to {@code revision}. */
-private boolean hasUndeliveredRows(SharedSink.Member member, long revision) {
-Session session = findSession(member);
-return (getProgress(member).passedRevision() < revision && !computeLimit(member, revision).equals(RowOrder.MAX))
- || (session != null && session.rowsById.values().stream().anyMatch(row -> row.revision <= revision)); }
+  /** Returns whether {@code member} can have undelivered rows up to {@code revision}. */
+  private boolean hasUndeliveredRows(SharedSink.Member member, long revision) {
+    Session session = findSession(member);
+    return (getProgress(member).passedRevision() < revision
+            && !computeLimit(member, revision).equals(RowOrder.MAX))
+        || (session != null
+            && session.rowsById.values().stream().anyMatch(row -> row.revision <= revision));
+  }
 
-private LogRequest.LaneProgress getProgress(SharedSink.Member member) { Session session = findSession(member);
-return session == null ? LogRequest.LaneProgress.NONE : session.progress; }
+  private LogRequest.LaneProgress getProgress(SharedSink.Member member) {
+    Session session = findSession(member);
+    return session == null ? LogRequest.LaneProgress.NONE : session.progress;
+  }
 
-  private RowOrder computeLimit(SharedSink.Member member, long revision) { LogRequest.LaneProgress progress = getProgress(member);return member.ranges().stream()
+  private RowOrder computeLimit(SharedSink.Member member, long revision) {
+    LogRequest.LaneProgress progress = getProgress(member);
+    return member.ranges().stream()
             .anyMatch(range ->
                 range.firstOpenRevision() <= revision
                     && range.lastOpenRevision() > progress.passedRevision())

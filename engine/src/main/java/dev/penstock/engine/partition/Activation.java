@@ -181,9 +181,14 @@ public final class Activation {
       partition.startDrain(barrier, () -> onDrained(change, partition), onDurable);
     } else if (partition.getRevision() == 0 && !partition.isLost()) {
       firstBarrierHook.runWhenReady(
-          change, partition, () -> {
-if (change.replacedKeys().containsKey(barrier.ingestorKey())) { partition.getWriter().markAsReplacement(); }
-partition.appendBarrier(barrier, onDurable); });
+          change,
+          partition,
+          () -> {
+            if (change.replacedKeys().containsKey(barrier.ingestorKey())) {
+              partition.getWriter().markAsReplacement();
+            }
+            partition.appendBarrier(barrier, onDurable);
+          });
     } else {
       partition.appendBarrier(barrier, onDurable);
     }

@@ -66,7 +66,7 @@ public final class PartitionWriter {
   private List<Queued> queue = new ArrayList<>();
   private long queuedBytes;
   private byte[] bodyPrefix = EntryFormat.NO_BYTES;
-private boolean isReplacement;
+  private boolean isReplacement;
 
   PartitionWriter(
       EventLoop loop,
@@ -202,13 +202,20 @@ private boolean isReplacement;
             ? state.getStream(partitionId).head().getNextEntryPosition()
             : getNextPosition();
     Origin origin = createOrigin();
-if (origin.revision() == 0) {
-// A record number above 0 tells the windows downstream that records may precede the barrier.
-origin = new Origin(partitionId, isReplacement ? 1 : 0, 0, origin.ingestTimeNanos()); }
-writer.appendBarrier(origin, position, barrier, updates); bodyPrefix = EntryFormat.NO_BYTES; }
+    if (origin.revision() == 0) {
+      // A record number above 0 tells the windows downstream that records may precede the barrier.
+      origin = new Origin(partitionId, isReplacement ? 1 : 0, 0, origin.ingestTimeNanos());
+    }
+    writer.appendBarrier(origin, position, barrier, updates);
+    bodyPrefix = EntryFormat.NO_BYTES;
+  }
 
-/** Notes, before the first barrier, that the ingestor continues one that the same change deletes. */
-void markAsReplacement() { isReplacement = true; }
+  /**
+   * Notes, before the first barrier, that the ingestor continues one that the same change deletes.
+   */
+  void markAsReplacement() {
+    isReplacement = true;
+  }
 
   /**
    * Appends, in one entry, what the ingestor's source has read.

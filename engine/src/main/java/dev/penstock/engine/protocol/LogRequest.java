@@ -1,9 +1,9 @@
 package dev.penstock.engine.protocol;
 
-import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -106,12 +106,13 @@ public sealed interface LogRequest {
     public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), false);
   }
 
-/**
- * A row that a lane has to deliver.
- *
- * @param revisions those of the stream at the row, including its own
- */
-record PendingRow(long rowId, long revision, RowOrder order, long keyHash, RevisionRange revisions) {}
+  /**
+   * A row that a lane has to deliver.
+   *
+   * @param revisions those of the stream at the row, including its own
+   */
+  record PendingRow(
+      long rowId, long revision, RowOrder order, long keyHash, RevisionRange revisions) {}
 
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}

@@ -41,7 +41,9 @@ final class StreamAlignment {
       return barrier.barrier().revision();
     }
 
-boolean followsRecords() { return header.origin().firstRecordNumber() > 0; }
+    boolean followsRecords() {
+      return header.origin().firstRecordNumber() > 0;
+    }
 
     /** Returns whether keys can have moved to the junction from elsewhere. */
     boolean mayMoveKeys() {

@@ -1,8 +1,8 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.engine.entry.RevisionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.RowOrder;

@@ -64,7 +64,7 @@ final class DeliveryChecker {
   /** Each list is in send order. */
   private final Map<Stream, List<Delivery>> deliveriesByStream = new HashMap<>();
 
-  /** The delivered outputs of each destination, key and sequence. */
+  /** The delivered outputs of each destination, key, sequence and window. */
   private final Map<List<Object>, List<Output>> outputsByReading = new HashMap<>();
 
   DeliveryChecker(Revisions revisions, List<Arrival> expectedOutputs) {
@@ -146,24 +146,18 @@ final class DeliveryChecker {
     }
   }
 
-  /** Records that the destination of {@code output} has its reading. */
-  void recordReading(Output output) {
-    if (output.getWindowIndex() == 0) {
-      getDeliveredOutputs(
-              output.destination(), output.fields().get("key"), output.fields().get("seq"))
-          .add(output);
-    }
-  }
+/** Records that the destination of {@code output} has its reading or window. */
+void recordReading(Output output) { getDeliveredOutputs(output.destination(), output.fields().get("key"), output.fields().get("seq"), WindowChecker.getAggregates(output)).add(output); }
 
-  private List<Output> getDeliveredOutputs(int destination, Object key, Object sequence) {
+  private List<Output> getDeliveredOutputs(int destination, Object key, Object sequence, List<Object> aggregates) {
     return outputsByReading.computeIfAbsent(
-        List.of(destination, key, sequence), _ -> new ArrayList<>());
+        List.of(destination, key, sequence, aggregates), _ -> new ArrayList<>());
   }
 
   /** Returns whether {@code destination} has the reading, and not only other elements of it. */
   private boolean hasEqualCopy(Arrival arrival, int destination) {
     RunHistory.Reading reading = arrival.entry().reading();
-    return getDeliveredOutputs(destination, reading.key, reading.sequence).stream()
+    return getDeliveredOutputs(destination, reading.key, reading.sequence, arrival.entry().aggregates()).stream()
         .anyMatch(
             output -> compareCopies((String) output.fields().get("path"), arrival.path()) == 0);
   }
