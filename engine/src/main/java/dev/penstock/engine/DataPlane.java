@@ -213,11 +213,10 @@ public final class DataPlane implements SliceConsumer {
 
   private void onLogRequest(String server, LogRequest request) {
     switch (request) {
-      case LogRequest.RequestHeartbeat(long logId, long partitionId) ->
-          findPartitionWriter(logId)
+      case LogRequest.RequestHeartbeat heartbeat ->
+          findPartitionWriter(heartbeat.logId())
               .ifPresentOrElse(
-                  PartitionWriter::appendHeartbeat,
-                  () -> tasks.requestHeartbeat(logId, partitionId));
+                  PartitionWriter::appendHeartbeat, () -> tasks.forwardHeartbeat(heartbeat));
       case LogRequest.PaceEntries pacing ->
           findPartitionWriter(pacing.logId())
               .ifPresentOrElse(

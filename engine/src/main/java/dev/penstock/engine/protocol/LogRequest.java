@@ -53,8 +53,12 @@ public sealed interface LogRequest {
   /**
    * Asks the partition for an entry without records, which carries its ingest time. Another log
    * passes the request upstream. There is no answer.
+   *
+   * @param releasesHeldRows whether a sort downstream needs the time to release rows of an older
+   *     revision. The log's backlog can be waiting for those, so it may exceed {@code maxBacklog}.
    */
-  record RequestHeartbeat(long logId, long partitionId) implements LogRequest {}
+  record RequestHeartbeat(long logId, long partitionId, boolean releasesHeldRows)
+      implements LogRequest {}
 
   /** Asks a partition for its current ingest time. */
   record ReadIngestTime(long logId, long requestId) implements LogRequest {}

@@ -214,9 +214,12 @@ final class InputMerger {
   }
 
   /** Any one log suffices, because every log upstream has an entry for each of the partition's. */
-  void requestHeartbeat() {
+  void requestHeartbeat(boolean releasesHeldRows) {
     long logId = getLogId(logKeys.getFirst());
-    context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId));
+    context
+        .links()
+        .getLink(logId)
+        .send(new LogRequest.RequestHeartbeat(logId, partitionId, releasesHeldRows));
   }
 
   void requestPacing(long intervalNanos) {

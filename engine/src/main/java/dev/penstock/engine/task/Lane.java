@@ -198,7 +198,7 @@ final class Lane implements Scheduler.Pollable {
   void requestHeartbeat() {
     isHeartbeatDeferred = !hasReaders() || !readers.getFirst().getInputs().isCaughtUp();
     if (!isHeartbeatDeferred) {
-      readers.getFirst().getInputs().requestHeartbeat();
+      readers.getFirst().getInputs().requestHeartbeat(context.output().delaysHeldRows());
     }
   }
 

@@ -104,11 +104,11 @@ public final class LocalTasks {
     updateTasks(log.getLogId());
   }
 
-  /** Passes a request for a heartbeat of the partition to the log upstream of the task. */
-  public void requestHeartbeat(long taskId, long partitionId) {
-    Task task = tasks.get(taskId);
+  /** Passes {@code request} to the logs upstream of the task that owns its log. */
+  public void forwardHeartbeat(LogRequest.RequestHeartbeat request) {
+    Task task = tasks.get(request.logId());
     if (task != null) {
-      task.requestHeartbeat(partitionId);
+      task.forwardHeartbeat(request);
     }
   }
 

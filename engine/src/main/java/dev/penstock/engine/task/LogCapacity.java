@@ -13,6 +13,7 @@ final class LogCapacity {
   private static final long FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SHORTAGE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LIMIT_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final String DISK_SHORTAGE =
       "The log has used its share of the disk; end its consumers' backlog or add disk space";
 
@@ -21,6 +22,7 @@ final class LogCapacity {
   private final FailureOutbox failures;
   private final Runnable wakeTask;
   private boolean isRetryScheduled;
+  private long suspensionEndNanos;
 
   /** Why the task last had to wait, and when. */
   private @Nullable String shortage;
@@ -32,6 +34,7 @@ final class LogCapacity {
     this.log = log;
     this.failures = failures;
     this.wakeTask = wakeTask;
+    suspensionEndNanos = loop.getMonotonicNanos();
   }
 
   /** Returns whether the task may append rows to the stream {@code partitionId}. */
@@ -44,12 +47,23 @@ final class LogCapacity {
       return false;
     }
     // The backlog can belong to a segment that waits for the rows which are still held.
-    if (log.isBacklogFull(partitionId)
-        && !log.getWriter().getState().getStream(partitionId).holdsOlderRows()) {
+    if (log.isBacklogFull(partitionId) && !delaysHeldRows(partitionId)) {
       scheduleRetry(RETRY_NANOS);
       return false;
     }
     return !failures.isFull();
+  }
+
+  /**
+   * Returns whether rows of an older revision wait for entries of the stream {@code partitionId}.
+   */
+  boolean delaysHeldRows(long partitionId) {
+    return log.getWriter().getState().getStream(partitionId).holdsOlderRows()
+        || loop.getMonotonicNanos() - suspensionEndNanos < 0;
+  }
+
+  void suspendBacklogLimit() {
+    suspensionEndNanos = loop.getMonotonicNanos() + LIMIT_SUSPENSION_NANOS;
   }
 
   /** Makes {@code reason} the task's error, and arranges for a retry. */

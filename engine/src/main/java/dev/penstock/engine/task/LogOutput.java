@@ -88,6 +88,16 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
+  public boolean delaysHeldRows() {
+    return capacity.delaysHeldRows(log.getLogId());
+  }
+
+  @Override
+  public void onHeldRowsWaiting() {
+    capacity.suspendBacklogLimit();
+  }
+
+  @Override
   public boolean usesWriteWindow() {
     return true;
   }

@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.Report;
@@ -131,8 +132,11 @@ final class Task {
     listSourceLanes(partitionId).forEach(lane -> lane.requestPacing(intervalNanos));
   }
 
-  void requestHeartbeat(long partitionId) {
-    listSourceLanes(partitionId).forEach(Lane::requestHeartbeat);
+  void forwardHeartbeat(LogRequest.RequestHeartbeat request) {
+    if (request.releasesHeldRows()) {
+      output.onHeldRowsWaiting();
+    }
+    listSourceLanes(request.partitionId()).forEach(Lane::requestHeartbeat);
   }
 
   /** Returns the lanes whose entries cause those of {@code partitionId} in the task's log. */

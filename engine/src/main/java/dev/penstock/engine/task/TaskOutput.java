@@ -30,6 +30,17 @@ interface TaskOutput {
     return false;
   }
 
+  /**
+   * Returns whether the task, or one downstream, needs ingest time to release rows of an older
+   * revision.
+   */
+  default boolean delaysHeldRows() {
+    return false;
+  }
+
+  /** Takes note that {@link #delaysHeldRows} is true for a consumer of the task's log. */
+  default void onHeldRowsWaiting() {}
+
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
   default boolean admitsSegment(Program program, long partitionId, long openRevision) {
     return true;

@@ -8,6 +8,8 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -39,7 +41,12 @@ final class OrderedSenderTest {
           links.setPrimary(1, "server");
           for (int nodeKey = 0; nodeKey < LANE_COUNT; nodeKey++) {
             new OrderedSender(links.getLink(1), nodeKey, 1, "sink", 0, () -> {})
-                .addRecords(records, batch.rowCount(), (_, _) -> {}, () -> {});
+                .addRecords(
+                    records,
+                    new StreamHeader(
+                        records.origin(), -1, new Mark(0, 1, batch.rowCount(), 0, 0, 0)),
+                    (_, _) -> {},
+                    () -> {});
           }
         });
     simulation.startAll();

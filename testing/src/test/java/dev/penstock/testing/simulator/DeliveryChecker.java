@@ -146,10 +146,18 @@ final class DeliveryChecker {
     }
   }
 
-/** Records that the destination of {@code output} has its reading or window. */
-void recordReading(Output output) { getDeliveredOutputs(output.destination(), output.fields().get("key"), output.fields().get("seq"), WindowChecker.getAggregates(output)).add(output); }
+  /** Records that the destination of {@code output} has its reading or window. */
+  void recordReading(Output output) {
+    getDeliveredOutputs(
+            output.destination(),
+            output.fields().get("key"),
+            output.fields().get("seq"),
+            WindowChecker.getAggregates(output))
+        .add(output);
+  }
 
-  private List<Output> getDeliveredOutputs(int destination, Object key, Object sequence, List<Object> aggregates) {
+  private List<Output> getDeliveredOutputs(
+      int destination, Object key, Object sequence, List<Object> aggregates) {
     return outputsByReading.computeIfAbsent(
         List.of(destination, key, sequence, aggregates), _ -> new ArrayList<>());
   }
@@ -157,7 +165,9 @@ void recordReading(Output output) { getDeliveredOutputs(output.destination(), ou
   /** Returns whether {@code destination} has the reading, and not only other elements of it. */
   private boolean hasEqualCopy(Arrival arrival, int destination) {
     RunHistory.Reading reading = arrival.entry().reading();
-    return getDeliveredOutputs(destination, reading.key, reading.sequence, arrival.entry().aggregates()).stream()
+    return getDeliveredOutputs(
+            destination, reading.key, reading.sequence, arrival.entry().aggregates())
+        .stream()
         .anyMatch(
             output -> compareCopies((String) output.fields().get("path"), arrival.path()) == 0);
   }
