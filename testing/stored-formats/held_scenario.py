@@ -7,7 +7,10 @@ BATCH_MINUTES = 22
 INGESTOR = {"kind": "ingestor", "key": "key", "partitions": 2, "schema": {"key": "string", "time": "timestamp", "amount": "int"}}
 SORT = [{"sort": {"time": "time", "lateness": "10m", "idleTimeout": MAX_DURATION}}]
 COUNTER = [{"state": {"total": {"initial": 0, "update": "state.total + amount"}}}, {"set": {"total": "state.total"}}]
-PAUSED_NODES = ["paused.step0", "paused-sort.step0", "paused-chain.step0", "paused-inner.step1", "removed.step0"]
+PAUSED_NODES = [name + ".step0" for name in ("paused", "paused-sort", "paused-chain", "paused-merged", "removed")]
+PAUSED_NODES += ["paused-inner.step1", "paused-state.step1"]
+# Each has a second ingestor.
+MERGED_PIPELINES = ["merged", "paused-merged", "paused-state"]
 
 
 def build_window(size, aggregates=None):
@@ -33,6 +36,8 @@ def build_graph(phase):
         "paused-chain": chain,
         "paused-inner": chain,
         "merged": [build_window("10m")],
+        "paused-merged": [build_window("5m"), COUNTER, build_window("20m")],
+        "paused-state": [build_window("10m"), COUNTER],
         "removed": [build_window("10m")] if phase < 3 else [],
     }
     nodes = {}
@@ -45,9 +50,12 @@ def build_graph(phase):
             previous = f"step{index}"
         nodes[name + ".label"] = {"kind": "junction", "inputs": [previous], "steps": [{"set": {"label": str(phase)}}]}
         nodes[name + ".out"] = build_emitter(["label"], "moved" if (name, phase) == ("paused", 3) else name)
-    nodes["merged.other"] = INGESTOR
-    nodes["merged.step0"]["inputs"] = ["in", "other"]
+    for name in MERGED_PIPELINES:
+        nodes[name + ".other"] = INGESTOR
+        nodes[name + ".step0"]["inputs"] = ["in", "other"]
     nodes["sorted.both"] = build_emitter(["in", "step0"], "both")
+    # Phase 2 edits this emitter, and nothing upstream of it.
+    nodes["stalled.direct"] = {**build_emitter(["step0"], "direct"), "onReject": "retry" if phase == 1 else "deadLetter"}
     nodes["shared.in"] = INGESTOR
     nodes["shared.first"] = nodes["shared.second"] = build_emitter(["in"], "shared")
     nodes["shared.redirected"] = build_emitter(["in"], "shared" if phase == 3 else "redirected")
@@ -62,7 +70,7 @@ def list_batch_requests(batch_index):
     for node_id, node in build_graph(1).items():
         if node["kind"] == "ingestor":
             minutes = range(batch_index * BATCH_MINUTES, (batch_index + 1) * BATCH_MINUTES)
-            keys = "xy" if node_id == "merged.other" else "abcd"
+            keys = "xy" if node_id.endswith(".other") else "abcd"
             records = [{"key": key, "time": 1_700_000_000 + (minute ^ 1) * 60, "amount": minute} for minute in minutes for key in keys]
             requests.append({"path": f"/v1/ingestors/{node_id}/records", "body": records})
     return requests

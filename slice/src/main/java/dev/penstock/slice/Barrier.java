@@ -28,6 +28,10 @@ public record Barrier(
     this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
   }
 
+  public Barrier withFlows(List<FlowChange> newFlows) {
+    return new Barrier(revision, ingestorKey, ingestor, newFlows, sharingNodeKeys, streams);
+  }
+
   /** Returns the barrier of a junction downstream, which carries the others on, or null. */
   public @Nullable StreamBarrier findStream(long nodeKey) {
     for (JunctionChange stream : streams) {
@@ -86,5 +90,10 @@ public record Barrier(
       @Nullable String signature,
       List<Long> inputLogKeys,
       List<Long> ingestorKeysInScope,
-      boolean hasPredecessors) {}
+      boolean hasPredecessors) {
+    public FlowChange withSignature(String newSignature) {
+      return new FlowChange(
+          nodeKey, newSignature, inputLogKeys, ingestorKeysInScope, hasPredecessors);
+    }
+  }
 }

@@ -311,8 +311,16 @@ public final class ControlState {
     nodeKeysById.update(node.definition().nodeId(), node.getKey(), false);
   }
 
+  String getOpenSignature(FlowId id) {
+    return flows.get(id).segments().getLast().version().signature();
+  }
+
   void addPendingChange(PendingRecord change) {
-    recorder.recordUpdate(() -> new TableUpdate.SetPendingChange(change.revision(), change));
+    recorder.recordUpdate(() ->
+        new TableUpdate.SetPendingChange(
+            change.revision(),
+            change.replaceSignatures(
+                (id, signature) -> signature.equals(getOpenSignature(id)) ? "" : signature)));
     pendingChanges.put(change.revision(), change);
     indexPendingChange(change);
   }

@@ -73,7 +73,9 @@ public final class DecisionApplier {
         if (change == null) {
           state.removePendingChange(Objects.requireNonNull(state.findPendingChange(revision)));
         } else {
-          state.addPendingChange(change);
+          state.addPendingChange(
+              change.replaceSignatures(
+                  (id, signature) -> signature.isEmpty() ? state.getOpenSignature(id) : signature));
         }
       }
       case TableUpdate.AddChange(var change) -> state.history.add(change);

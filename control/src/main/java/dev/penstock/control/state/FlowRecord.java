@@ -74,7 +74,7 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
       return predecessor.openRevision() == openRevision;
     }
 
-    Segment withPredecessors(List<SegmentId> ids) {
+    public Segment withPredecessors(List<SegmentId> ids) {
       return new Segment(openRevision, closeRevision, version, ids, overtakenAt, consumed);
     }
 

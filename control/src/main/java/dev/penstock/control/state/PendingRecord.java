@@ -1,10 +1,12 @@
 package dev.penstock.control.state;
 
 import dev.penstock.slice.Barrier;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +33,25 @@ public record PendingRecord(
         .flatMap(PendingRecord::streamWithNested)
         .forEach(barrier -> barriersByKey.putIfAbsent(barrier.ingestorKey(), barrier));
     return barriersByKey.values();
+  }
+
+  /** Returns this change with the signatures that {@code replace} gives the ingestors' flows. */
+  PendingRecord replaceSignatures(BiFunction<FlowId, String, String> replace) {
+    List<Barrier> replaced = new ArrayList<>();
+    for (Barrier barrier : barriers) {
+      replaced.add(
+          barrier.withFlows(
+              barrier.flows().stream()
+                  .map(flow ->
+                      flow.signature() == null
+                          ? flow
+                          : flow.withSignature(
+                              replace.apply(
+                                  new FlowId(flow.nodeKey(), barrier.ingestorKey()),
+                                  flow.signature())))
+                  .toList()));
+    }
+    return new PendingRecord(revision, replaced, participantKeys, lockedNodeIds);
   }
 
   private static Stream<Barrier> streamWithNested(Barrier barrier) {

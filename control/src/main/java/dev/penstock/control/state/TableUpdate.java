@@ -85,6 +85,7 @@ public sealed interface TableUpdate {
     }
   }
 
+  /** A flow change with an empty signature has that of the flow's open segment. */
   record SetPendingChange(long revision, @Nullable PendingRecord change) implements TableUpdate {}
 
   record AddChange(ChangeRecord change) implements TableUpdate {}

@@ -49,6 +49,7 @@ final class StreamConverter {
         startStream(node, mirrors);
       }
     }
+    mirrors.getFlows().forEach(this::removeGatesOfHoldingJunction);
     GraphEdit edit = deriveEdit();
     long revision = state.getHistory().getRevision() + 1;
     state.cutFlows(edit, revision);
@@ -70,6 +71,22 @@ final class StreamConverter {
               junction.getKey(),
               junction.withActiveBarrier(conversion.barriers().getLast().barrier(), false)));
     }
+  }
+
+  /**
+   * Such a junction aligns a mirror and the mirrored segment on its barriers, so neither may wait
+   * for the end of the other. {@link StreamConversion#formerInputEnds} orders their rows instead.
+   */
+  private void removeGatesOfHoldingJunction(FlowRecord mirror) {
+    StateConverter.putFlow(
+        state,
+        mirror.withSegments(
+            mirror.segments().stream()
+                .map(segment ->
+                    state.getFlows().getProgram(segment.version().signature()).holdsRows()
+                        ? segment.withPredecessors(List.of())
+                        : segment)
+                .toList()));
   }
 
   /**

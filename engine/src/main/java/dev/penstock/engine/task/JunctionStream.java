@@ -364,7 +364,7 @@ final class JunctionStream implements Scheduler.Pollable {
                     _ -> services.state().createContext(program, getRevision()),
                     (stateContext, rowCount) -> source.emitRows(stateContext, nowNanos, rowCount),
                     result -> {
-                      services.results().appendToOwnStream(0, result, 0, false);
+                      services.results().appendToOwnStream(null, 0, result, 0, false);
                       services.requestDueTime();
                       if (result.emission() == null) {
                         onEmpty.run();

@@ -391,8 +391,8 @@ final class LogOutput implements TaskOutput {
       results.appendAtInput(header, inputRowCount, result);
       return;
     }
-    results.markProcessed(header, result);
     results.appendToOwnStream(
+        header,
         inputRowCount,
         result,
         watermark.getLowWatermarkNanos(header.origin().partitionId()),

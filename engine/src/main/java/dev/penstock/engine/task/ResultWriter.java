@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends a task's results to its log. One entry holds the state update, the input's position and
@@ -45,7 +46,7 @@ final class ResultWriter {
     this.counters = counters;
     this.usage = usage;
     this.failures = failures;
-    appendPendingRuns();
+    appendPendingRuns(0);
   }
 
   /** Returns the stream that the junction starts if it has a window or a sort. */
@@ -78,11 +79,8 @@ final class ResultWriter {
                 result.updates()));
   }
 
-  /**
-   * Moves the head of the stream of {@code input} past it, and adds that to {@code result}, which
-   * the caller must append next.
-   */
-  void markProcessed(StreamHeader input, JunctionRunner.Result result) {
+  /** Moves the head of the stream of {@code input} past it, and adds that to {@code result}. */
+  private void markProcessed(StreamHeader input, JunctionRunner.Result result) {
     Origin origin = input.origin();
     Mark head = state.getStream(origin.partitionId()).head();
     Mark mark = input.mark();
@@ -104,11 +102,25 @@ final class ResultWriter {
   /**
    * Appends {@code result} to the junction's own stream, with one entry for each run.
    *
+   * @param input the entry that the result completes, if any
    * @param watermarkNanos the ingest time that every input has reached
    * @param isHeartbeat whether the stream needs an entry although nothing has changed
    */
   void appendToOwnStream(
-      int inputRowCount, JunctionRunner.Result result, long watermarkNanos, boolean isHeartbeat) {
+      @Nullable StreamHeader input,
+      int inputRowCount,
+      JunctionRunner.Result result,
+      long watermarkNanos,
+      boolean isHeartbeat) {
+    // Segments from before the junction had its own stream can read the input's, and accept no gap.
+    StreamHeader readInput =
+        input == null
+                || state.getCursors().listPartitionCursors(input.origin().partitionId()).isEmpty()
+            ? null
+            : input;
+    if (input != null && readInput == null) {
+      markProcessed(input, result);
+    }
     Mark head = getOwnStream().head();
     RevisionRange revisions = Objects.requireNonNull(head.revisions());
     Holder.Emission emission = result.emission();
@@ -135,7 +147,12 @@ final class ResultWriter {
               oldestHeldRevision,
               EntryFormat.NO_BYTES,
               EntryFormat.NO_BYTES));
-    } else if (runs.size() > 1) {
+    }
+    if (readInput != null) {
+      appendAfterEmptyEntry(readInput, runs, watermarkNanos, result);
+      return;
+    }
+    if (runs.size() > 1) {
       result.updates().add(new StateUpdate.PendingRuns(runs.subList(1, runs.size())));
     }
     if (!runs.isEmpty() || !result.updates().isEmpty()) {
@@ -148,7 +165,7 @@ final class ResultWriter {
               writer.appendUpdates(result.updates(), false);
             } else {
               appendRun(runs.getFirst(), watermarkNanos, result.updates());
-              appendPendingRuns();
+              appendPendingRuns(watermarkNanos);
             }
           });
     }
@@ -180,6 +197,29 @@ final class ResultWriter {
         updates);
   }
 
+  private void appendAfterEmptyEntry(
+      StreamHeader input,
+      List<StateUpdate.Run> runs,
+      long watermarkNanos,
+      JunctionRunner.Result result) {
+    Mark mark = input.mark();
+    result.updates().add(new StateUpdate.PendingRuns(runs));
+    appendWithFailures(
+        input.origin().partitionId(),
+        mark.position(),
+        result,
+        () -> {
+          writer.appendRecords(
+              input.origin(),
+              mark.position(),
+              mark.nextRecordNumber(),
+              mark.revisions(),
+              EntryBody.EMPTY,
+              result.updates());
+          appendPendingRuns(watermarkNanos);
+        });
+  }
+
   private static List<StateUpdate.Run> numberRuns(JunctionRunner.Result result, long firstNumber) {
     List<StateUpdate.Run> runs = new ArrayList<>(1);
     long number = firstNumber;
@@ -199,13 +239,13 @@ final class ResultWriter {
     return runs;
   }
 
-  private void appendPendingRuns() {
+  private void appendPendingRuns(long watermarkNanos) {
     List<StateUpdate.Run> runs = state.getPendingRuns();
     for (int i = 0; i < runs.size(); i++) {
       if (runs.get(i).firstRecordNumber() >= getOwnStream().head().nextRecordNumber()) {
         appendRun(
             runs.get(i),
-            0,
+            watermarkNanos,
             i < runs.size() - 1 ? List.of() : List.of(new StateUpdate.PendingRuns(List.of())));
       }
     }

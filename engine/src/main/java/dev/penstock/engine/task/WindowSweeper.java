@@ -125,7 +125,7 @@ final class WindowSweeper {
         services.state().createContexts(program, origin),
         (context, keyCount) -> holder.emitDue(request, context, keyCount),
         result -> {
-          services.results().appendToOwnStream(0, result, 0, false);
+          services.results().appendToOwnStream(null, 0, result, 0, false);
           services.requestDueTime();
           onAppended.accept(result.getRowCount());
         });

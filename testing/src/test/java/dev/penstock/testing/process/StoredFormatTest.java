@@ -50,6 +50,8 @@ final class StoredFormatTest {
   private static final InetSocketAddress HELD_SINK_ADDRESS =
       new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 18411);
 
+  private static final int HELD_BATCH_MINUTES = 22;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
@@ -124,7 +126,9 @@ final class StoredFormatTest {
                   sink,
                   path,
                   Stream.concat(
-                      held.path("storedRows").path(path).valueStream(), rows.valueStream()),
+                      held.path("storedRows").path(path).valueStream(),
+                      rows.valueStream()
+                          .map(row -> path.equals("paused-sort") ? setOwnLabel(row) : row)),
                   StoredFormatTest::removeIdentity));
       waitUntil(
           "every change has retired",
@@ -189,6 +193,12 @@ final class StoredFormatTest {
             actual.containsExactlyElementsOf(expected);
           }
         });
+  }
+
+  /** A record that enters a sort now keeps the label of its revision, which follows its batch. */
+  private static JsonNode setOwnLabel(JsonNode row) {
+    return ((ObjectNode) row)
+        .put("label", Math.clamp(row.path("amount").asInt() / HELD_BATCH_MINUTES, 1, 3));
   }
 
   /** A row that was not in a log yet gets its id and its revision from this release. */
