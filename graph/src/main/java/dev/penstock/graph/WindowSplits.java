@@ -116,8 +116,9 @@ final class WindowSplits {
                 reach.oldHashes.contains(hash)
                     || formerHashes.contains(hash)
                     || formerHashes.size() >= MAX_FORMER_DESTINATION_COUNT);
-    if (Stream.concat(before.values().stream(), after.values().stream())
-        .anyMatch(destination -> keysWithChanges.contains(destination.nodeKey()))) {
+    if (!Collections.disjoint(reach.endedHashes, hashDestinations(before))
+        || Stream.concat(before.values().stream(), after.values().stream())
+            .anyMatch(destination -> keysWithChanges.contains(destination.nodeKey()))) {
       Set<Long> oldBypassed = findBypassed(oldGraph, old, before);
       oldBypassed.addAll(
           findBypassed(redirectedGraph, old, findDestinations(redirectedGraph, old)));

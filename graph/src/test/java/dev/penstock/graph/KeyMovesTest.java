@@ -65,8 +65,11 @@ class KeyMovesTest {
   }
 
   private static Operation putClassifier(int minKwh, int bucketCount) {
-    String steps = "'steps':[{'filter':'kwh >= %d'},{'set':{'bucket':'hash(meter) %% %d'}}]";
-    return putJunction("p.clean", steps.formatted(minKwh, bucketCount), "in");
+    return putJunction(
+        "p.clean",
+        "'steps':[{'filter':'kwh >= %d'},{'set':{'bucket':'hash(meter) %% %d'}}]"
+            .formatted(minKwh, bucketCount),
+        "in");
   }
 
   private static Operation putRouter(int bucketCount) {
