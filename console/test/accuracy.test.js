@@ -189,6 +189,8 @@ test("offers to mix revisions after a reprocess was refused for that", async () 
   await page.click("#confirm");
   await waitForElement("dialog .error", "would mix two revisions");
   assert.equal(await page.innerText("#confirm"), "Reprocess with mixed revisions");
+  await page.click("#confirm");
+  await waitForElement("dialog .error", "allowReorder");
   const [response] = await Promise.all([page.waitForResponse("**/reprocess"), page.click("#confirm")]);
   assert.ok(response.ok(), `status=${response.status()}`);
 });
@@ -202,15 +204,36 @@ test("shows no change of the previous filter while the history loads", async () 
   assert.doesNotMatch(await page.innerText("#change"), /previous|No change/);
 });
 
-test("omits allowReorder, which release 0.2.0 rejects, unless the override is checked", async () => {
+test("asks what becomes of the backlog when a sink gets another scheme", async () => {
   await cluster.putNodes("", { "plain.in": INGESTOR, "plain.out": createEmitter("plain") });
   await openPage("graph/plain");
-  await planEdit("/plain", "/plain-2");
-  await waitForElement("#review .added", "/plain-2");
-  const needsOverride = await page.isVisible("#override");
+  await planEdit("http://", "https://");
+  await waitForElement("#review .error", "may be one system");
+  assert.ok(await page.isDisabled("#apply"));
+  await page.selectOption("#redirectBacklog", "false");
+  await waitForElement("#review .added", "https://");
   const [response] = await Promise.all([page.waitForResponse("**/v1/changes"), driver.applyPlan()]);
   assert.ok(response.ok(), `status=${response.status()}`);
-  assert.equal("allowReorder" in response.request().postDataJSON(), needsOverride);
+  assert.equal(response.request().postDataJSON().redirectBacklog, false);
+});
+
+test("requires an override for a preview of only some ingestors", async () => {
+  await cluster.putNodes("", { "limited.in": INGESTOR, "limited.out": createEmitter("limited") });
+  await sendReadings("limited", 3);
+  await openPage("graph/limited");
+  await page.route(
+    "**/v1/previews",
+    async (route) => {
+      const preview = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...preview, complete: false, notes: ["after 128 of 129 ingestors"] } });
+    },
+    { times: 1 },
+  );
+  await planEdit("/limited", "/limited-2");
+  await waitForElement("#review .error", "128 of 129");
+  assert.ok(await page.isVisible("#override"));
+  assert.ok(await page.isDisabled("#apply"));
+  await driver.applyPlan();
 });
 
 test("leaves no draft or dialog to the next user after a token is revoked", async () => {

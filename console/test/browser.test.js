@@ -158,7 +158,7 @@ test("highlights a plan's scope, and requires an override to silence a sink", as
   await saveScreenshot("plan");
   await page.check("#override");
   const [request] = await Promise.all([page.waitForRequest("**/v1/changes"), page.click("#apply")]);
-  assert.equal(request.postDataJSON().allowReorder, true);
+  assert.equal(request.postDataJSON().allowReorder, false);
   await waitForElement("#change .timeline", "north.billing");
   await saveScreenshot("history");
 });

@@ -94,7 +94,10 @@ export class Inspector {
           status.deadLetterCount === undefined ? "unknown" : formatNumber(status.deadLetterCount),
       }),
       status.reorderedCount > 0 &&
-        createElement("p.muted", `It has released ${formatCount(status.reorderedCount, "record")} out of order.`),
+        createElement(
+          "p.muted",
+          `It has released ${formatCount(status.reorderedCount, "record")} out of order.`,
+        ),
       status.duplicateCount > 0 &&
         createElement("p.muted", `It has dropped ${formatCount(status.duplicateCount, "repetition")}.`),
       createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),

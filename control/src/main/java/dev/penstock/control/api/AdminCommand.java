@@ -164,25 +164,6 @@ public sealed interface AdminCommand {
           "");
     }
 
-    public ReprocessBacklog(
-        String nodeId,
-        long beforeRevision,
-        @Nullable RepairLimits limits,
-        Map<Long, Long> consumedNumbers,
-        boolean allowMixedRevisions,
-        long firstRevision,
-        boolean allowReorder,
-        boolean requiresOrder) {
-      this(
-          nodeId,
-          beforeRevision,
-          limits,
-          consumedNumbers,
-          allowMixedRevisions,
-          firstRevision,
-          allowReorder && !requiresOrder);
-    }
-
     public ReprocessBacklog(String nodeId, long beforeRevision) {
       this(nodeId, beforeRevision, null, Map.of(), false, 0, true);
     }

@@ -308,6 +308,26 @@ class RepairTest {
   }
 
   @Test
+  void continuesAReplayWithinAnEntryThatFollowsAMove() throws IOException {
+    Pipeline pipeline = createPipeline("renumbered");
+    String revision = pipeline.applyGraph("{filter: value < 0}", "renumbered");
+    List<String> ids = new ArrayList<>(pipeline.sendValues(1, 7));
+    String path = "/v1/nodes/renumbered.source";
+    String server =
+        api.get(path).at("/instances/0/primary").asString().equals("data-1") ? "data-2" : "data-1";
+    pipeline.runJson("admin", "move", "renumbered.source", server, "--yes");
+    waitUntil(
+        () -> assertThat(api.get(path).at("/instances/0/primary").asString()).isEqualTo(server));
+    ids.addAll(pipeline.sendValues(8, 140));
+    pipeline.applyGraph(PASS, "renumbered");
+
+    pipeline.runJson("replay", "renumbered.out", "--from-revision", revision, "--rate=32", "--yes");
+
+    assertThat(ids).anyMatch(id -> id.matches(".*-\\d{19}"));
+    assertThat(getIds("renumbered")).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @Test
   void replaysWhatABadFilterDroppedWithTheSameIds() throws IOException {
     Pipeline pipeline = createPipeline("replay");
     pipeline.applyGraph(PASS, "replay");

@@ -255,8 +255,7 @@ final class SharedKeyRun {
         isDiscard
             ? new AdminCommand.DiscardBacklog(
                 nodeId, revision, Map.of(), false, null, startPositions)
-            : new AdminCommand.ReprocessBacklog(
-                nodeId, revision, null, Map.of(), true, 0, true, false),
+            : new AdminCommand.ReprocessBacklog(nodeId, revision, null, Map.of(), true, 0, true),
         isCommitted -> {
           // The consumer of a stateless junction may keep its earlier logic.
           boolean isCertain = isCommitted && killCount == 0 && (isDiscard || isStateful);
