@@ -6,45 +6,24 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Finds pairs of junctions with keyed state between which a change can move keys: one can lose
  * records of an ingestor, the other can gain them, and they share a state name or a destination.
  */
 final class KeyMoves {
-  /**
-   * What selects the records at one point of a flow.
-   *
-   * @param conditions the filters and routes upstream, each with the assignments that it can read
-   * @param assignments by field, what upstream steps have written to it
-   */
-  private record Selection(Set<Long> conditions, Map<String, Long> assignments) {
-    long hashExpression(String text) {
-      Hasher hasher = new Hasher().add(text);
-      assignments.forEach((field, hash) -> {
-        if (text.contains(field)) {
-          hasher.add(hash);
-        }
-      });
-      return hasher.finishLong();
-    }
-  }
-
   /** The conditions are null in a graph that lacks the flow. */
   private record Candidate(
       FlowChange change, @Nullable Set<Long> oldConditions, @Nullable Set<Long> newConditions) {}
 
   private final Graph oldGraph;
   private final Graph graph;
-  private final IdentityHashMap<Flow, Selection> outputs = new IdentityHashMap<>();
+  private final FlowSelections selections = new FlowSelections();
   private final Map<Long, Set<String>> namesByNodeKey = new HashMap<>();
 
   KeyMoves(Graph oldGraph, Graph graph) {
@@ -125,64 +104,6 @@ final class KeyMoves {
     Flow flow = version.findFlow(change.nodeKey(), change.ingestorKey());
     return flow == null || !hasKeyedState(flow.getNode())
         ? null
-        : applySteps(flow, flow.getNode().getLogic().findLastStateIndex()).conditions;
-  }
-
-  /** Returns the selection after the first {@code stepCount} steps of {@code flow}. */
-  private Selection applySteps(Flow flow, int stepCount) {
-    Selection selection = new Selection(new TreeSet<>(), new TreeMap<>());
-    for (Flow.Link link : flow.getLinks()) {
-      Selection input = getOutput(link.source());
-      selection.conditions.addAll(input.conditions);
-      selection.assignments.putAll(input.assignments);
-      if (link.route() != null) {
-        selection.conditions.add(input.hashExpression(describeRoute(link)));
-      }
-    }
-    parseLogic(flow)
-        .path("steps")
-        .valueStream()
-        .limit(stepCount)
-        .forEach(step -> {
-          JsonNode lookup = step.path("lookup");
-          if (step.has("filter") || lookup.path("onMissing").asString("").equals("drop")) {
-            selection.conditions.add(selection.hashExpression(step.toString()));
-          }
-          step.path("set")
-              .forEachEntry((field, value) ->
-                  selection.assignments.put(field, selection.hashExpression(value.toString())));
-          lookup
-              .path("fields")
-              .propertyNames()
-              .forEach(field ->
-                  selection.assignments.put(field, selection.hashExpression(lookup.toString())));
-        });
-    return selection;
-  }
-
-  /** Returns the conditions that the route's records fail, and then the one that they meet. */
-  private static String describeRoute(Flow.Link link) {
-    StringBuilder text = new StringBuilder();
-    for (JsonNode route : parseLogic(link.source()).path("routes")) {
-      text.append(route.path("when"));
-      if (route.path("name").asString("").equals(link.route())) {
-        break;
-      }
-      text.append('!');
-    }
-    return text.toString();
-  }
-
-  private Selection getOutput(Flow flow) {
-    Selection selection = outputs.get(flow);
-    if (selection == null) {
-      selection = applySteps(flow, Integer.MAX_VALUE);
-      outputs.put(flow, selection);
-    }
-    return selection;
-  }
-
-  private static JsonNode parseLogic(Flow flow) {
-    return GraphJson.MAPPER.readTree(flow.getNode().logicJson());
+        : selections.findConditions(flow, flow.getNode().getLogic().findLastStateIndex());
   }
 }

@@ -50,7 +50,11 @@ public record NodeLogic(
 
   /** Returns whether a {@code state} or a {@code deduplicate} follows the holding step. */
   boolean hasLaterState() {
-    return findLastStateIndex() > stepTypes.indexOf(hasSort() ? "sort" : "window");
+    return findLastStateIndex() > findHoldingIndex();
+  }
+
+  int findHoldingIndex() {
+    return stepTypes.indexOf(hasSort() ? "sort" : "window");
   }
 
   int findLastStateIndex() {

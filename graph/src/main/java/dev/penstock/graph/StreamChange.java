@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param node the junction's id before the change, or its new id if the change adds it
  * @param inputKeys the keys of its old and new input streams that carry the barrier, ascending
+ * @param gainsRecords whether records of keys that it already has can move to it from elsewhere
  */
-public record StreamChange(String node, long nodeKey, List<Long> inputKeys, Release release) {
+public record StreamChange(
+    String node, long nodeKey, List<Long> inputKeys, Release release, boolean gainsRecords) {
   /** What happens to the windows or records that the junction holds. */
   public enum Release {
     KEEP,

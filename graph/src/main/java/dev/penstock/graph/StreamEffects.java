@@ -27,6 +27,7 @@ final class StreamEffects {
   /** The streams of junctions that get a barrier, each with the inputs that carry it. */
   private final Map<Long, List<Long>> inputKeysByStream = new LinkedHashMap<>();
 
+  private final Set<Long> receivingKeys;
   private final Set<Long> visitedKeys = new HashSet<>();
   private final Set<Long> drainedKeys = new HashSet<>();
   private final Map<String, Set<String>> ingestorIdsByGate = new TreeMap<>();
@@ -35,6 +36,7 @@ final class StreamEffects {
     this.oldGraph = oldGraph;
     this.splits = splits;
     graph = transition.graph();
+    receivingKeys = new RecordMoves(oldGraph, graph).findReceivingKeys(transition.flowChanges());
     Map<Long, Set<Long>> ingestorKeysByNode = new HashMap<>();
     for (FlowChange change : transition.flowChanges()) {
       addGate(change.nodeId(), change.ingestorKey(), change.ingestorId());
@@ -64,7 +66,12 @@ final class StreamEffects {
     inputKeysByStream.forEach((key, inputKeys) -> {
       Graph version = oldGraph.findNodeByKey(key) == null ? graph : oldGraph;
       changes.add(
-          new StreamChange(version.getNodeByKey(key).nodeId(), key, inputKeys, getRelease(key)));
+          new StreamChange(
+              version.getNodeByKey(key).nodeId(),
+              key,
+              inputKeys,
+              getRelease(key),
+              receivingKeys.contains(key)));
     });
     return List.copyOf(changes);
   }

@@ -28,9 +28,12 @@ public interface Holder {
     StreamHistory.read(store).addInputChange(revision, ingestTimeNanos);
   }
 
-  /** Records that inputs up to {@code ingestTimeNanos} were discarded, so windows may lack them. */
-  static void recordDiscard(StateStore store, long ingestTimeNanos) {
-    StreamHistory.read(store).addDiscard(ingestTimeNanos);
+  /**
+   * Records that any key may lack records from up to {@code ingestTimeNanos}, because they were
+   * discarded or took another path.
+   */
+  static void recordGap(StateStore store, long ingestTimeNanos) {
+    StreamHistory.read(store).addGap(ingestTimeNanos);
   }
 
   /** Returns whether {@link #passBarrier} has ended a revision of the store's rows. */

@@ -43,7 +43,8 @@ public record Barrier(
             stream.inputKeys,
             stream.release,
             stream.previousRevision,
-            stream.endsStream);
+            stream.endsStream,
+            stream.gainsRecords);
       }
     }
     return null;
@@ -57,7 +58,8 @@ public record Barrier(
       List<Long> inputKeys,
       StreamChange.Release release,
       long previousRevision,
-      boolean endsStream) {
+      boolean endsStream,
+      boolean gainsRecords) {
     public Barrier createBarrier(long revision, List<JunctionChange> streams) {
       return new Barrier(revision, nodeKey, null, flows, sharingNodeKeys, streams);
     }

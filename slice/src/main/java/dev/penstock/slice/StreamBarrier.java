@@ -11,10 +11,12 @@ import java.util.List;
  * @param inputKeys the old and new input streams whose barriers the junction aligns
  * @param previousRevision the revision of the stream's previous barrier, or 0
  * @param endsStream whether the revision removes the junction or its step
+ * @param gainsRecords see {@link StreamChange#gainsRecords}
  */
 public record StreamBarrier(
     Barrier barrier,
     List<Long> inputKeys,
     StreamChange.Release release,
     long previousRevision,
-    boolean endsStream) {}
+    boolean endsStream,
+    boolean gainsRecords) {}

@@ -58,7 +58,8 @@ public final class BarrierFactory {
             stream.inputKeys(),
             stream.release(),
             state.getNode(key).activeRevision(),
-            !state.graph.startsStream(key)));
+            !state.graph.startsStream(key),
+            stream.gainsRecords()));
     stream.inputKeys().forEach(inputKey -> junctionKeysByInput.update(inputKey, key, true));
   }
 

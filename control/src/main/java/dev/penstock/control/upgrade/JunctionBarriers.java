@@ -52,7 +52,8 @@ final class JunctionBarriers {
                     List.copyOf(inputKeys),
                     needsDrain(revision) ? StreamChange.Release.DRAIN : StreamChange.Release.KEEP,
                     barriers.isEmpty() ? 0 : barriers.getLast().barrier().revision(),
-                    findHoldingVersion(revision) == null)));
+                    findHoldingVersion(revision) == null,
+                    false)));
     return barriers.isEmpty() ? null : new StreamConversion(barriers, collectFormerInputEnds());
   }
 

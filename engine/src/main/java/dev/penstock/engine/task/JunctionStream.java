@@ -40,6 +40,7 @@ final class JunctionStream implements Scheduler.Pollable {
   private final Scheduler.Share share;
   private final JunctionServices services;
   private final StreamAlignment alignment;
+  private final SweepPacer pacer;
   private final Runnable wakeLanes;
   private final Runnable wakeTask;
 
@@ -83,6 +84,7 @@ final class JunctionStream implements Scheduler.Pollable {
     programs = context.programs();
     state = log.getWriter().getState();
     alignment = new StreamAlignment(context.loop(), log, lanes);
+    pacer = new SweepPacer(context.loop(), state, log.getLogId(), this::wake);
     wakeTask =
         () -> {
           wake();
@@ -149,7 +151,7 @@ final class JunctionStream implements Scheduler.Pollable {
         new StreamAlignment.Arrival(
             own, entry.getHeader(), previous, entry.findFlowChange(log.getLogId()) != null);
     if (arrival.getRevision() <= getRevision()) {
-      recordInputChange(List.of(arrival));
+      recordInputChange(own, List.of(arrival));
       services.state().appendUpdates();
       return true;
     }
@@ -258,7 +260,7 @@ final class JunctionStream implements Scheduler.Pollable {
             holder.getOldestHeldRevision(services.state().createContext(previous, revision));
       }
     }
-    recordInputChange(arrivals);
+    recordInputChange(due, arrivals);
     services
         .results()
         .appendOwnBarrier(
@@ -305,14 +307,19 @@ final class JunctionStream implements Scheduler.Pollable {
     }
   }
 
-  private void recordInputChange(List<StreamAlignment.Arrival> arrivals) {
-    if (arrivals.stream().anyMatch(StreamAlignment.Arrival::mayMoveKeys)) {
-      long timeNanos =
-          arrivals.stream()
-              .mapToLong(arrival -> arrival.header().origin().ingestTimeNanos())
-              .max()
-              .orElseThrow();
-      Holder.recordInputChange(state.getStore(), arrivals.getFirst().getRevision(), timeNanos);
+  /** A barrier without arrivals was forced or lost, and its inputs may have had any records. */
+  private void recordInputChange(StreamBarrier barrier, List<StreamAlignment.Arrival> arrivals) {
+    long timeNanos =
+        arrivals.stream()
+            .mapToLong(arrival -> arrival.header().origin().ingestTimeNanos())
+            .max()
+            .orElse(context.loop().getEpochNanos());
+    boolean mayMoveKeys = arrivals.stream().anyMatch(StreamAlignment.Arrival::mayMoveKeys);
+    if (mayMoveKeys) {
+      Holder.recordInputChange(state.getStore(), barrier.barrier().revision(), timeNanos);
+    }
+    if (barrier.gainsRecords() && (mayMoveKeys || arrivals.isEmpty())) {
+      Holder.recordGap(state.getStore(), timeNanos);
     }
   }
 
@@ -329,7 +336,7 @@ final class JunctionStream implements Scheduler.Pollable {
     String signature = findCurrentSignature();
     Program program = signature == null ? null : programs.find(signature, wakeTask);
     Holder holder = program == null ? null : program.getHolder();
-    if (program != null && holder != null) {
+    if (program != null && holder != null && pacer.admitsStep()) {
       emitRows(program, holder::emitOldParts, () -> sweptRevision = revision);
     }
   }

@@ -220,7 +220,7 @@ final class LogOutput implements TaskOutput {
     StreamHeader header = step.getHeader();
     runner.finishTasks(header.origin().partitionId());
     if (results.getOwnStream().barrierRevision() > 0 && step.getEntry().getRecordCount() > 0) {
-      Holder.recordDiscard(state.getStore(), header.origin().ingestTimeNanos());
+      Holder.recordGap(state.getStore(), header.origin().ingestTimeNanos());
       junctionState.appendUpdates();
     }
     skippedSteps.addStep(header, onDone);

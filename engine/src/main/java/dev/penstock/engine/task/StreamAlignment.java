@@ -206,7 +206,8 @@ final class StreamAlignment {
             .filter(laneKeys::contains)
             .distinct()
             .toList();
-    return new StreamBarrier(lost, inputKeys, StreamChange.Release.DRAIN, 0, false);
+    // Any key can have had records in the lost windows.
+    return new StreamBarrier(lost, inputKeys, StreamChange.Release.DRAIN, 0, false, true);
   }
 
   private Stream<Barrier> streamLostBarriers() {

@@ -32,7 +32,7 @@ public final class StreamHistory {
   private long inputChangeCount;
   private long inputChangeRevision;
   private long inputChangeNanos;
-  private long discardNanos;
+  private long gapNanos;
 
   private StreamHistory(PagedStateStore store) {
     this.store = store;
@@ -72,13 +72,13 @@ public final class StreamHistory {
     writeEntry();
   }
 
-  /** Returns the latest ingest time of a discarded input, or 0. */
-  public long getDiscardNanos() {
-    return discardNanos;
+  /** Returns the latest ingest time of a record that any key may lack, or 0. */
+  public long getGapNanos() {
+    return gapNanos;
   }
 
-  public void addDiscard(long ingestTimeNanos) {
-    discardNanos = Math.max(discardNanos, ingestTimeNanos);
+  public void addGap(long ingestTimeNanos) {
+    gapNanos = Math.max(gapNanos, ingestTimeNanos);
     writeEntry();
   }
 
@@ -131,7 +131,7 @@ public final class StreamHistory {
     inputChangeCount = input.readVarint();
     inputChangeRevision = input.readVarint();
     inputChangeNanos = input.readLong();
-    discardNanos = input.readLong();
+    gapNanos = input.readLong();
     for (int count = input.readLength(); count > 0; count--) {
       ranges.add(
           new ClosedRange(
@@ -146,7 +146,7 @@ public final class StreamHistory {
     output.writeVarint(inputChangeCount);
     output.writeVarint(inputChangeRevision);
     output.writeLong(inputChangeNanos);
-    output.writeLong(discardNanos);
+    output.writeLong(gapNanos);
     output.writeVarint(ranges.size());
     for (ClosedRange range : ranges) {
       output.writeVarint(range.closeRevision);

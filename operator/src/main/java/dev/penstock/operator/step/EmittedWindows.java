@@ -71,11 +71,11 @@ final class EmittedWindows {
   /** Adds a window of {@code entry}. {@code originRow} is the input row that has emitted it. */
   void addWindow(OpenWindow window, KeyWindows entry, byte[] key, int originRow, boolean isLate) {
     long incompleteUntilNanos =
-        history.getDiscardNanos() == 0
+        history.getGapNanos() == 0
             ? entry.incompleteUntilNanos
             : Math.max(
                 entry.incompleteUntilNanos,
-                step.timing().getEventTimeLimitNanos(history.getDiscardNanos()));
+                step.timing().getEventTimeLimitNanos(history.getGapNanos()));
     window.partial |= isLate || window.startNanos < incompleteUntilNanos;
     fixedWidthKey = entry.fixedWidthKey;
     rows.add(new Row(window, key, incompleteUntilNanos, isLate));

@@ -128,6 +128,32 @@ final class WindowCompletenessTest {
     assertThat(windows).containsExactly("3 true", "1 true", "2 true");
   }
 
+  @ParameterizedTest
+  @CsvSource({"ingestor, true", "route, true", "commonFilter, false"})
+  void marksAWindowPartialIfAChangeMovesSomeRecordsOfItsKeyToIt(String edit, boolean isPartial) {
+    String router =
+        "'kind': 'junction', 'inputs': ['clean'], 'routes': [{'name': 'odd', 'when': 'int(time) %% 2 == %d'}]";
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("clean", "'a'", ""),
+        createNode("p.router", "data-3", router.formatted(1)),
+        createJunction("other", "'router:odd', 'b'", MINUTE),
+        createJunction("minutes", "'router:default'", MINUTE));
+    cluster.appendTimes("p.a", 0, 61);
+    cluster.appendTimes("p.b", 61);
+
+    cluster.applyChange(
+        List.of(
+            switch (edit) {
+              case "ingestor" -> createJunction("minutes", "'router:default', 'b'", MINUTE);
+              case "route" -> createNode("p.router", "data-3", router.formatted(2));
+              default -> createJunction("clean", "'a'", "{'filter': 'size(key) < 9'}");
+            }));
+    cluster.appendTimes("p.a", 62, 120);
+
+    assertThat(awaitWindows()).containsExactly("1 true", "1 " + isPartial);
+  }
+
   @Test
   void marksAWindowPartialWhoseRecordsWereDiscarded() {
     startGraph(createJunction("minutes", "'a'", MINUTE));
