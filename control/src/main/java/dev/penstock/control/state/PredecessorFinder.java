@@ -56,25 +56,19 @@ public final class PredecessorFinder {
    * The flows that have left one domain with a backlog, each with its first departure.
    *
    * @param unreplaced those whose ingestor's id does not belong to a newer ingestor
-   * @param fromJunctions the first closed segment of each flow from a junction's stream, also if
-   *     the flow continues, because one of its ingestors can have left
+   * @param fromIngestors the first closed segment of each flow from an ingestor, also if it continues
+   * @param fromJunctions the same for the flows from the stream of a junction
    */
   private record Departures(
       Map<String, List<Predecessor>> byIngestorId,
       List<Predecessor> all,
       List<Predecessor> unreplaced,
-      List<Predecessor> fromJunctions) {}
+      List<Predecessor> fromIngestors, List<Predecessor> fromJunctions) {}
 
   /** The revision at which a flow of a deleted ingestor left its domain. */
   private record IngestorDeparture(String ingestorId, long revision) {}
 
-  /**
-   * The ingestors of a flow's closed segments in one group.
-   *
-   * @param ids includes those that renames have given them since
-   * @param remainingIds the ingestors of its open segment there
-   */
-  private record BacklogIngestors(Set<String> ids, Set<String> remainingIds) {}
+  
 
   private final ControlState state;
   private final FlowTable flows;
@@ -85,12 +79,13 @@ public final class PredecessorFinder {
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
   private final Map<IngestorDeparture, Set<Long>> laterIngestorsByDeparture = new HashMap<>();
   private final boolean ordersAliases;
-  private final Map<SegmentId, BacklogIngestors> ingestorsByBacklog = new HashMap<>();
+  private final StreamMoves streamMoves;
 
   public PredecessorFinder(ControlState state, boolean ordersAliases) {
     this.state = state;
     this.ordersAliases = ordersAliases;
     flows = state.flows;
+ streamMoves = new StreamMoves(state);
   }
 
   /** Returns the groups of all ingestors that have a closed segment in the domain or an alias. */
@@ -232,49 +227,13 @@ public final class PredecessorFinder {
     }
     Stream.concat(
             departures.fromJunctions.stream(),
-            flow.readsJunctionStream() ? departures.all.stream() : Stream.empty())
-        .filter(other -> canChangeStream(flow, previous, segment, other))
+            flow.readsJunctionStream() ? departures.fromIngestors.stream() : Stream.empty())
+        .filter(other -> streamMoves.canMoveKeys(other.flow, other.segment, flow, previous, segment))
         .forEach(replaced::add);
     replaced.stream()
         .filter(other -> other.segment.closeRevision() <= segment.openRevision())
         .forEach(other -> ids.add(other.getId()));
     return ids;
-  }
-
-  /**
-   * Returns whether an ingestor's records can have moved to {@code segment} from another stream,
-   * because their path has joined or left a {@code window} or a {@code sort}.
-   */
-  private boolean canChangeStream(
-      FlowRecord flow,
-      FlowRecord.@Nullable Segment previous,
-      FlowRecord.Segment segment,
-      Predecessor other) {
-    if (other.flow.id().ingestorKey() == flow.id().ingestorKey()) {
-      return false;
-    }
-    BacklogIngestors backlog =
-        ingestorsByBacklog.computeIfAbsent(other.getId(), _ -> findIngestors(other));
-    Set<String> previousIds =
-        previous == null ? Set.of() : new HashSet<>(flow.getIngestorIds(previous));
-    List<String> ids = flow.getIngestorIds(segment);
-    return ids.stream().anyMatch(id -> backlog.ids.contains(id) && !previousIds.contains(id))
-        || (previous != null
-            && ids.stream()
-                .anyMatch(id -> backlog.ids.contains(id) && !backlog.remainingIds.contains(id))
-            && !flows.getSelection(previous).equals(flows.getSelection(segment)));
-  }
-
-  private BacklogIngestors findIngestors(Predecessor other) {
-    Set<String> formerIds = new HashSet<>();
-    Set<String> currentIds = new HashSet<>();
-    for (FlowRecord.Segment segment : other.flow.segments()) {
-      if (Objects.equals(segment.version().destination(), other.segment.version().destination())) {
-        (segment.isClosed() ? formerIds : currentIds).addAll(other.flow.getIngestorIds(segment));
-      }
-    }
-    return new BacklogIngestors(
-        state.history.followRenames(formerIds, other.segment.closeRevision()), currentIds);
   }
 
   private boolean hasDeletedIngestor(Predecessor other) {
@@ -400,17 +359,12 @@ public final class PredecessorFinder {
 
   private Departures findDepartures(OrderGroup successor) {
     Departures departures =
-        new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (OrderGroup group : listClosedGroups(successor.domain())) {
       for (FlowId id : flows.getClosedIds(group)) {
         FlowRecord flow = flows.get(id);
-        if (flow.readsJunctionStream()) {
-          departures.fromJunctions.add(
-              new Predecessor(
-                  flow,
-                  flow.getSegment(
-                      flows.getClosedRevisions(id, group.findDestination()).getFirst())));
-        }
+        long firstRevision = flows.getClosedRevisions(id, group.findDestination()).getFirst();
+ (flow.readsJunctionStream() ? departures.fromJunctions : departures.fromIngestors).add(new Predecessor(flow, flow.getSegment(firstRevision)));
         Predecessor predecessor = findFirstDeparture(flow, group);
         if (predecessor != null) {
           String ingestorId = predecessor.flow.ingestorId();
