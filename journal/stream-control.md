@@ -3,7 +3,7 @@
 ## Problem
 
 A flow was (ingestor, node) through every `window` and `sort`. Four classes (`WindowChanges`, `HoldingSteps`, `JunctionPredecessors`,
-`PredecessorKeyIndex`; 404 lines) reconstructed which partition could carry a held key, and missed history-63 and K8.
+`PredecessorKeyIndex`) reconstructed which partition could carry a held key, and missed history-63 and K8.
 
 ## Decisions
 
@@ -24,5 +24,7 @@ None of these was chosen by a measurement.
 - The first flat list still had the recursive type `Barrier`. `RecordCodec` cannot bind that, and every cluster failed with a stack overflow.
 - Awaiting only flows that have left the destination is not enough. One ingestor can leave a sort that still feeds the sink (simulator seed 334),
   and keys can move to a second sort beside it (seed 196).
+- Comparing ingestors is not enough either: an edited route moves a key between two running paths (seeds 380, 824, 1087, 1210). `StreamMoves` compares
+  the filters and routes. Comparing signatures would stop a path around a sort for the holding time at every edit upstream.
 - A removed junction is no deleted ingestor: that made an unrelated ingestor wait.
 - A log's newest entry can be an input's barrier and not the head of its own stream. That gave a count of 1 for 5 records.

@@ -56,19 +56,19 @@ public final class PredecessorFinder {
    * The flows that have left one domain with a backlog, each with its first departure.
    *
    * @param unreplaced those whose ingestor's id does not belong to a newer ingestor
-   * @param fromIngestors the first closed segment of each flow from an ingestor, also if it continues
+   * @param fromIngestors the first closed segment of each flow from an ingestor, also if it
+   *     continues
    * @param fromJunctions the same for the flows from the stream of a junction
    */
   private record Departures(
       Map<String, List<Predecessor>> byIngestorId,
       List<Predecessor> all,
       List<Predecessor> unreplaced,
-      List<Predecessor> fromIngestors, List<Predecessor> fromJunctions) {}
+      List<Predecessor> fromIngestors,
+      List<Predecessor> fromJunctions) {}
 
   /** The revision at which a flow of a deleted ingestor left its domain. */
   private record IngestorDeparture(String ingestorId, long revision) {}
-
-  
 
   private final ControlState state;
   private final FlowTable flows;
@@ -85,7 +85,7 @@ public final class PredecessorFinder {
     this.state = state;
     this.ordersAliases = ordersAliases;
     flows = state.flows;
- streamMoves = new StreamMoves(state);
+    streamMoves = new StreamMoves(state);
   }
 
   /** Returns the groups of all ingestors that have a closed segment in the domain or an alias. */
@@ -228,7 +228,8 @@ public final class PredecessorFinder {
     Stream.concat(
             departures.fromJunctions.stream(),
             flow.readsJunctionStream() ? departures.fromIngestors.stream() : Stream.empty())
-        .filter(other -> streamMoves.canMoveKeys(other.flow, other.segment, flow, previous, segment))
+        .filter(
+            other -> streamMoves.canMoveKeys(other.flow, other.segment, flow, previous, segment))
         .forEach(replaced::add);
     replaced.stream()
         .filter(other -> other.segment.closeRevision() <= segment.openRevision())
@@ -359,12 +360,18 @@ public final class PredecessorFinder {
 
   private Departures findDepartures(OrderGroup successor) {
     Departures departures =
-        new Departures(new HashMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        new Departures(
+            new HashMap<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     for (OrderGroup group : listClosedGroups(successor.domain())) {
       for (FlowId id : flows.getClosedIds(group)) {
         FlowRecord flow = flows.get(id);
         long firstRevision = flows.getClosedRevisions(id, group.findDestination()).getFirst();
- (flow.readsJunctionStream() ? departures.fromJunctions : departures.fromIngestors).add(new Predecessor(flow, flow.getSegment(firstRevision)));
+        (flow.readsJunctionStream() ? departures.fromJunctions : departures.fromIngestors)
+            .add(new Predecessor(flow, flow.getSegment(firstRevision)));
         Predecessor predecessor = findFirstDeparture(flow, group);
         if (predecessor != null) {
           String ingestorId = predecessor.flow.ingestorId();

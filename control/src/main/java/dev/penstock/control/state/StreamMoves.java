@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether keys of an ingestor can have moved between two streams, because their path has
- * joined or left a {@code window} or a {@code sort}. Valid for as long as its {@link PredecessorFinder}.
+ * joined or left a {@code window} or a {@code sort}. Valid for as long as its {@link
+ * PredecessorFinder}.
  */
 final class StreamMoves {
   /**
@@ -25,7 +26,8 @@ final class StreamMoves {
   private record BacklogIngestors(Set<String> ids, Set<String> remainingIds) {}
 
   /** The filters and routes before and after the latest change. */
-  private record Selections(RecordSelections before, RecordSelections after, Map<String, String> renames) {
+  private record Selections(
+      RecordSelections before, RecordSelections after, Map<String, String> renames) {
     boolean differAt(String nodeId) {
       return !before.getPaths(renames.getOrDefault(nodeId, nodeId)).equals(after.getPaths(nodeId));
     }
@@ -45,12 +47,20 @@ final class StreamMoves {
    *
    * @param previous the segment that {@code segment} continues, if any
    */
-  boolean canMoveKeys(FlowRecord other, FlowRecord.Segment first, FlowRecord flow, FlowRecord.@Nullable Segment previous, FlowRecord.Segment segment) {
+  boolean canMoveKeys(
+      FlowRecord other,
+      FlowRecord.Segment first,
+      FlowRecord flow,
+      FlowRecord.@Nullable Segment previous,
+      FlowRecord.Segment segment) {
     if (other.id().ingestorKey() == flow.id().ingestorKey()) {
       return false;
     }
-    BacklogIngestors backlog = ingestorsByBacklog.computeIfAbsent(new SegmentId(other.id(), first.openRevision()), _ -> findIngestors(other, first));
-    List<String> sharedIds = flow.getIngestorIds(segment).stream().filter(backlog.ids::contains).toList();
+    BacklogIngestors backlog =
+        ingestorsByBacklog.computeIfAbsent(
+            new SegmentId(other.id(), first.openRevision()), _ -> findIngestors(other, first));
+    List<String> sharedIds =
+        flow.getIngestorIds(segment).stream().filter(backlog.ids::contains).toList();
     if (sharedIds.isEmpty()) {
       return false;
     }
@@ -58,25 +68,31 @@ final class StreamMoves {
       return true;
     }
     return !state.flows.getSelection(previous).equals(state.flows.getSelection(segment))
-        && (!backlog.remainingIds.containsAll(sharedIds) || maySelectOtherRecords(flow, segment, Set.copyOf(sharedIds)));
+        && (!backlog.remainingIds.containsAll(sharedIds)
+            || maySelectOtherRecords(flow, segment, Set.copyOf(sharedIds)));
   }
 
   /** Only the graph of the latest revision is known. A repair can ask about earlier ones. */
-  private boolean maySelectOtherRecords(FlowRecord flow, FlowRecord.Segment segment, Set<String> ingestorIds) {
+  private boolean maySelectOtherRecords(
+      FlowRecord flow, FlowRecord.Segment segment, Set<String> ingestorIds) {
     if (segment.openRevision() != state.history.getRevision()) {
       return true;
     }
-    Selections selections = selectionsByIngestors.computeIfAbsent(ingestorIds, this::readSelections);
-    return selections.differAt(flow.ingestorId()) || selections.differAt(state.flows.getProgram(segment.version().signature()).nodeId());
+    Selections selections =
+        selectionsByIngestors.computeIfAbsent(ingestorIds, this::readSelections);
+    return selections.differAt(flow.ingestorId())
+        || selections.differAt(state.flows.getProgram(segment.version().signature()).nodeId());
   }
 
   private Selections readSelections(Set<String> ingestorIds) {
-    ChangeRecord change = state.history.copyCommittedAfter(state.history.getRevision() - 1).getFirst();
+    ChangeRecord change =
+        state.history.copyCommittedAfter(state.history.getRevision() - 1).getFirst();
     PlanSummary plan = Objects.requireNonNull(change.view().plan());
     Map<String, @Nullable String> oldDefinitions = new HashMap<>();
     plan.diff().forEach(diff -> oldDefinitions.put(diff.node(), diff.beforeJson()));
     return new Selections(
-        new RecordSelections(id -> oldDefinitions.getOrDefault(id, findDefinition(id)), ingestorIds),
+        new RecordSelections(
+            id -> oldDefinitions.getOrDefault(id, findDefinition(id)), ingestorIds),
         new RecordSelections(this::findDefinition, ingestorIds),
         plan.renames());
   }
@@ -94,6 +110,7 @@ final class StreamMoves {
         (segment.isClosed() ? formerIds : currentIds).addAll(flow.getIngestorIds(segment));
       }
     }
-    return new BacklogIngestors(state.history.followRenames(formerIds, first.closeRevision()), currentIds);
+    return new BacklogIngestors(
+        state.history.followRenames(formerIds, first.closeRevision()), currentIds);
   }
 }

@@ -96,7 +96,7 @@ class ChangeEndpointsTest {
         List.of(
             new TableUsage("1/state.n/int", 7, Map.of()),
             new TableUsage("1/state.next/int", 99, Map.of()),
-            new TableUsage("1/window.t/windows", 50, Map.of(1024L, 3L, 1025L, 2L, 2048L, 40L)));
+            new TableUsage("1/window.t/windows", 50, Map.of(1L, 3L, 2L, 2L)));
     api.answerWith("submitChange", _ -> createChange(ChangeView.State.PLANNED, plan, null));
     api.answerWith(
         "getNode",

@@ -66,9 +66,9 @@ class StatusEndpointsTest {
                         1000,
                         20,
                         List.of(
-                            createBacklog(EMITTER_KEY, 1, 10),
-                            createBacklog(EMITTER_KEY, 2, 5),
-                            createBacklog(SIBLING_KEY, 1, 40)),
+                            createBacklog(EMITTER_KEY, 1, 0, 10),
+                            createBacklog(EMITTER_KEY, 2, 10, 5),
+                            createBacklog(SIBLING_KEY, 1, 0, 40)),
                         List.of(),
                         Map.of()))));
 
@@ -158,14 +158,14 @@ class StatusEndpointsTest {
   }
 
   private static Inspector.Backlog createBacklog(
-      long nodeKey, long openRevision, long recordCount) {
+      long nodeKey, long openRevision, long firstNumber, long recordCount) {
     return new Inspector.Backlog(
         new CursorKey(nodeKey, INGESTOR_KEY, openRevision),
         recordCount,
         10 * recordCount,
         1,
-        0,
-        recordCount);
+        firstNumber,
+        firstNumber + recordCount);
   }
 
   @Test

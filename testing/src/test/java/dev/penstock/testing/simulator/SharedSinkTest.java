@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -339,7 +338,7 @@ final class SharedSinkTest {
     cluster.simulation.runUntil(
         () -> cluster.scripted.getOutputs().size() >= 60, Duration.ofSeconds(30));
 
-    KnownBugs.expectFailure("K4", () -> cluster.assertDeliveries(1, range(0, 10)));
+    cluster.assertDeliveries(1, range(0, 10));
   }
 
   private void createSplit(String condition, String steps) {

@@ -189,6 +189,37 @@ final class SortRewiringTest {
     assertDeliveredInOrder();
   }
 
+  @Test
+  void keepsTheOrderWhenFiltersMoveAKeyAroundTheSort() {
+    applyChange(
+        createJunction("first", "'b'", "{'filter': 'true'}"),
+        createJunction("bypass", "'b'", "{'filter': 'false'}"),
+        createJunction("sort", "'a', 'first'", SORT),
+        createEmitter("sort', 'bypass"));
+    holdRecords();
+
+    applyChange(
+        createJunction("first", "'b'", "{'filter': 'false'}"),
+        createJunction("bypass", "'b'", "{'filter': 'true'}"));
+
+    assertNextRecordFollowsHeldOne();
+  }
+
+  @Test
+  void awaitsNoHeldRecordAfterAnEditThatMovesNoKey() {
+    applyChange(
+        createJunction("common", "'b'", "{'set': {'x': '1'}}"),
+        createJunction("sort", "'common'", SORT),
+        createEmitter("sort', 'common"));
+    cluster.appendTimes("p.b", 100);
+
+    applyChange(createJunction("common", "'b'", "{'set': {'x': '2'}}"));
+    cluster.appendTimes("p.b", 101);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listSeconds(1)).containsExactly(100L, 101L);
+  }
+
   /** Leaves 1 in the backlog of p.out, and 100 to 102 in the sort. */
   private void holdRecords() {
     cluster.setPaused("p.out", true);
