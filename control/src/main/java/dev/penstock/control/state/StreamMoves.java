@@ -29,7 +29,8 @@ final class StreamMoves {
   private record Selections(
       RecordSelections before, RecordSelections after, Map<String, String> renames) {
     boolean differAt(String nodeId) {
-      return !before.getPaths(renames.getOrDefault(nodeId, nodeId)).equals(after.getPaths(nodeId));
+      Set<Set<String>> oldPaths = before.getPaths(renames.getOrDefault(nodeId, nodeId));
+      return !oldPaths.isEmpty() && !oldPaths.equals(after.getPaths(nodeId));
     }
   }
 
@@ -69,19 +70,18 @@ final class StreamMoves {
     }
     return !state.flows.getSelection(previous).equals(state.flows.getSelection(segment))
         && (!backlog.remainingIds.containsAll(sharedIds)
-            || maySelectOtherRecords(flow, segment, Set.copyOf(sharedIds)));
+            || maySelectOtherRecords(segment, Set.copyOf(sharedIds)));
   }
 
   /** Only the graph of the latest revision is known. A repair can ask about earlier ones. */
-  private boolean maySelectOtherRecords(
-      FlowRecord flow, FlowRecord.Segment segment, Set<String> ingestorIds) {
+  private boolean maySelectOtherRecords(FlowRecord.Segment segment, Set<String> ingestorIds) {
     if (segment.openRevision() != state.history.getRevision()) {
       return true;
     }
     Selections selections =
         selectionsByIngestors.computeIfAbsent(ingestorIds, this::readSelections);
-    return selections.differAt(flow.ingestorId())
-        || selections.differAt(state.flows.getProgram(segment.version().signature()).nodeId());
+    return segment.version().programSignatures().stream()
+        .anyMatch(signature -> selections.differAt(state.flows.getProgram(signature).nodeId()));
   }
 
   private Selections readSelections(Set<String> ingestorIds) {
