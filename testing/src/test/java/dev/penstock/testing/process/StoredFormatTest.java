@@ -129,7 +129,7 @@ final class StoredFormatTest {
                       held.path("storedRows").path(path).valueStream(),
                       rows.valueStream()
                           .map(row -> path.equals("paused-sort") ? setOwnLabel(row) : row)),
-                  StoredFormatTest::removeIdentity));
+                  row -> removeIdentity(path, row)));
       waitUntil(
           "every change has retired",
           () ->
@@ -202,9 +202,13 @@ final class StoredFormatTest {
   }
 
   /** A row that was not in a log yet gets its id and its revision from this release. */
-  private static Map<String, String> removeIdentity(Map<String, String> row) {
+  private static Map<String, String> removeIdentity(String path, Map<String, String> row) {
     Map<String, String> fields = new TreeMap<>(row);
     fields.keySet().removeAll(Set.of("_id", "_revision"));
+    if (Set.of("paused-chain", "paused-merged").contains(path)) {
+      // A chained window waits for the end of its former input, so its revision can be a later one.
+      fields.remove("label");
+    }
     return fields;
   }
 
