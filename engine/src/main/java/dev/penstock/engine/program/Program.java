@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.NodeLogic;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.step.StatefulSteps;
@@ -56,6 +57,7 @@ public final class Program {
 
   private final Supplier<String> stateLogic;
 
+  private final boolean hasSort;
   private boolean isCostly;
 
   Program(FlowNode node, JsonNode logic, @Nullable Junction junction, List<Edge> edges) {
@@ -63,6 +65,9 @@ public final class Program {
     this.logic = logic;
     this.junction = junction;
     this.edges = edges;
+    NodeLogic.HoldingStep holdingStep =
+        junction != null && junction.hasWindow() ? node.getLogic().holdingStep() : null;
+    hasSort = holdingStep != null && holdingStep.isSort();
     stateLogic =
         Suppliers.memoize(() -> node.stateId() + " " + StatefulSteps.selectLogic(node.logicJson()));
     Set<Long> keys = new TreeSet<>();
@@ -86,6 +91,10 @@ public final class Program {
 
   public JsonNode getLogic() {
     return logic;
+  }
+
+  public boolean hasSort() {
+    return hasSort;
   }
 
   /** Returns null unless the node has a window or a sort. */

@@ -15,10 +15,12 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.task.JunctionRunner.Division;
+import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -44,7 +46,7 @@ final class LogOutput implements TaskOutput {
   private final InputWatermark watermark;
   private final JunctionServices services;
   private final BarrierAlignment alignment;
-  private final ConnectionAlignment connections;
+  private final TimeAlignment times;
   private final MemoryAdmission memory;
   private final StateEvictor evictor;
   private final WindowSweeper sweeper;
@@ -75,7 +77,7 @@ final class LogOutput implements TaskOutput {
     junctionState = new JunctionState(context, log, watermark);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
-    connections = new ConnectionAlignment(context.loop(), state, watermark, lanes, wakeLanes);
+    times = new TimeAlignment(context.loop(), state, watermark, lanes, wakeLanes);
     memory = new MemoryAdmission(context.loop(), log, watermark);
     evictor = new StateEvictor(context.loop(), log);
     sweeper = new WindowSweeper(context.loop(), log.getStateAccount(), services);
@@ -89,7 +91,7 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean delaysHeldRows() {
-    return capacity.delaysHeldRows(log.getLogId());
+    return capacity.delaysHeldRows(log.getLogId()) || times.hasWaitingPartition();
   }
 
   @Override
@@ -135,9 +137,7 @@ final class LogOutput implements TaskOutput {
     if (junction == null) {
       return true;
     }
-    if (junction.hasWindow()
-        && !(ownStream.admitsRecords(origin.partitionId())
-            && connections.admitsEntries(origin.partitionId()))) {
+    if (junction.hasWindow() && !admitsHeldEntry(program, origin)) {
       return isAppended(step.getHeader());
     }
     if (!memory.isMemoryShort(junction) || isAppended(step.getHeader()) || !step.hasRows()) {
@@ -149,7 +149,7 @@ final class LogOutput implements TaskOutput {
             origin,
             ownStream.hasWaitingPartition()
                 || alignment.hasWaitingPartition()
-                || connections.hasWaitingPartition());
+                || times.hasWaitingPartition());
     if (shortage == null) {
       return true;
     }
@@ -243,7 +243,9 @@ final class LogOutput implements TaskOutput {
     }
     boolean isConnected = state.getStream(partitionId).openRevision() > 0;
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
-    if (!ownStream.admitsBarrier(entry, isConnected ? program : null)) {
+    times.onBarrierReached(partitionId, barrier.revision());
+    if (!admitsDrain(program, header.origin(), barrier)
+        || !ownStream.admitsBarrier(entry, isConnected ? program : null)) {
       watermark.onWaiting(header.origin());
       if (isConnected && memory.isMemoryShort(junction)) {
         sweepWhileWaiting(program, header);
@@ -299,6 +301,7 @@ final class LogOutput implements TaskOutput {
     watermark.onFlowsChanged(flows, context.predecessors());
     alignment.onLanesChanged();
     memory.setFlows(flows);
+    times.setFlows(flows);
     ownStream.setFlows(flows);
     junctionState.setFlows(flows);
   }
@@ -307,7 +310,7 @@ final class LogOutput implements TaskOutput {
   public @Nullable String getError() {
     String error = capacity.getError();
     error = error != null ? error : ownStream.getError();
-    error = error != null ? error : connections.getError();
+    error = error != null ? error : times.getError();
     return error != null ? error : alignment.getError();
   }
 
@@ -319,11 +322,35 @@ final class LogOutput implements TaskOutput {
     state.getStoreTasks().undoAll();
     watermark.close();
     alignment.close();
-    connections.close();
+    times.close();
     evictor.close();
     skippedSteps.close();
     failures.close();
     usage.close();
+  }
+
+  private boolean admitsHeldEntry(Program program, Origin entry) {
+    if (!ownStream.admitsRecords(entry.partitionId())) {
+      return false;
+    }
+    if (times.admitsConnection(entry.partitionId())
+        && (!program.hasSort()
+            || times.admitsSortedEntry(entry, results.getOwnStream().barrierRevision()))) {
+      return true;
+    }
+    if (runner.findPendingMark(entry.partitionId()) != null) {
+      runner.finishTasks(entry.partitionId());
+    }
+    watermark.onWaiting(entry);
+    return false;
+  }
+
+  private boolean admitsDrain(Program program, Origin origin, Barrier barrier) {
+    StreamBarrier own = program.hasSort() ? barrier.findStream(log.getLogId()) : null;
+    return own == null
+        || own.release() != StreamChange.Release.DRAIN
+        || hasPassedBarrier(log.getLogId(), barrier.revision())
+        || times.admitsDrain(origin, barrier.revision());
   }
 
   private void wakeTask() {
