@@ -1,6 +1,8 @@
 package dev.penstock.graph;
 
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,15 +40,7 @@ final class FlowSelections {
 
   /** Returns the selection after the first {@code stepCount} steps of {@code flow}. */
   private Selection applySteps(Flow flow, int stepCount) {
-    Selection selection = new Selection(new TreeSet<>(), new TreeMap<>());
-    for (Flow.Link link : flow.getLinks()) {
-      Selection input = getOutput(link.source());
-      selection.conditions.addAll(input.conditions);
-      selection.assignments.putAll(input.assignments);
-      if (link.route() != null) {
-        selection.conditions.add(input.hashExpression(describeRoute(link)));
-      }
-    }
+    Selection selection = mergeInputs(flow);
     parseLogic(flow)
         .path("steps")
         .valueStream()
@@ -65,6 +59,30 @@ final class FlowSelections {
               .forEach(field ->
                   selection.assignments.put(field, selection.hashExpression(lookup.toString())));
         });
+    return selection;
+  }
+
+  /** Returns the conditions that all inputs share, and one for the disjunction of the others. */
+  private Selection mergeInputs(Flow flow) {
+    Selection selection = new Selection(new TreeSet<>(), new TreeMap<>());
+    List<Set<Long>> alternatives = new ArrayList<>();
+    for (Flow.Link link : flow.getLinks()) {
+      Selection input = getOutput(link.source());
+      Set<Long> conditions = new TreeSet<>(input.conditions);
+      if (link.route() != null) {
+        conditions.add(input.hashExpression(describeRoute(link)));
+      }
+      alternatives.add(conditions);
+      selection.conditions.addAll(conditions);
+      selection.assignments.putAll(input.assignments);
+    }
+    alternatives.forEach(selection.conditions::retainAll);
+    alternatives.forEach(conditions -> conditions.removeAll(selection.conditions));
+    if (alternatives.size() > 1 && alternatives.stream().noneMatch(Set::isEmpty)) {
+      Hasher hasher = new Hasher();
+      alternatives.stream().map(Set::toString).sorted().forEach(hasher::add);
+      selection.conditions.add(hasher.finishLong());
+    }
     return selection;
   }
 

@@ -50,6 +50,17 @@ class KeyMovesTest {
   }
 
   @Test
+  void reportsAJunctionThatTakesOverAnotherRoute() {
+    commitCanary();
+
+    assertThat(
+            commit(
+                Operation.delete("p.stable"),
+                putJunction("p.trial", STATE, "split:trial", "split:default")))
+        .containsExactly("p.stable>p.trial");
+  }
+
+  @Test
   void ignoresASharedFilterAndACopyOfTheRecords() {
     assertThat(commit(putClassifier(1, 100), putJunction("p.trial", STATE, "split:trial")))
         .isEmpty();
