@@ -218,11 +218,21 @@ final class DeliveryChecker {
         applicable.stream()
             .anyMatch(repair ->
                 repair.isAccepted()
+                    && (arrival.entry().windowIndex() == 0
+                        || hasMovedBy(arrival, repair.beforeRevision()))
                     && (!repair.isChange() || repair.beforeRevision() == closeRevision));
     if (!hasLeft) {
       destinations.add(arrival.node().destination());
     }
     return destinations;
+  }
+
+  /** Returns whether the emitter has left its sink, which closes the segments of all streams. */
+  private boolean hasMovedBy(Arrival arrival, long lastRevision) {
+    return LongStream.rangeClosed(arrival.entry().revision(), lastRevision)
+        .mapToObj(revision -> revisions.getGraph(revision).get(arrival.node().index()))
+        .anyMatch(
+            emitter -> emitter == null || emitter.destination() != arrival.node().destination());
   }
 
   /**
@@ -365,7 +375,7 @@ final class DeliveryChecker {
   private Segment getSegment(Arrival arrival) {
     int emitterIndex = arrival.node().index();
     long revision = arrival.entry().revision();
-    var barriers = revisions.getBarriers(arrival.entry().getIngestorIndex(), emitterIndex);
+    var barriers = revisions.getSegmentBounds(arrival.entry(), emitterIndex);
     return new Segment(
         emitterIndex,
         Objects.requireNonNull(

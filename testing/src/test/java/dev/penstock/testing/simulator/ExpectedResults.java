@@ -30,6 +30,11 @@ final class ExpectedResults {
     int getIngestorIndex() {
       return reading.ingestorIndex;
     }
+
+    /** Returns the node whose stream has this entry. */
+    int getStreamIndex() {
+      return windowIndex == 0 ? reading.ingestorIndex : windowIndex;
+    }
   }
 
   /**
@@ -107,7 +112,7 @@ final class ExpectedResults {
     if (node.isIngestor()
         || node.template() == Template.WINDOW
         || node.steps().stream().anyMatch(StepSpec::hasTable)) {
-      return Revisions.isUpstream(graph, entry.getIngestorIndex(), node)
+      return Revisions.isUpstream(graph, entry.getStreamIndex(), node)
           ? storedPaths.getOrDefault(index, List.of())
           : List.of();
     }

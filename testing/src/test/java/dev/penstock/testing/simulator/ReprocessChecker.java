@@ -142,19 +142,18 @@ final class ReprocessChecker {
 
   private static boolean selectsEntry(Reprocess reprocess, Entry entry, Revisions revisions) {
     int emitterIndex = reprocess.emitterIndex();
-    Long closeRevision =
-        revisions.getBarriers(entry.getIngestorIndex(), emitterIndex).higher(entry.revision());
+    Long closeRevision = revisions.getSegmentBounds(entry, emitterIndex).higher(entry.revision());
     return entry.revision() >= reprocess.firstRevision()
         && closeRevision != null
         && closeRevision <= reprocess.revision()
         && revisions.keepsNode(emitterIndex, entry.revision(), reprocess.revision())
-        && revisions.keepsNode(entry.getIngestorIndex(), entry.revision(), reprocess.revision())
+        && revisions.keepsNode(entry.getStreamIndex(), entry.revision(), reprocess.revision())
         && Stream.of(entry.revision(), reprocess.revision())
             .map(revisions::getGraph)
             .allMatch(graph ->
                 graph.containsKey(emitterIndex)
                     && Revisions.isUpstream(
-                        graph, entry.getIngestorIndex(), graph.get(emitterIndex)));
+                        graph, entry.getStreamIndex(), graph.get(emitterIndex)));
   }
 
   private static boolean hasOutput(Version version, Output output) {

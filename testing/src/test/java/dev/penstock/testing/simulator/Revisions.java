@@ -29,12 +29,16 @@ final class Revisions {
   private final RunHistory history;
   private final List<TreeMap<Integer, NodeSpec>> graphs;
   private final Map<List<Integer>, NavigableSet<Long>> barriersByFlow = new HashMap<>();
+  private final Map<Integer, NavigableSet<Long>> barriersByNode = new HashMap<>();
 
   Revisions(RunHistory history) {
     this.history = history;
     graphs = history.getGraphs();
     history.changes.forEach((revision, change) -> {
       for (PlanSummary.Gate gate : change.view().plan().gates()) {
+        barriersByNode
+            .computeIfAbsent(NodeSpec.getIndex(gate.node()), _ -> new TreeSet<>())
+            .add(revision);
         gate.ingestors()
             .forEach(ingestor ->
                 getBarriers(NodeSpec.getIndex(ingestor), NodeSpec.getIndex(gate.node()))
@@ -101,6 +105,16 @@ final class Revisions {
   /** Returns the revisions whose announced scope has the flow. */
   NavigableSet<Long> getBarriers(int ingestorIndex, int nodeIndex) {
     return barriersByFlow.computeIfAbsent(List.of(ingestorIndex, nodeIndex), _ -> new TreeSet<>());
+  }
+
+  /**
+   * Returns the revisions that can bound the segment of {@code entry} at a node. The stream of a
+   * window has the barriers of all its ingestors.
+   */
+  NavigableSet<Long> getSegmentBounds(Entry entry, int nodeIndex) {
+    return entry.windowIndex() == 0
+        ? getBarriers(entry.getIngestorIndex(), nodeIndex)
+        : barriersByNode.get(nodeIndex);
   }
 
   WindowEffect getWindowEffect(long revision, int ingestorIndex, int windowIndex) {

@@ -41,7 +41,11 @@ final class WindowChecker {
           && previous.entry().getIngestorIndex() != input.entry().getIngestorIndex()
           && !revisions.keepsNode(
               input.node().index(), previous.entry().revision(), input.entry().revision())) {
-        sequences.put(input.entry().revision(), new ArrayDeque<>());
+        long createdRevision = input.entry().revision();
+        while (revisions.keepsNode(input.node().index(), createdRevision - 1, createdRevision)) {
+          createdRevision--;
+        }
+        sequences.put(createdRevision, new ArrayDeque<>());
       }
       sequences.lastEntry().getValue().add(input);
     }
