@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
  * @param delegatedStarts for a stateless node, by partition id, where the reprocessed records begin
  *     whose dead letters its consumers write, so that its own task skips them
  * @param junctionDiscards the discards of the stateless junctions that the node evaluates
- * @param suffixedRanges the records whose ids have the emitter's id as a suffix
  * @param unchangedRanges the segments before {@code reprocessedRevisions} that keep their logic
  * @param unrepairedRevisions by ingestor key, the revision that follows all repaired records
  */
@@ -34,20 +33,12 @@ public record EmitterRepair(
     Map<Long, Long> heldBarriers,
     Map<Long, Start> delegatedStarts,
     List<JunctionDiscard> junctionDiscards,
-    List<SuffixedRange> suffixedRanges,
     List<UnchangedRange> unchangedRanges,
     Map<Long, Long> unrepairedRevisions) {
   /**
    * One ingestor's segments that opened at the revisions {@code [fromRevision, beforeRevision)}.
    */
   public record UnchangedRange(long ingestorKey, long fromRevision, long beforeRevision) {}
-
-  /**
-   * One ingestor's records of the revisions {@code [fromRevision, beforeRevision)} at one
-   * destination.
-   */
-  public record SuffixedRange(
-      long ingestorKey, String destination, long fromRevision, long beforeRevision) {}
 
   /**
    * The entries of one partition that do not pass a stateless junction: those after {@code
@@ -79,7 +70,7 @@ public record EmitterRepair(
   public static final EmitterRepair NONE =
       new EmitterRepair(
           false, Map.of(), Map.of(), Map.of(), 0, Map.of(), Map.of(), List.of(), List.of(),
-          List.of(), Map.of());
+          Map.of());
 
   /** Returns whether the flow's whole segment that opened at {@code openRevision} is discarded. */
   public boolean isSegmentDiscarded(long ingestorKey, long openRevision) {
@@ -175,12 +166,6 @@ public record EmitterRepair(
     return copy.build();
   }
 
-  public EmitterRepair withSuffixedRanges(List<SuffixedRange> ranges) {
-    Builder copy = new Builder(this);
-    copy.suffixedRanges = ranges;
-    return copy.build();
-  }
-
   public EmitterRepair withUnchangedRanges(List<UnchangedRange> ranges) {
     Builder copy = new Builder(this);
     copy.unchangedRanges = ranges;
@@ -202,7 +187,6 @@ public record EmitterRepair(
     Map<Long, Long> heldBarriers;
     Map<Long, Start> delegatedStarts;
     List<JunctionDiscard> junctionDiscards;
-    List<SuffixedRange> suffixedRanges;
     List<UnchangedRange> unchangedRanges;
     Map<Long, Long> unrepairedRevisions;
 
@@ -215,7 +199,6 @@ public record EmitterRepair(
       heldBarriers = repair.heldBarriers;
       delegatedStarts = repair.delegatedStarts;
       junctionDiscards = repair.junctionDiscards;
-      suffixedRanges = repair.suffixedRanges;
       unchangedRanges = repair.unchangedRanges;
       unrepairedRevisions = repair.unrepairedRevisions;
     }
@@ -230,7 +213,6 @@ public record EmitterRepair(
           heldBarriers,
           delegatedStarts,
           junctionDiscards,
-          suffixedRanges,
           unchangedRanges,
           unrepairedRevisions);
     }
