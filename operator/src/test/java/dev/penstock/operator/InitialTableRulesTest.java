@@ -54,14 +54,16 @@ class InitialTableRulesTest {
   }
 
   @Test
-  void refusesAnAmbiguousTableForALaterVersionOfTheJunction() {
+  void refusesToPlanAnAmbiguousTableButRunsAStoredOne() {
     JunctionCompiler compiler = createCompiler(OFFSET_TABLE);
     String properties = "fields: {since: 'timestamp'}";
     compiler.compile(defineLookup(properties, ExpressionVersion.INITIAL), JunctionFixture.SCHEMA);
+    JsonNode definition = defineLookup(properties, ExpressionVersion.UPGRADED);
 
-    assertThatThrownBy(() ->
-            compiler.compile(
-                defineLookup(properties, ExpressionVersion.UPGRADED), JunctionFixture.SCHEMA))
+    assertThat(
+            compiler.compile(definition, JunctionFixture.SCHEMA).getOutputSchema().indexOf("since"))
+        .isPositive();
+    assertThatThrownBy(() -> compiler.compileForPlan(definition, JunctionFixture.SCHEMA))
         .hasMessageContaining("may be the end of an interval");
   }
 
