@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import java.util.Collections;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ChangeView;
@@ -145,13 +146,15 @@ final class BacklogRedirector {
 
     signature += BacklogEditor.REDIRECT_SEPARATOR + LiteralHeaders.computeHash(redirect.sinkJson());
     String logicJson = LiteralHeaders.replaceInLogic(node.logicJson(), redirect.sinkJson());
-    return state.flows.addDerivedVersion(
-        version,
+    FlowNode derived =
         node.deriveVersion(
             signature + suffix,
             node.nodeId(),
             logicJson,
-            node.replaceEmitterSuffix(suffix),
-            redirect.destination()));
+            node.replaceEmitterSuffix(suffix), redirect.destination());
+    state.flows.addPrograms(List.of(derived));
+    List<String> signatures = new ArrayList<>(version.programSignatures());
+    Collections.replaceAll(signatures, version.signature(), derived.signature());
+    return new FlowRecord.Version(derived.signature(), derived.destination(), signatures, version.inputLogKeys(), version.upstreamIngestorIds());
   }
 }

@@ -106,16 +106,11 @@ public final class FlowTable {
   }
 
   /** Returns an element of a selection. A null {@code route} stands for all outputs of the node. */
-  static String formatOutput(String signature, @Nullable String route) {
+  private static String formatOutput(String signature, @Nullable String route) {
     return signature + ":" + Objects.requireNonNullElse(route, "");
   }
 
-  /** Returns whether two elements of selections are different routes of one node version. */
-  static boolean areExclusive(String first, String second) {
-    String allOutputs = first.substring(0, first.lastIndexOf(':') + 1);
-    return second.startsWith(allOutputs)
-        && new HashSet<>(List.of(first, second, allOutputs)).size() == 3;
-  }
+  
 
   @Nullable FlowNode findProgram(String signature) {
     return programs.get(signature);
@@ -344,28 +339,7 @@ public final class FlowTable {
     }
   }
 
-  /** Returns an emitter's {@code version} with other id suffixes or another destination. */
-  FlowRecord.Version addDerivedVersion(
-      FlowRecord.Version version,
-      String signature,
-      List<FlowNode.Input> inputs,
-      String destination) {
-    FlowNode old = getProgram(version.signature());
-    return addDerivedVersion(version, old.deriveVersion(signature, inputs, destination));
-  }
-
-  FlowRecord.Version addDerivedVersion(FlowRecord.Version version, FlowNode derived) {
-    String signature = derived.signature();
-    addPrograms(List.of(derived));
-    List<String> signatures = new ArrayList<>(version.programSignatures());
-    Collections.replaceAll(signatures, version.signature(), signature);
-    return new FlowRecord.Version(
-        signature,
-        derived.destination(),
-        signatures,
-        version.inputLogKeys(),
-        version.upstreamIngestorIds());
-  }
+  
 
   /** Stores {@code flow}, or removes it if it has no segment. Indexes only the changed segments. */
   @SuppressWarnings("ReferenceEquality")
