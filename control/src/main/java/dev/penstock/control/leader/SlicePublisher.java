@@ -15,7 +15,6 @@ import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
@@ -51,7 +50,7 @@ final class SlicePublisher {
   /** The updates of one session. */
   private static final class Stream {
     final long sessionId;
-    final Release release;
+
     final Map<SliceKey, SliceItem> sentItems = new HashMap<>();
     SequencedSet<SliceKey> staleKeys = new LinkedHashSet<>();
     Set<String> staleServers = new LinkedHashSet<>();
@@ -63,8 +62,7 @@ final class SlicePublisher {
     /** Whether the server holds parts of an update, and waits for the last one. */
     boolean awaitsLastPart;
 
-    Stream(long sessionId, Release release) {
-      this.release = release;
+    Stream(long sessionId) {
       this.sessionId = sessionId;
     }
 
@@ -123,7 +121,7 @@ final class SlicePublisher {
   }
 
   void openStream(String server, long sessionId, long knownDirectoryDigest) {
-    Stream stream = new Stream(sessionId, state.getServer(server).info().release());
+    Stream stream = new Stream(sessionId);
     stream.staleKeys.addAll(needs.getKeys(server));
     stream.needsDirectory = knownDirectoryDigest != directoryDigest;
     streams.put(server, stream);

@@ -1,6 +1,5 @@
 package dev.penstock.control.state;
 
-import java.util.Collections;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ChangeView;
@@ -8,6 +7,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.LiteralHeaders;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -151,10 +151,16 @@ final class BacklogRedirector {
             signature + suffix,
             node.nodeId(),
             logicJson,
-            node.replaceEmitterSuffix(suffix), redirect.destination());
+            node.replaceEmitterSuffix(suffix),
+            redirect.destination());
     state.flows.addPrograms(List.of(derived));
     List<String> signatures = new ArrayList<>(version.programSignatures());
     Collections.replaceAll(signatures, version.signature(), derived.signature());
-    return new FlowRecord.Version(derived.signature(), derived.destination(), signatures, version.inputLogKeys(), version.upstreamIngestorIds());
+    return new FlowRecord.Version(
+        derived.signature(),
+        derived.destination(),
+        signatures,
+        version.inputLogKeys(),
+        version.upstreamIngestorIds());
   }
 }

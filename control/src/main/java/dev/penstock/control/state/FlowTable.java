@@ -3,7 +3,6 @@ package dev.penstock.control.state;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -109,8 +108,6 @@ public final class FlowTable {
   private static String formatOutput(String signature, @Nullable String route) {
     return signature + ":" + Objects.requireNonNullElse(route, "");
   }
-
-  
 
   @Nullable FlowNode findProgram(String signature) {
     return programs.get(signature);
@@ -338,8 +335,6 @@ public final class FlowTable {
       programs.put(signature, node);
     }
   }
-
-  
 
   /** Stores {@code flow}, or removes it if it has no segment. Indexes only the changed segments. */
   @SuppressWarnings("ReferenceEquality")

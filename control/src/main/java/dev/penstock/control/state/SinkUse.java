@@ -1,9 +1,9 @@
 package dev.penstock.control.state;
 
-import java.util.HashSet;
 import dev.penstock.control.protocol.Hashes;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -138,14 +138,14 @@ public record SinkUse(
     return last != null
         && selectionRevision == startRevision
         && flows.getSelection(last).stream()
-            .allMatch(first ->
-                selection.stream().allMatch(second -> areExclusive(first, second)));
+            .allMatch(first -> selection.stream().allMatch(second -> areExclusive(first, second)));
   }
 
   /** Returns whether two elements of selections are different routes of one node version. */
   private static boolean areExclusive(String first, String second) {
     String allOutputs = first.substring(0, first.lastIndexOf(':') + 1);
-    return second.startsWith(allOutputs) && new HashSet<>(List.of(first, second, allOutputs)).size() == 3;
+    return second.startsWith(allOutputs)
+        && new HashSet<>(List.of(first, second, allOutputs)).size() == 3;
   }
 
   FlowRecord.@Nullable Segment findLastSegment(FlowTable flows) {
