@@ -18,6 +18,11 @@ final class ClusterSimulationTest {
     checkSeeds(SharedKeyRun::runSeed, 100);
   }
 
+  @Test
+  void conservesHeldRecordsUnderRandomChangesAndFaults() throws InterruptedException {
+    checkSeeds(StreamRun::runSeed, 200);
+  }
+
   private static void checkSeeds(LongFunction<ClusterRun.Summary> run, long defaultSeedCount)
       throws InterruptedException {
     SeedRunner.Result result =

@@ -126,7 +126,7 @@ final class SimulatedRepairs {
                   Map.of(),
                   true,
                   firstRevision,
-                  true),
+ true, "/moved." + emitter.getNodeId()),
               isCommitted -> {
                 if (isCommitted) {
                   cluster.history.reprocesses.add(reprocess);

@@ -58,7 +58,7 @@ final class StreamOrderChecker {
         Stream.concat(first.readings().stream(), second.readings().stream()).toList();
     if (first.windowIndex() != 0 && first.windowIndex() == second.windowIndex()) {
       if (first.output().revision() == second.output().revision()
-          && !history.features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)) {
+          && !history.mayBeIdle(second)) {
         return isOlder;
       }
     }

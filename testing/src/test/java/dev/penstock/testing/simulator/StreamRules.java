@@ -70,15 +70,14 @@ final class StreamRules {
 
   /** Returns whether a change edits the way from a window to a destination that has had another. */
   private boolean editsBypassedPath(long revision, int windowIndex) {
-    StreamGraph graph = history.getGraph(revision);
-    return graph.findDownstream(windowIndex).stream()
+    return streamDownstream(revision, windowIndex)
         .filter(node ->
             history.graphs.subList(0, (int) revision + 1).stream()
                 .anyMatch(earlier ->
                     node.listDestinations().stream()
                         .anyMatch(name -> earlier.hasBypass(windowIndex, name))))
         .anyMatch(node ->
-            graph.listIngestorIndexes().stream()
+            history.getGraph(revision).listIngestorIndexes().stream()
                 .anyMatch(index -> editsFlow(revision, index, node.index())));
   }
 
@@ -109,8 +108,7 @@ final class StreamRules {
 
   /** Such a change gives the stream of a sort a barrier, and so has that stream in scope. */
   private boolean hasConsumerInScope(long revision, int sortIndex) {
-    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
-        .flatMap(graph -> graph.findDownstream(sortIndex).stream())
+    return streamDownstream(revision, sortIndex)
         .anyMatch(node ->
             isInScope(revision, node.index())
                 || history.redirectedIndexesByRevision.getOrDefault(revision, 0) == node.index());
@@ -126,6 +124,12 @@ final class StreamRules {
         || graph.findNodes(StreamNode::hasWindow).stream()
             .anyMatch(window ->
                 graph.isUpstream(window.index(), node) && maySplit(revision, window.index()));
+  }
+
+  /** Returns the nodes behind {@code nodeIndex}, before and after a change. */
+  private Stream<StreamNode> streamDownstream(long revision, int nodeIndex) {
+    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
+        .flatMap(graph -> graph.findDownstream(nodeIndex).stream());
   }
 
   private boolean editsHolder(long revision, int nodeIndex) {
