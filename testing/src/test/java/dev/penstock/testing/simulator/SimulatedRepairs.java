@@ -126,7 +126,8 @@ final class SimulatedRepairs {
                   Map.of(),
                   true,
                   firstRevision,
- true, "/moved." + emitter.getNodeId()),
+                  true,
+                  "/moved." + emitter.getNodeId()),
               isCommitted -> {
                 if (isCommitted) {
                   cluster.history.reprocesses.add(reprocess);

@@ -57,8 +57,7 @@ final class StreamOrderChecker {
     List<Reading> readings =
         Stream.concat(first.readings().stream(), second.readings().stream()).toList();
     if (first.windowIndex() != 0 && first.windowIndex() == second.windowIndex()) {
-      if (first.output().revision() == second.output().revision()
-          && !history.mayBeIdle(second)) {
+      if (first.output().revision() == second.output().revision() && !history.mayBeIdle(second)) {
         return isOlder;
       }
     }
