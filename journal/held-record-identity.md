@@ -69,3 +69,17 @@ window's end was shortened by 5 bytes.
 
 Read literally, every split needs the right to the window's pipeline. Then `lab` attaches a window to `north.clean`, and no token of `north` can edit or revert
 that junction any more: a split is forbidden, and so is `keepWindows`. `ScopeCheck` therefore exempts a junction that is downstream of the edit, as before.
+
+## Wrong guesses that later runs showed
+
+- **"A key that was here before the change is whole."** The simulator's seed 285 moved only some records of a key, through a second ingestor. The step cannot see that.
+  Doubting every key after every edit would make a running backfill partial at each filter edit. So the planner flags only a change that connects an existing ingestor, or edits
+  the selection of another window differently (`RecordMoves`). Open: if one change ends the other window and a later one widens this one's filter within the same
+  interval, a key that has had records here, but none in that interval, gets `partial: false`. So does a successor ingestor that is added after the change that deleted its predecessor.
+- **"An O(1) gate ends scale-5."** The gate took 8 ms, but new windows queued behind the 2,000,000 old parts at the sink: the original script measured 8,965 ms. `SweepPacer` keeps the sweep within 512 KiB of the
+  consumers that follow it, with at least one step in 100 ms. The largest latency was then 283 ms, with a probe that searches all new output. Each is one run at a load average above 40.
+
+## What S2 costs
+
+state-6 edits a filter between a `sort` and a `state`, so it drains. Four older readings, which the former rule made dead letters, now pass and are counted: the deltas still sum to
+the true 90, but one is -70.

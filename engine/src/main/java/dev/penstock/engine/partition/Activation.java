@@ -184,7 +184,7 @@ public final class Activation {
           change,
           partition,
           () -> {
-            if (change.replacedKeys().containsKey(barrier.ingestorKey())) {
+            if (change.barriers().stream().anyMatch(other -> other.ingestor() == null)) {
               partition.getWriter().markAsReplacement();
             }
             partition.appendBarrier(barrier, onDurable);

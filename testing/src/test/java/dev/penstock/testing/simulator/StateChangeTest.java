@@ -448,6 +448,10 @@ final class StateChangeTest {
     finishOutputs();
 
     assertThat(listSeconds(1)).containsExactly(1L, 5L, 2L, 6L);
+    assertThat(getJunctionStatus().tasks())
+        .filteredOn(task -> task.nodeId().equals("p.junction"))
+        .extracting(Inspector.TaskStatus::reorderedCount)
+        .containsExactly(1L);
   }
 
   @Test
@@ -636,11 +640,13 @@ final class StateChangeTest {
     cluster.simulation.runFor(Duration.ofMinutes(3));
   }
 
-  private long countOpenWindows() {
+  private Inspector.ServerStatus getJunctionStatus() {
     String primary = cluster.getNode("p.junction").instances().getFirst().primary();
-    Inspector.ServerStatus status =
-        cluster.members.await(member -> member.inspector().getStatus(primary, null));
-    return status.logs().stream()
+    return cluster.members.await(member -> member.inspector().getStatus(primary, null));
+  }
+
+  private long countOpenWindows() {
+    return getJunctionStatus().logs().stream()
         .flatMap(log -> log.tables().stream())
         .flatMap(table -> table.openWindowCounts().values().stream())
         .mapToLong(Long::longValue)

@@ -154,6 +154,24 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("1 true", "1 " + isPartial);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", MINUTE})
+  void marksTheRestOfASplitWindowAsPartialBehindASuccessorWithAnotherId(String firstSteps) {
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 60, 61, 62);
+    cluster.applyChange(
+        List.of(
+            Operation.delete("p.a"),
+            Operation.delete("p.minutes"),
+            createNode("p.b", "data-2", INGESTOR),
+            createJunction("next", "'b'", firstSteps),
+            createEmitter("next", 1)));
+    cluster.applyChange(List.of(createJunction("next", "'b'", MINUTE)));
+    cluster.appendTimes("p.b", 63, 64, 120);
+
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true");
+  }
+
   @Test
   void marksAWindowPartialWhoseRecordsWereDiscarded() {
     startGraph(createJunction("minutes", "'a'", MINUTE));
