@@ -233,7 +233,9 @@ test("requires an override for a preview of only some ingestors", async () => {
   await waitForElement("#review .error", "128 of 129");
   assert.ok(await page.isVisible("#override"));
   assert.ok(await page.isDisabled("#apply"));
-  await driver.applyPlan();
+  await page.check("#override");
+  await page.click("#apply");
+  await page.waitForSelector("#editor", { state: "hidden" });
 });
 
 test("leaves no draft or dialog to the next user after a token is revoked", async () => {
