@@ -71,9 +71,9 @@ public final class Partition {
     state = writer.getState().getPartition();
     partitionId = log.getLogId();
     failures = new FailureOutbox(links, log, () -> {});
-    outbox = new ShareOutbox(loop, writer, links, exchange, id -> getExpiry().renewWindow(id));
+    outbox = new ShareOutbox(loop, writer, exchange, id -> getExpiry().renewWindow(id));
     receiptClock = new ReceiptClock(links, state.getProducers());
-    expiry = new ProducerExpiry(writer, links, receiptClock, exchange, outbox, this::getSettings);
+    expiry = new ProducerExpiry(writer, loop, receiptClock, exchange, outbox, this::getSettings);
     outbox.addDeliveryListener(this::reportIfDrained);
     receipts = new PartitionReceipts(receiptClock, log, budget);
     entries = new PartitionWriter(loop, log, failures, outbox, receipts);

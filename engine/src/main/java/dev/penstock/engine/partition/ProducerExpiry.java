@@ -3,7 +3,6 @@ package dev.penstock.engine.partition;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.entry.Receipt;
 import dev.penstock.engine.entry.StateUpdate;
-import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.OutboxMessage;
 import dev.penstock.engine.state.ProducerTable;
@@ -31,7 +30,6 @@ final class ProducerExpiry {
 
   private final EventLoop loop;
   private final LogWriter writer;
-  private final LogLinks links;
   private final ReceiptClock clock;
   private final ShareExchange exchange;
   private final ShareOutbox outbox;
@@ -43,18 +41,17 @@ final class ProducerExpiry {
 
   ProducerExpiry(
       LogWriter writer,
-      LogLinks links,
+      EventLoop loop,
       ReceiptClock clock,
       ShareExchange exchange,
       ShareOutbox outbox,
       Supplier<IngestorSettings> settings) {
     this.writer = writer;
-    this.links = links;
     this.clock = clock;
     this.exchange = exchange;
     this.outbox = outbox;
     this.settings = settings;
-    loop = links.getLoop();
+    this.loop = loop;
     producers = writer.getState().getPartition().getProducers();
     partitionId = writer.getLog().getLogId();
     servingSinceNanos = loop.getMonotonicNanos();

@@ -5,7 +5,6 @@ import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
-import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.OutboxMessage;
 import dev.penstock.runtime.EventLoop;
@@ -72,7 +71,6 @@ public final class ShareOutbox {
 
   private final EventLoop loop;
   private final LogWriter writer;
-  private final LogLinks links;
   private final ShareExchange exchange;
   private final Consumer<String> onProducerUsed;
   private final Map<String, ArrayDeque<Delivery>> queuesByProducer = new LinkedHashMap<>();
@@ -81,15 +79,10 @@ public final class ShareOutbox {
   private @Nullable String refusal;
 
   ShareOutbox(
-      EventLoop loop,
-      LogWriter writer,
-      LogLinks links,
-      ShareExchange exchange,
-      Consumer<String> onProducerUsed) {
+      EventLoop loop, LogWriter writer, ShareExchange exchange, Consumer<String> onProducerUsed) {
     this.onProducerUsed = onProducerUsed;
     this.loop = loop;
     this.writer = writer;
-    this.links = links;
     this.exchange = exchange;
     writer.getState().getPartition().getUnsentRequests().listRequests().forEach(this::addRequest);
   }
