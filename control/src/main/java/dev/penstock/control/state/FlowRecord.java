@@ -67,8 +67,8 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     }
 
     /**
-     * Returns whether this segment continues one of its {@code predecessors} in the same revisions,
-     * because an upgrade has moved the flow to a junction's stream.
+     * Returns whether this segment continues one of its {@link #predecessors()} in the same
+     * revisions, because an upgrade has moved the flow to a junction's stream.
      */
     public boolean mirrors(SegmentId predecessor) {
       return predecessor.openRevision() == openRevision;
