@@ -1,5 +1,6 @@
 package dev.penstock.engine.link;
 
+import java.util.stream.Stream;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
@@ -31,6 +32,7 @@ public final class OrderedSender implements LogLink.Participant {
     final Records records;
     final long endRecordNumber;
     final RevisionRange revisions;
+final long openRevision;
     final long sizeBytes;
     final BiConsumer<Records, Runnable> sink;
     final Runnable onDone;
@@ -38,10 +40,10 @@ public final class OrderedSender implements LogLink.Participant {
     int deliveredCount;
 
     HeldRecords(
-        Records records, StreamHeader header, BiConsumer<Records, Runnable> sink, Runnable onDone) {
+        Records records, StreamHeader header, long openRevision, BiConsumer<Records, Runnable> sink, Runnable onDone) {
       this.records = records;
       endRecordNumber = header.mark().nextRecordNumber();
-      revisions = header.getRevisionRange();
+      revisions = header.getRevisionRange(); this.openRevision = openRevision;
       this.sink = sink;
       this.onDone = onDone;
       sizeBytes = records.getSizeBytes();
@@ -89,7 +91,8 @@ public final class OrderedSender implements LogLink.Participant {
    */
   private RowOrder lastOrder = RowOrder.of(0);
 
-  private long nextRowId;
+  private long deferredRevision = Long.MAX_VALUE;
+private long nextRowId;
   private long firstUnreportedRowId;
   private long sessionId;
   private long sequence;
@@ -131,8 +134,8 @@ public final class OrderedSender implements LogLink.Participant {
    * @param onDone runs once every part is acknowledged
    */
   public void addRecords(
-      Records records, StreamHeader header, BiConsumer<Records, Runnable> sink, Runnable onDone) {
-    HeldRecords held = new HeldRecords(records, header, sink, onDone);
+      Records records, StreamHeader header, long openRevision, BiConsumer<Records, Runnable> sink, Runnable onDone) {
+    HeldRecords held = new HeldRecords(records, header, openRevision, sink, onDone);
     heldBytes += held.sizeBytes;
     budget.addUsage(0, held.sizeBytes);
     unadmitted.add(held);
@@ -141,13 +144,6 @@ public final class OrderedSender implements LogLink.Participant {
 
   /** Sets how far the lane has passed its rows to {@link #addRecords} or has delivered them. */
   public void setProgress(LogRequest.LaneProgress progress) {
-    if (progress.awaitsPredecessors()
-        && !hasUndeliveredRows()
-        && lastOrder.compareTo(progress.nextRow()) > 0) {
-      // The held rows of an older segment have passed the one that waits.
-      lastOrder = progress.nextRow();
-      scheduleReport();
-    }
     if (!progress.equals(laneProgress)) {
       laneProgress = progress;
       scheduleReport();
@@ -175,7 +171,13 @@ public final class OrderedSender implements LogLink.Participant {
         || !budget.admitsStep(heldBytes, undeliveredRows.size(), (long) recentlyDeliveredCount);
   }
 
-  public boolean hasUndeliveredRows() {
+  /** See {@link LogResponse.RowsGranted#deferredRevision}. */
+public long getDeferredRevision() { return isClosed ? Long.MAX_VALUE : deferredRevision; }
+
+/** Returns whether a segment that opens from {@code revision} on has a row without a grant. */
+public boolean holdsRowsFrom(long revision) { return Stream.concat(unadmitted.stream(), waitingRows.values().stream().map(Row::held)).anyMatch(held -> held.openRevision >= revision); }
+
+public boolean hasUndeliveredRows() {
     return !undeliveredRows.isEmpty();
   }
 
@@ -211,16 +213,16 @@ public final class OrderedSender implements LogLink.Participant {
     sessionId = link.allocateId();
     link.join(sessionId, this);
     link.leave(previousId, this);
-    sequence = 0;
+    sequence = 0; deferredRevision = Long.MAX_VALUE;
     firstUnreportedRowId = 0;
-    deliveredRowIds.clear();
-    scheduleReport();
+    deliveredRowIds.clear(); scheduleReport(); wakeLane.run();
   }
 
   @Override
   public void onResponse(LogResponse response) {
     lastGrantNanos = loop.getMonotonicNanos();
-    for (long rowId : ((LogResponse.RowsGranted) response).rowIds()) {
+    LogResponse.RowsGranted grant = (LogResponse.RowsGranted) response; deferredRevision = grant.deferredRevision();
+for (long rowId : grant.rowIds()) {
       Row row = waitingRows.remove(rowId);
       if (row != null) {
         grantedRows.put(rowId, row);
@@ -288,16 +290,18 @@ public final class OrderedSender implements LogLink.Participant {
       return;
     }
     HeldRecords next = unadmitted.peek();
+if (!hasUndeliveredRows() && lastOrder.recordNumber() > laneProgress.nextRow().recordNumber()) {
+// The held rows of an older segment have passed a deferred one.
+lastOrder = laneProgress.nextRow(); }
     reportedProgress =
         next == null
             ? new LogRequest.LaneProgress(
                 laneProgress.passedRevision(),
                 RowOrder.max(laneProgress.nextRow(), lastOrder),
-                laneProgress.awaitsPredecessors())
+                laneProgress.waitingRevision())
             : new LogRequest.LaneProgress(
                 reportedProgress.passedRevision(),
-                RowOrder.max(next.getOrder(next.admittedCount), lastOrder),
-                false);
+                RowOrder.max(next.getOrder(next.admittedCount), lastOrder), laneProgress.waitingRevision());
     List<LogRequest.PendingRow> addedRows =
         undeliveredRows.tailMap(firstUnreportedRowId).values().stream()
             .map(OrderedSender::describeRow)
@@ -325,6 +329,6 @@ public final class OrderedSender implements LogLink.Participant {
         records.origin().revision(),
         row.order(),
         Keys.hashKey(records.keys(), row.index()),
-        row.held().revisions);
+        row.held().revisions, row.held().openRevision);
   }
 }

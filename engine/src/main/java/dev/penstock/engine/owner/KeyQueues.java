@@ -24,6 +24,7 @@ final class KeyQueues<S> {
     final S sender;
     final long rowId;
     final long revision;
+final long openRevision;
     final RevisionRange revisions;
     final RowOrder order;
     final long keyHash;
@@ -41,13 +42,16 @@ final class KeyQueues<S> {
     Row(S sender, LogRequest.PendingRow pending) {
       this.sender = sender;
       rowId = pending.rowId();
-      revision = pending.revision();
+      revision = pending.revision(); openRevision = pending.openRevision();
       revisions = pending.revisions();
       order = pending.order();
       keyHash = pending.keyHash();
     }
 
-    /** Returns the order below which all senders must have added their rows. */
+    /** Returns whether held rows of the segments before {@code deferredRevision} must pass this one. */
+boolean isDeferred(long deferredRevision) { return openRevision >= deferredRevision && revisions.oldestHeldRevision() < deferredRevision; }
+
+/** Returns the order below which all senders must have added their rows. */
     RowOrder getRequiredProgress() {
       return isCopy ? order : RowOrder.of(order.recordNumber());
     }

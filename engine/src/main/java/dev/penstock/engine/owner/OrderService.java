@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells the members of a partition's {@link SharedSink}s which rows they may send. It stores
  * nothing: after a reset or a failover, each lane reports its undelivered rows again.
+ *
+ * <p>Rows are granted in stream order, with one exception. A segment's predecessors can wait for the
+ * older rows that a sort still holds, which follow the segment's own in the stream. While a segment
+ * waits, all segments from its revision on are therefore deferred until the older ones are delivered.
  */
 final class OrderService {
   private record MemberKey(long nodeKey, String destination) {}
@@ -34,6 +38,11 @@ final class OrderService {
     final SequencedSet<KeyQueues.Row<Session>> ineligibleRows = new LinkedHashSet<>();
     final List<Long> grantedRowIds = new ArrayList<>();
     long nextSequence;
+
+/** That of the group, and the value that the lane has been sent. */
+long deferredRevision = Long.MAX_VALUE;
+
+long sentDeferredRevision = Long.MAX_VALUE;
 
     /** The member's last {@code copyRevision} before which all rows were delivered. */
     long independentRevision;
@@ -53,7 +62,7 @@ final class OrderService {
     }
 
     void enqueueRow(KeyQueues.Row<Session> row) {
-      if (queues != null) {
+      if (queues != null && !row.isDeferred(deferredRevision)) {
         row.isEligible = false;
         row.isCopy = ranges.stream().anyMatch(range -> range.containsRevision(row.revision));
         ineligibleRows.add(row);
@@ -62,7 +71,7 @@ final class OrderService {
     }
   }
 
-  private record Group(SharedSink sink, KeyQueues<Session> queues) {}
+  private record Group(SharedSink sink, KeyQueues<Session> queues, long deferredRevision) {}
 
   private final EventLoop loop;
   private final long logId;
@@ -105,7 +114,7 @@ final class OrderService {
     session.progress = report.progress();
     for (long rowId : report.deliveredRowIds()) {
       KeyQueues.Row<Session> row = Objects.requireNonNull(session.rowsById.remove(rowId));
-      if (session.queues != null) {
+      if (session.queues != null && !row.isDeferred(session.deferredRevision)) {
         session.ineligibleRows.remove(row);
         session.queues.finishRow(row);
       }
@@ -153,7 +162,7 @@ final class OrderService {
 
   private void sendGrants() {
     isScheduled = false;
-    if (groups == null) {
+    if (groups == null || groups.stream().anyMatch(group -> group.deferredRevision != findDeferredRevision(group.sink))) {
       groups = sinks.stream().map(this::createGroup).toList();
     }
     for (Group group : groups) {
@@ -161,28 +170,28 @@ final class OrderService {
       group.queues().grantRows(OrderService::grantRow);
     }
     for (Session session : sessions.values()) {
-      if (!session.grantedRowIds.isEmpty()) {
+      if (!session.grantedRowIds.isEmpty() || session.deferredRevision != session.sentDeferredRevision) { session.sentDeferredRevision = session.deferredRevision;
         responses.send(
             session.server,
             Network.Lane.LIVE,
             new LogResponse.RowsGranted(
-                logId, session.sessionId, List.copyOf(session.grantedRowIds)));
+                logId, session.sessionId, List.copyOf(session.grantedRowIds), session.deferredRevision));
         session.grantedRowIds.clear();
       }
     }
   }
 
   private Group createGroup(SharedSink sink) {
-    KeyQueues<Session> queues = new KeyQueues<>();
+    KeyQueues<Session> queues = new KeyQueues<>(); long deferredRevision = findDeferredRevision(sink);
     for (SharedSink.Member member : sink.members()) {
       Session session = findSession(member);
       if (session != null) {
-        session.queues = queues;
+        session.queues = queues; session.deferredRevision = deferredRevision; session.ineligibleRows.clear();
         session.ranges = member.ranges();
         session.rowsById.values().forEach(session::enqueueRow);
       }
     }
-    return new Group(sink, queues);
+    return new Group(sink, queues, deferredRevision);
   }
 
   private void markEligibleRows(Group group) {
@@ -206,7 +215,7 @@ final class OrderService {
         } else if (row.getRequiredProgress()
                 .compareTo(
                     limitsByRevisions.computeIfAbsent(
-                        row.revisions, revisions -> computeLimit(group.sink(), revisions)))
+                        row.revisions, revisions -> computeLimit(group, revisions)))
             > 0) {
           break;
         }
@@ -215,30 +224,16 @@ final class OrderService {
     }
   }
 
-  /**
-   * Returns the order below which the members have reported all rows, where the stream has {@code
-   * revisions}.
-   */
-  private RowOrder computeLimit(SharedSink sink, RevisionRange revisions) {
-    return sink.members().stream()
-        .filter(member -> !mayAwaitHeldRows(sink, getProgress(member), revisions))
-        .map(member -> computeLimit(member, revisions.barrierRevision()))
-        .min(RowOrder::compareTo)
-        .orElse(RowOrder.MAX);
-  }
+/** Returns the order below which the members have reported all rows, where the stream has {@code revisions}. */
+private RowOrder computeLimit(Group group, RevisionRange revisions) {
+boolean passesDeferredSegments = revisions.oldestHeldRevision() < group.deferredRevision;
+return group.sink.members().stream()
+.filter(member -> !passesDeferredSegments || getProgress(member).passedRevision() + 1 < group.deferredRevision)
+.map(member -> computeLimit(member, revisions.barrierRevision())).min(RowOrder::compareTo).orElse(RowOrder.MAX); }
 
-  /**
-   * Returns whether a lane's predecessors may wait for older rows of the sink that a junction
-   * upstream still holds at {@code revisions}. Those follow in the stream, so no row there can wait
-   * for the lane.
-   */
-  private boolean mayAwaitHeldRows(
-      SharedSink sink, LogRequest.LaneProgress progress, RevisionRange revisions) {
-    long revision = progress.passedRevision();
-    return progress.awaitsPredecessors()
-        && revisions.oldestHeldRevision() <= revision
-        && sink.members().stream().anyMatch(other -> hasUndeliveredRows(other, revision));
-  }
+private long findDeferredRevision(SharedSink sink) {
+return sink.members().stream().mapToLong(member -> getProgress(member).waitingRevision()).filter(waiting -> waiting > 0).sorted().distinct()
+.filter(waiting -> sink.members().stream().anyMatch(member -> hasUndeliveredRows(member, waiting - 1))).findFirst().orElse(Long.MAX_VALUE); }
 
   /** Returns whether {@code member} can have undelivered rows up to {@code revision}. */
   private boolean hasUndeliveredRows(SharedSink.Member member, long revision) {

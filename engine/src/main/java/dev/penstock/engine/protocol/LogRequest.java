@@ -104,19 +104,20 @@ public sealed interface LogRequest {
    * A lane has reported or delivered all its rows in the segments that opened by {@code
    * passedRevision}, and all below {@code nextRow}.
    *
-   * @param awaitsPredecessors whether its next segment waits until earlier ones have finished
-   */
-  record LaneProgress(long passedRevision, RowOrder nextRow, boolean awaitsPredecessors) {
-    public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), false);
+   * @param waitingRevision the opening revision of a segment that waits for earlier ones, or 0
+*/
+  record LaneProgress(long passedRevision, RowOrder nextRow, long waitingRevision) {
+    public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), 0);
   }
 
   /**
    * A row that a lane has to deliver.
    *
    * @param revisions those of the stream at the row, including its own
-   */
+ * @param openRevision that of its segment
+ */
   record PendingRow(
-      long rowId, long revision, RowOrder order, long keyHash, RevisionRange revisions) {}
+      long rowId, long revision, RowOrder order, long keyHash, RevisionRange revisions, long openRevision) {}
 
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}

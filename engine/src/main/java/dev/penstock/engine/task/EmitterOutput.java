@@ -175,7 +175,7 @@ final class EmitterOutput implements TaskOutput {
     }
     sender.addRecords(
         records,
-        step.getHeader(),
+        step.getHeader(), step.getOpenRevision(),
         (part, onPartDone) -> {
           lease.markUsed();
           sendRecords(program, part, lease, onPartDone);

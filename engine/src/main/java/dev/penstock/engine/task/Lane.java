@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import java.util.stream.LongStream;
+import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.link.RemoteCursor;
@@ -49,7 +51,13 @@ final class Lane implements Scheduler.Pollable {
   /** Covers an emitter's deliveries since the last restart. */
   private @Nullable SendLease lease;
 
-  private long activeRevision;
+  /**
+ * The segments that open from this revision on wait until the lane's older ones have finished, whose
+ * held rows pass them.
+ */
+private long deferredRevision = Long.MAX_VALUE;
+
+private long activeRevision;
 
   /** Whether an operator has paused a junction that the lane evaluates. */
   private boolean isPaused;
@@ -194,13 +202,8 @@ final class Lane implements Scheduler.Pollable {
     return !readers.isEmpty() && readers.getFirst().getState() == State.READING;
   }
 
-  /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
-  void requestHeartbeat() {
-    isHeartbeatDeferred = !hasReaders() || !readers.getFirst().getInputs().isCaughtUp();
-    if (!isHeartbeatDeferred) {
-      readers.getFirst().getInputs().requestHeartbeat(context.output().delaysHeldRows());
-    }
-  }
+/** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
+void requestHeartbeat() { isHeartbeatDeferred = !hasReaders() || !readers.getFirst().getInputs().tryRequestHeartbeat(context.output().delaysHeldRows()); }
 
   /** Asks the partition to leave {@code intervalNanos} between its next entries. */
   void requestPacing(long intervalNanos) {
@@ -288,7 +291,7 @@ final class Lane implements Scheduler.Pollable {
   boolean isNext(SegmentReader reader) {
     for (int i = 0; i < readers.size(); i++) {
       SegmentReader other = readers.get(i);
-      if (other.getOpenRevision() > reader.getOpenRevision() && mayOvertake(other)) {
+      if (other.getOpenRevision() > reader.getOpenRevision() && isDeferred(other)) {
         break;
       }
       if (other.getPendingRank() < reader.getPendingRank()) {
@@ -298,7 +301,9 @@ final class Lane implements Scheduler.Pollable {
     return true;
   }
 
-  boolean hasOlderReader(SegmentReader reader) {
+  boolean isDeferred(SegmentReader reader) { return reader.getOpenRevision() >= deferredRevision; }
+
+boolean hasOlderReader(SegmentReader reader) {
     return !readers.getFirst().equals(reader);
   }
 
@@ -354,7 +359,8 @@ final class Lane implements Scheduler.Pollable {
 
   private void advanceReaders() {
     reportFinishedSegments();
-    SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
+if (!context.output().isLog() && (readers.size() > 1 || !finishingCursors.isEmpty() || deferredRevision != Long.MAX_VALUE)) { updateDeferredRevision(); }
+SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
     if (next != null) {
       startReader(next.openRevision(), next.signature());
     }
@@ -382,14 +388,28 @@ final class Lane implements Scheduler.Pollable {
     return readers.getLast();
   }
 
-  /** The predecessors of a segment can be older segments of this lane, or can wait for those. */
-  private boolean mayOvertake(SegmentReader later) {
-    return later.awaitsPredecessors() && !context.output().isLog();
-  }
+/**
+ * The predecessors of a segment can be older segments of this lane or of its shared sink, or can wait
+ * for those.
+ */
+private void updateDeferredRevision() {
+long oldestRevision = segments.streamOwnRevisions().filter(revision -> revision > finishedRevision).findFirst().orElse(Long.MAX_VALUE);
+if (deferredRevision <= oldestRevision) { deferredRevision = Long.MAX_VALUE; }
+OrderedSender sender = context.sharing().findSender();
+long revision = LongStream.concat(streamWaitingRevisions(), LongStream.of(sender == null ? Long.MAX_VALUE : sender.getDeferredRevision()))
+ .filter(waiting -> waiting > oldestRevision).min().orElse(Long.MAX_VALUE);
+if (revision < deferredRevision) {
+deferredRevision = revision;
+if (sender != null && sender.holdsRowsFrom(revision)) {
+// Those rows would occupy the memory that the older ones need.
+rewind(); } } }
+
+private LongStream streamWaitingRevisions() { return readers.stream().filter(SegmentReader::awaitsPredecessors).mapToLong(SegmentReader::getOpenRevision); }
 
   private void reportSharedProgress() {
+long waitingRevision = !readers.isEmpty() && readers.getFirst().awaitsPredecessors() ? readers.getFirst().getOpenRevision() : deferredRevision == Long.MAX_VALUE ? 0 : deferredRevision;
     long nextNumber = readers.isEmpty() ? 0 : getNextRecordNumber(readers.getFirst());
-    for (int i = 1; i < readers.size() && !mayOvertake(readers.get(i)); i++) {
+    for (int i = 1; i < readers.size() && !isDeferred(readers.get(i)); i++) {
       if (readers.get(i).getState() != State.EXHAUSTED) {
         nextNumber = Math.min(nextNumber, getNextRecordNumber(readers.get(i)));
       }
@@ -399,7 +419,7 @@ final class Lane implements Scheduler.Pollable {
         .reportProgress(
             getPassedRevision(),
             nextNumber,
-            !readers.isEmpty() && readers.getFirst().awaitsPredecessors());
+            waitingRevision);
   }
 
   /**

@@ -350,7 +350,7 @@ final class LogOutput implements TaskOutput {
     return own == null
         || own.release() != StreamChange.Release.DRAIN
         || hasPassedBarrier(log.getLogId(), barrier.revision())
-        || times.admitsDrain(origin, barrier.revision());
+        || times.admitsDrain(origin, own, results.getOwnStream().barrierRevision());
   }
 
   private void wakeTask() {

@@ -263,7 +263,7 @@ final class SegmentReader {
     }
     return (lane.isPaused() && output.hasPassedBarrier(partitionId, openRevision))
         || (!isRepeated && !output.hasCapacity(current, partitionId))
-        || !context.sharing().admitsRecords(output.isPaused());
+        || lane.isDeferred(this) || !context.sharing().admitsRecords(output.isPaused());
   }
 
   private boolean containsRevision(StreamHeader header) {
@@ -322,7 +322,7 @@ final class SegmentReader {
     if (step != null) {
       if (context.destination() != null) {
         step.setLease(lane.useLease());
-        step.setSender(context.sharing().findSender());
+        step.setSender(context.sharing().findSender(), key.openRevision());
       }
       CompletionQueue.Completion completion = createCompletion();
       finishStep(step, completion, output.processRecords(current, step, completion));

@@ -72,11 +72,11 @@ final class SinkSharing {
     }
   }
 
-  void reportProgress(long passedRevision, long nextRecordNumber, boolean awaitsPredecessors) {
+  void reportProgress(long passedRevision, long nextRecordNumber, long waitingRevision) {
     if (sender != null) {
       sender.setProgress(
           new LogRequest.LaneProgress(
-              passedRevision, RowOrder.of(nextRecordNumber), awaitsPredecessors));
+              passedRevision, RowOrder.of(nextRecordNumber), waitingRevision));
     }
   }
 

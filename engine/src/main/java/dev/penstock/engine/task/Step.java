@@ -40,6 +40,7 @@ final class Step {
 
   private @Nullable SendLease lease;
   private @Nullable OrderedSender sender;
+private long openRevision;
 
   /**
    * Creates a step.
@@ -145,9 +146,9 @@ final class Step {
     lease = laneLease;
   }
 
-  void setSender(@Nullable OrderedSender laneSender) {
-    sender = laneSender;
-  }
+void setSender(@Nullable OrderedSender laneSender, long segmentOpenRevision) { sender = laneSender; openRevision = segmentOpenRevision; }
+
+long getOpenRevision() { return openRevision; }
 
   /** Returns the sender that must hold the step's rows, or null if the sink is not shared. */
   @Nullable OrderedSender findSender() {

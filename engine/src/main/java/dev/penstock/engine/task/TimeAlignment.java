@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import java.util.function.Predicate;
+import dev.penstock.slice.StreamBarrier;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.state.LogState;
@@ -28,14 +30,10 @@ final class TimeAlignment {
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * Other inputs must be read up to {@code timeNanos}, or to a barrier from {@code revision} on.
-   *
-   * @param isInScope whether the waiting partition has that barrier. Otherwise it awaits only those
-   *     that have it.
-   */
-  private record Wait(long revision, long timeNanos, boolean isInScope) {}
+   * The inputs that match {@code isAwaited} must be read up to {@code timeNanos}. */
+private record Wait(long revision, long timeNanos, Predicate<Lane> isAwaited, boolean followsChange) {}
 
-  private final EventLoop loop;
+private final EventLoop loop;
   private final LogState state;
   private final InputWatermark watermark;
   private final Collection<Lane> lanes;
@@ -46,7 +44,10 @@ final class TimeAlignment {
   /** The unforced revisions that close a segment of the slice. */
   private final NavigableSet<Long> closeRevisions = new TreeSet<>();
 
-  private EventLoop.@Nullable Timer timer;
+  /** The latest drain that a partition has reached as the stream's next barrier. */
+private @Nullable StreamBarrier nextDrain;
+
+private EventLoop.@Nullable Timer timer;
   private long waitStartNanos;
 
   TimeAlignment(
@@ -88,26 +89,26 @@ final class TimeAlignment {
     StreamState stream = state.getStream(partitionId);
     return stream.head().ingestTimeNanos() > stream.connectedNanos()
         || admitsPartition(
-            partitionId, new Wait(stream.openRevision(), stream.connectedNanos(), true));
+            partitionId, createChangeWait(stream.openRevision(), stream.connectedNanos()));
   }
 
-  /** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
-  boolean admitsDrain(Origin barrier, long revision) {
-    return admitsPartition(
-        barrier.partitionId(), new Wait(revision, barrier.ingestTimeNanos(), true));
-  }
+/** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
+boolean admitsDrain(Origin input, StreamBarrier drain, long streamRevision) {
+if (drain.previousRevision() <= streamRevision) { nextDrain = drain; }
+return admitsPartition(input.partitionId(), createChangeWait(drain.barrier().revision(), input.ingestTimeNanos())); }
 
-  /**
-   * An entry waits for inputs that lag behind a change, so that a drain releases no later record.
-   */
-  boolean admitsSortedEntry(Origin entry, long streamRevision) {
-    Long revision = closeRevisions.higher(streamRevision);
-    return revision == null
-        || lanes.stream()
-            .anyMatch(
-                lane -> lane.getPartitionId() == entry.partitionId() && closesBy(lane, revision))
-        || admitsPartition(entry.partitionId(), new Wait(revision, entry.ingestTimeNanos(), false));
-  }
+/** An entry waits for the inputs of an earlier change, so that a drain releases no later record. */
+boolean admitsSortedEntry(Origin entry, long streamRevision) {
+long partitionId = entry.partitionId();
+StreamBarrier drain = nextDrain;
+if (drain != null && drain.barrier().revision() > streamRevision) {
+Predicate<Lane> hasBarrier = lane -> drain.inputKeys().contains(FlowNode.getNodeKey(lane.getPartitionId())) && isUnforcedBefore(lane, state.getStream(lane.getPartitionId()).barrierRevision(), drain.barrier().revision());
+return drain.inputKeys().contains(FlowNode.getNodeKey(partitionId)) || admitsPartition(partitionId, new Wait(drain.barrier().revision(), entry.ingestTimeNanos(), hasBarrier, true)); }
+// Until a partition reaches the barrier, only the slice tells of it.
+Long revision = closeRevisions.higher(streamRevision);
+return revision == null
+ || lanes.stream().anyMatch(lane -> lane.getPartitionId() == partitionId && closesBy(lane, revision))
+ || admitsPartition(partitionId, new Wait(revision, entry.ingestTimeNanos(), lane -> isBeforeRevision(lane, revision) && closesBy(lane, revision), true)); }
 
   boolean hasWaitingPartition() {
     return !waitsByPartitionId.isEmpty();
@@ -135,7 +136,7 @@ final class TimeAlignment {
   /** Returns whether {@code wait} has ended. Otherwise the lanes are woken once it has. */
   private boolean admitsPartition(long partitionId, Wait wait) {
     if (listAwaitedLanes(partitionId, wait).isEmpty()) {
-      waitsByPartitionId.remove(partitionId, wait);
+      waitsByPartitionId.remove(partitionId);
       return true;
     }
     waitsByPartitionId.put(partitionId, wait);
@@ -177,22 +178,27 @@ final class TimeAlignment {
     return lanes.stream()
         .filter(
             lane -> FlowNode.getNodeKey(lane.getPartitionId()) != FlowNode.getNodeKey(partitionId))
-        .filter(lane ->
-            isBeforeRevision(lane, wait.revision)
-                && (wait.isInScope || closesBy(lane, wait.revision)))
+        .filter(wait.isAwaited)
         .filter(lane -> !watermark.hasReachedTime(lane, partitionId, wait.timeNanos))
         .toList();
   }
 
-  private static boolean closesBy(Lane lane, long revision) {
+  private Wait createChangeWait(long revision, long timeNanos) {
+return new Wait(revision, timeNanos, lane -> isBeforeRevision(lane, revision) && !isWaitingBehindChange(lane), false); }
+
+/** With clocks that differ, each of two partitions could otherwise seem to be behind the other. */
+private boolean isWaitingBehindChange(Lane lane) { Wait wait = waitsByPartitionId.get(lane.getPartitionId());
+return wait != null && wait.followsChange && !listAwaitedLanes(lane.getPartitionId(), wait).isEmpty(); }
+
+private static boolean closesBy(Lane lane, long revision) {
     return lane.listUnfinishedSegments().stream()
         .anyMatch(segment -> segment.closed() && segment.closeRevision() <= revision);
   }
 
-  /** A partition whose barrier was forced may be lost, so it does not count. */
-  private boolean isBeforeRevision(Lane lane, long revision) {
-    long reachedRevision = getReachedRevision(lane.getPartitionId());
-    List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
+  private boolean isBeforeRevision(Lane lane, long revision) { return isUnforcedBefore(lane, getReachedRevision(lane.getPartitionId()), revision); }
+
+/** A partition whose barrier was forced may be lost, so it does not count. */
+private static boolean isUnforcedBefore(Lane lane, long reachedRevision, long revision) {List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
     return reachedRevision < revision
         && lane.getForcedRevision() <= reachedRevision
         && segments.stream().anyMatch(segment -> segment.openRevision() < revision)
