@@ -1,6 +1,5 @@
 package dev.penstock.engine.link;
 
-import java.util.stream.Stream;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Holds the rows of a lane that shares its sink with others, reports them to the partition's
@@ -32,7 +32,7 @@ public final class OrderedSender implements LogLink.Participant {
     final Records records;
     final long endRecordNumber;
     final RevisionRange revisions;
-final long openRevision;
+    final long openRevision;
     final long sizeBytes;
     final BiConsumer<Records, Runnable> sink;
     final Runnable onDone;
@@ -40,10 +40,15 @@ final long openRevision;
     int deliveredCount;
 
     HeldRecords(
-        Records records, StreamHeader header, long openRevision, BiConsumer<Records, Runnable> sink, Runnable onDone) {
+        Records records,
+        StreamHeader header,
+        long openRevision,
+        BiConsumer<Records, Runnable> sink,
+        Runnable onDone) {
       this.records = records;
       endRecordNumber = header.mark().nextRecordNumber();
-      revisions = header.getRevisionRange(); this.openRevision = openRevision;
+      revisions = header.getRevisionRange();
+      this.openRevision = openRevision;
       this.sink = sink;
       this.onDone = onDone;
       sizeBytes = records.getSizeBytes();
@@ -92,7 +97,7 @@ final long openRevision;
   private RowOrder lastOrder = RowOrder.of(0);
 
   private long deferredRevision = Long.MAX_VALUE;
-private long nextRowId;
+  private long nextRowId;
   private long firstUnreportedRowId;
   private long sessionId;
   private long sequence;
@@ -134,7 +139,11 @@ private long nextRowId;
    * @param onDone runs once every part is acknowledged
    */
   public void addRecords(
-      Records records, StreamHeader header, long openRevision, BiConsumer<Records, Runnable> sink, Runnable onDone) {
+      Records records,
+      StreamHeader header,
+      long openRevision,
+      BiConsumer<Records, Runnable> sink,
+      Runnable onDone) {
     HeldRecords held = new HeldRecords(records, header, openRevision, sink, onDone);
     heldBytes += held.sizeBytes;
     budget.addUsage(0, held.sizeBytes);
@@ -172,12 +181,17 @@ private long nextRowId;
   }
 
   /** See {@link LogResponse.RowsGranted#deferredRevision}. */
-public long getDeferredRevision() { return isClosed ? Long.MAX_VALUE : deferredRevision; }
+  public long getDeferredRevision() {
+    return isClosed ? Long.MAX_VALUE : deferredRevision;
+  }
 
-/** Returns whether a segment that opens from {@code revision} on has a row without a grant. */
-public boolean holdsRowsFrom(long revision) { return Stream.concat(unadmitted.stream(), waitingRows.values().stream().map(Row::held)).anyMatch(held -> held.openRevision >= revision); }
+  /** Returns whether a segment that opens from {@code revision} on has a row without a grant. */
+  public boolean holdsRowsFrom(long revision) {
+    return Stream.concat(unadmitted.stream(), waitingRows.values().stream().map(Row::held))
+        .anyMatch(held -> held.openRevision >= revision);
+  }
 
-public boolean hasUndeliveredRows() {
+  public boolean hasUndeliveredRows() {
     return !undeliveredRows.isEmpty();
   }
 
@@ -213,16 +227,20 @@ public boolean hasUndeliveredRows() {
     sessionId = link.allocateId();
     link.join(sessionId, this);
     link.leave(previousId, this);
-    sequence = 0; deferredRevision = Long.MAX_VALUE;
+    sequence = 0;
+    deferredRevision = Long.MAX_VALUE;
     firstUnreportedRowId = 0;
-    deliveredRowIds.clear(); scheduleReport(); wakeLane.run();
+    deliveredRowIds.clear();
+    scheduleReport();
+    wakeLane.run();
   }
 
   @Override
   public void onResponse(LogResponse response) {
     lastGrantNanos = loop.getMonotonicNanos();
-    LogResponse.RowsGranted grant = (LogResponse.RowsGranted) response; deferredRevision = grant.deferredRevision();
-for (long rowId : grant.rowIds()) {
+    LogResponse.RowsGranted grant = (LogResponse.RowsGranted) response;
+    deferredRevision = grant.deferredRevision();
+    for (long rowId : grant.rowIds()) {
       Row row = waitingRows.remove(rowId);
       if (row != null) {
         grantedRows.put(rowId, row);
@@ -290,9 +308,10 @@ for (long rowId : grant.rowIds()) {
       return;
     }
     HeldRecords next = unadmitted.peek();
-if (!hasUndeliveredRows() && lastOrder.recordNumber() > laneProgress.nextRow().recordNumber()) {
-// The held rows of an older segment have passed a deferred one.
-lastOrder = laneProgress.nextRow(); }
+    if (!hasUndeliveredRows() && lastOrder.recordNumber() > laneProgress.nextRow().recordNumber()) {
+      // The held rows of an older segment have passed a deferred one.
+      lastOrder = laneProgress.nextRow();
+    }
     reportedProgress =
         next == null
             ? new LogRequest.LaneProgress(
@@ -301,7 +320,8 @@ lastOrder = laneProgress.nextRow(); }
                 laneProgress.waitingRevision())
             : new LogRequest.LaneProgress(
                 reportedProgress.passedRevision(),
-                RowOrder.max(next.getOrder(next.admittedCount), lastOrder), laneProgress.waitingRevision());
+                RowOrder.max(next.getOrder(next.admittedCount), lastOrder),
+                laneProgress.waitingRevision());
     List<LogRequest.PendingRow> addedRows =
         undeliveredRows.tailMap(firstUnreportedRowId).values().stream()
             .map(OrderedSender::describeRow)
@@ -329,6 +349,7 @@ lastOrder = laneProgress.nextRow(); }
         records.origin().revision(),
         row.order(),
         Keys.hashKey(records.keys(), row.index()),
-        row.held().revisions, row.held().openRevision);
+        row.held().revisions,
+        row.held().openRevision);
   }
 }

@@ -24,7 +24,7 @@ final class KeyQueues<S> {
     final S sender;
     final long rowId;
     final long revision;
-final long openRevision;
+    final long openRevision;
     final RevisionRange revisions;
     final RowOrder order;
     final long keyHash;
@@ -42,16 +42,14 @@ final long openRevision;
     Row(S sender, LogRequest.PendingRow pending) {
       this.sender = sender;
       rowId = pending.rowId();
-      revision = pending.revision(); openRevision = pending.openRevision();
+      revision = pending.revision();
+      openRevision = pending.openRevision();
       revisions = pending.revisions();
       order = pending.order();
       keyHash = pending.keyHash();
     }
 
-    /** Returns whether held rows of the segments before {@code deferredRevision} must pass this one. */
-boolean isDeferred(long deferredRevision) { return openRevision >= deferredRevision && revisions.oldestHeldRevision() < deferredRevision; }
-
-/** Returns the order below which all senders must have added their rows. */
+    /** Returns the order below which all senders must have added their rows. */
     RowOrder getRequiredProgress() {
       return isCopy ? order : RowOrder.of(order.recordNumber());
     }

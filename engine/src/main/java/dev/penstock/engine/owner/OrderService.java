@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Tells the members of a partition's {@link SharedSink}s which rows they may send. It stores
  * nothing: after a reset or a failover, each lane reports its undelivered rows again.
  *
- * <p>Rows are granted in stream order, with one exception. A segment's predecessors can wait for the
- * older rows that a sort still holds, which follow the segment's own in the stream. While a segment
- * waits, all segments from its revision on are therefore deferred until the older ones are delivered.
+ * <p>Rows are granted in stream order, with one exception. A segment's predecessors can wait for
+ * the older rows that a sort still holds, which follow the segment's own in the stream. While a
+ * segment waits, all segments from its revision on are therefore deferred until the older ones are
+ * delivered.
  */
 final class OrderService {
   private record MemberKey(long nodeKey, String destination) {}
@@ -39,10 +40,10 @@ final class OrderService {
     final List<Long> grantedRowIds = new ArrayList<>();
     long nextSequence;
 
-/** That of the group, and the value that the lane has been sent. */
-long deferredRevision = Long.MAX_VALUE;
+    /** That of the group, and the value that the lane has been sent. */
+    long deferredRevision = Long.MAX_VALUE;
 
-long sentDeferredRevision = Long.MAX_VALUE;
+    long sentDeferredRevision = Long.MAX_VALUE;
 
     /** The member's last {@code copyRevision} before which all rows were delivered. */
     long independentRevision;
@@ -62,7 +63,7 @@ long sentDeferredRevision = Long.MAX_VALUE;
     }
 
     void enqueueRow(KeyQueues.Row<Session> row) {
-      if (queues != null && !row.isDeferred(deferredRevision)) {
+      if (queues != null && row.openRevision < deferredRevision) {
         row.isEligible = false;
         row.isCopy = ranges.stream().anyMatch(range -> range.containsRevision(row.revision));
         ineligibleRows.add(row);
@@ -114,7 +115,7 @@ long sentDeferredRevision = Long.MAX_VALUE;
     session.progress = report.progress();
     for (long rowId : report.deliveredRowIds()) {
       KeyQueues.Row<Session> row = Objects.requireNonNull(session.rowsById.remove(rowId));
-      if (session.queues != null && !row.isDeferred(session.deferredRevision)) {
+      if (session.queues != null && row.openRevision < session.deferredRevision) {
         session.ineligibleRows.remove(row);
         session.queues.finishRow(row);
       }
@@ -162,7 +163,9 @@ long sentDeferredRevision = Long.MAX_VALUE;
 
   private void sendGrants() {
     isScheduled = false;
-    if (groups == null || groups.stream().anyMatch(group -> group.deferredRevision != findDeferredRevision(group.sink))) {
+    if (groups == null
+        || groups.stream()
+            .anyMatch(group -> group.deferredRevision != findDeferredRevision(group.sink))) {
       groups = sinks.stream().map(this::createGroup).toList();
     }
     for (Group group : groups) {
@@ -170,23 +173,31 @@ long sentDeferredRevision = Long.MAX_VALUE;
       group.queues().grantRows(OrderService::grantRow);
     }
     for (Session session : sessions.values()) {
-      if (!session.grantedRowIds.isEmpty() || session.deferredRevision != session.sentDeferredRevision) { session.sentDeferredRevision = session.deferredRevision;
+      if (!session.grantedRowIds.isEmpty()
+          || session.deferredRevision != session.sentDeferredRevision) {
+        session.sentDeferredRevision = session.deferredRevision;
         responses.send(
             session.server,
             Network.Lane.LIVE,
             new LogResponse.RowsGranted(
-                logId, session.sessionId, List.copyOf(session.grantedRowIds), session.deferredRevision));
+                logId,
+                session.sessionId,
+                List.copyOf(session.grantedRowIds),
+                session.deferredRevision));
         session.grantedRowIds.clear();
       }
     }
   }
 
   private Group createGroup(SharedSink sink) {
-    KeyQueues<Session> queues = new KeyQueues<>(); long deferredRevision = findDeferredRevision(sink);
+    KeyQueues<Session> queues = new KeyQueues<>();
+    long deferredRevision = findDeferredRevision(sink);
     for (SharedSink.Member member : sink.members()) {
       Session session = findSession(member);
       if (session != null) {
-        session.queues = queues; session.deferredRevision = deferredRevision; session.ineligibleRows.clear();
+        session.queues = queues;
+        session.deferredRevision = deferredRevision;
+        session.ineligibleRows.clear();
         session.ranges = member.ranges();
         session.rowsById.values().forEach(session::enqueueRow);
       }
@@ -224,16 +235,32 @@ long sentDeferredRevision = Long.MAX_VALUE;
     }
   }
 
-/** Returns the order below which the members have reported all rows, where the stream has {@code revisions}. */
-private RowOrder computeLimit(Group group, RevisionRange revisions) {
-boolean passesDeferredSegments = revisions.oldestHeldRevision() < group.deferredRevision;
-return group.sink.members().stream()
-.filter(member -> !passesDeferredSegments || getProgress(member).passedRevision() + 1 < group.deferredRevision)
-.map(member -> computeLimit(member, revisions.barrierRevision())).min(RowOrder::compareTo).orElse(RowOrder.MAX); }
+  /**
+   * Returns the order below which the members have reported all rows, where the stream has {@code
+   * revisions}.
+   */
+  private RowOrder computeLimit(Group group, RevisionRange revisions) {
+    boolean passesDeferredSegments = revisions.oldestHeldRevision() < group.deferredRevision;
+    return group.sink.members().stream()
+        .filter(member ->
+            !passesDeferredSegments
+                || getProgress(member).passedRevision() + 1 < group.deferredRevision)
+        .map(member -> computeLimit(member, revisions.barrierRevision()))
+        .min(RowOrder::compareTo)
+        .orElse(RowOrder.MAX);
+  }
 
-private long findDeferredRevision(SharedSink sink) {
-return sink.members().stream().mapToLong(member -> getProgress(member).waitingRevision()).filter(waiting -> waiting > 0).sorted().distinct()
-.filter(waiting -> sink.members().stream().anyMatch(member -> hasUndeliveredRows(member, waiting - 1))).findFirst().orElse(Long.MAX_VALUE); }
+  private long findDeferredRevision(SharedSink sink) {
+    return sink.members().stream()
+        .mapToLong(member -> getProgress(member).waitingRevision())
+        .filter(waiting -> waiting > 0)
+        .sorted()
+        .distinct()
+        .filter(waiting ->
+            sink.members().stream().anyMatch(member -> hasUndeliveredRows(member, waiting - 1)))
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
 
   /** Returns whether {@code member} can have undelivered rows up to {@code revision}. */
   private boolean hasUndeliveredRows(SharedSink.Member member, long revision) {

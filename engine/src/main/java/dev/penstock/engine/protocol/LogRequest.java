@@ -105,7 +105,7 @@ public sealed interface LogRequest {
    * passedRevision}, and all below {@code nextRow}.
    *
    * @param waitingRevision the opening revision of a segment that waits for earlier ones, or 0
-*/
+   */
   record LaneProgress(long passedRevision, RowOrder nextRow, long waitingRevision) {
     public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), 0);
   }
@@ -114,10 +114,15 @@ public sealed interface LogRequest {
    * A row that a lane has to deliver.
    *
    * @param revisions those of the stream at the row, including its own
- * @param openRevision that of its segment
- */
+   * @param openRevision that of its segment
+   */
   record PendingRow(
-      long rowId, long revision, RowOrder order, long keyHash, RevisionRange revisions, long openRevision) {}
+      long rowId,
+      long revision,
+      RowOrder order,
+      long keyHash,
+      RevisionRange revisions,
+      long openRevision) {}
 
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}

@@ -43,12 +43,14 @@ public sealed interface LogResponse {
   record LeasesRenewed(long logId, long requestId, List<Integer> refusedIndexes)
       implements LogResponse {}
 
-/**
- * The lane may send these rows of its {@link LogRequest.ReportRows}.
- *
- * @param deferredRevision the held rows of earlier segments must pass those that open from this revision on; {@link Long#MAX_VALUE} if there are none
- */
-record RowsGranted(long logId, long sessionId, List<Long> rowIds, long deferredRevision) implements LogResponse {}
+  /**
+   * The lane may send these rows of its {@link LogRequest.ReportRows}.
+   *
+   * @param deferredRevision the held rows of earlier segments must pass those that open from this
+   *     revision on; {@link Long#MAX_VALUE} if there are none
+   */
+  record RowsGranted(long logId, long sessionId, List<Long> rowIds, long deferredRevision)
+      implements LogResponse {}
 
   /** The ingest time that a new entry of the partition would have. It is not logged. */
   record IngestTime(long logId, long requestId, long timeNanos) implements LogResponse {}

@@ -175,7 +175,8 @@ final class EmitterOutput implements TaskOutput {
     }
     sender.addRecords(
         records,
-        step.getHeader(), step.getOpenRevision(),
+        step.getHeader(),
+        step.getOpenRevision(),
         (part, onPartDone) -> {
           lease.markUsed();
           sendRecords(program, part, lease, onPartDone);

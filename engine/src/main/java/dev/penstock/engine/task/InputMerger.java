@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import java.util.stream.IntStream;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.feed.FeedBudget;
 import dev.penstock.engine.feed.FeedEntry;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one partition's stream from a segment's input logs, merged by position. */
@@ -210,18 +210,25 @@ final class InputMerger {
     return revision;
   }
 
-
-
-/**
- * Returns false if it has unread entries instead. Any one log suffices, because every log upstream
- * has an entry for each of the partition's. But any of them can be the full one that delays held rows.
- */
-boolean tryRequestHeartbeat(boolean releasesHeldRows) {
-int[] idleIndexes = IntStream.range(0, readers.size()).filter(i -> getReader(i).isCaughtUp()).toArray();
-int requestCount = releasesHeldRows ? idleIndexes.length : idleIndexes.length == readers.size() ? 1 : 0;
-for (int i = 0; i < requestCount; i++) { long logId = getLogId(logKeys.get(idleIndexes[i]));
-context.links().getLink(logId).send(new LogRequest.RequestHeartbeat(logId, partitionId, releasesHeldRows)); }
-return requestCount > 0; }
+  /**
+   * Returns false if it has unread entries instead. Any one log suffices, because every log
+   * upstream has an entry for each of the partition's. But any of them can be the full one that
+   * delays held rows.
+   */
+  boolean tryRequestHeartbeat(boolean releasesHeldRows) {
+    int[] idleIndexes =
+        IntStream.range(0, readers.size()).filter(i -> getReader(i).isCaughtUp()).toArray();
+    int requestCount =
+        releasesHeldRows ? idleIndexes.length : idleIndexes.length == readers.size() ? 1 : 0;
+    for (int i = 0; i < requestCount; i++) {
+      long logId = getLogId(logKeys.get(idleIndexes[i]));
+      context
+          .links()
+          .getLink(logId)
+          .send(new LogRequest.RequestHeartbeat(logId, partitionId, releasesHeldRows));
+    }
+    return requestCount > 0;
+  }
 
   void requestPacing(long intervalNanos) {
     LogLink link = context.links().getLink(getLogId(logKeys.getFirst()));

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.link.LogLinks;
+import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
@@ -50,6 +51,7 @@ final class InputWatermark {
   private final EventLoop loop;
   private final LogState state;
   private final StateAccount account;
+  private final long ownStreamId;
   private final Collection<Lane> lanes;
   private final ClockLeads leads;
   private final PartitionClocks clocks;
@@ -96,11 +98,12 @@ final class InputWatermark {
   private long scanTimeNanos;
   private boolean isStale = true;
 
-  InputWatermark(LogLinks links, LogState state, StateAccount account, Collection<Lane> lanes) {
-    this.account = account;
+  InputWatermark(LogLinks links, ServingLog log, Collection<Lane> lanes) {
+    account = log.getStateAccount();
+    ownStreamId = log.getLogId();
     this.links = links;
     loop = links.getLoop();
-    this.state = state;
+    state = log.getWriter().getState();
     this.lanes = lanes;
     nextRoundNanos = loop.getMonotonicNanos();
     clockRequestNanos = nextRoundNanos - MIN_INTERVAL_NANOS;
@@ -231,6 +234,11 @@ final class InputWatermark {
   void onLanesChanged() {
     isStale = true;
     slowestPartitionId = 0;
+    if (timer != null
+        && timerNanos - loop.getMonotonicNanos() > MIN_INTERVAL_NANOS
+        && state.getStream(ownStreamId).holdsOlderRows()) {
+      setTimer(MIN_INTERVAL_NANOS);
+    }
   }
 
   /**
@@ -409,7 +417,11 @@ final class InputWatermark {
   }
 
   private void scheduleRequests(Junction current) {
-    long intervalNanos = getIntervalNanos(current);
+    // Only a request lets a full log upstream pass what releases the rows of an older revision.
+    long intervalNanos =
+        state.getStream(ownStreamId).holdsOlderRows()
+            ? MIN_INTERVAL_NANOS
+            : getIntervalNanos(current);
     setTimer(
         dueNanos == Long.MAX_VALUE ? intervalNanos : Math.min(intervalNanos, getDueDelayNanos()));
   }

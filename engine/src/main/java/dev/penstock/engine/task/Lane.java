@@ -1,9 +1,8 @@
 package dev.penstock.engine.task;
 
-import java.util.stream.LongStream;
-import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.task.SegmentReader.State;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +52,12 @@ final class Lane implements Scheduler.Pollable {
   private @Nullable SendLease lease;
 
   /**
- * The segments that open from this revision on wait until the lane's older ones have finished, whose
- * held rows pass them.
- */
-private long deferredRevision = Long.MAX_VALUE;
+   * The segments that open from this revision on wait until the lane's older ones have finished,
+   * whose held rows pass them.
+   */
+  private long deferredRevision = Long.MAX_VALUE;
 
-private long activeRevision;
+  private long activeRevision;
 
   /** Whether an operator has paused a junction that the lane evaluates. */
   private boolean isPaused;
@@ -202,8 +202,15 @@ private long activeRevision;
     return !readers.isEmpty() && readers.getFirst().getState() == State.READING;
   }
 
-/** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
-void requestHeartbeat() { isHeartbeatDeferred = !hasReaders() || !readers.getFirst().getInputs().tryRequestHeartbeat(context.output().delaysHeldRows()); }
+  /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
+  void requestHeartbeat() {
+    isHeartbeatDeferred =
+        !hasReaders()
+            || !readers
+                .getFirst()
+                .getInputs()
+                .tryRequestHeartbeat(context.output().delaysHeldRows());
+  }
 
   /** Asks the partition to leave {@code intervalNanos} between its next entries. */
   void requestPacing(long intervalNanos) {
@@ -301,9 +308,11 @@ void requestHeartbeat() { isHeartbeatDeferred = !hasReaders() || !readers.getFir
     return true;
   }
 
-  boolean isDeferred(SegmentReader reader) { return reader.getOpenRevision() >= deferredRevision; }
+  boolean isDeferred(SegmentReader reader) {
+    return reader.getOpenRevision() >= deferredRevision;
+  }
 
-boolean hasOlderReader(SegmentReader reader) {
+  boolean hasOlderReader(SegmentReader reader) {
     return !readers.getFirst().equals(reader);
   }
 
@@ -359,8 +368,13 @@ boolean hasOlderReader(SegmentReader reader) {
 
   private void advanceReaders() {
     reportFinishedSegments();
-if (!context.output().isLog() && (readers.size() > 1 || !finishingCursors.isEmpty() || deferredRevision != Long.MAX_VALUE)) { updateDeferredRevision(); }
-SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
+    if (!context.output().isLog()
+        && (readers.size() > 1
+            || !finishingCursors.isEmpty()
+            || deferredRevision != Long.MAX_VALUE)) {
+      updateDeferredRevision();
+    }
+    SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
     if (next != null) {
       startReader(next.openRevision(), next.signature());
     }
@@ -388,38 +402,54 @@ SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRe
     return readers.getLast();
   }
 
-/**
- * The predecessors of a segment can be older segments of this lane or of its shared sink, or can wait
- * for those.
- */
-private void updateDeferredRevision() {
-long oldestRevision = segments.streamOwnRevisions().filter(revision -> revision > finishedRevision).findFirst().orElse(Long.MAX_VALUE);
-if (deferredRevision <= oldestRevision) { deferredRevision = Long.MAX_VALUE; }
-OrderedSender sender = context.sharing().findSender();
-long revision = LongStream.concat(streamWaitingRevisions(), LongStream.of(sender == null ? Long.MAX_VALUE : sender.getDeferredRevision()))
- .filter(waiting -> waiting > oldestRevision).min().orElse(Long.MAX_VALUE);
-if (revision < deferredRevision) {
-deferredRevision = revision;
-if (sender != null && sender.holdsRowsFrom(revision)) {
-// Those rows would occupy the memory that the older ones need.
-rewind(); } } }
+  /**
+   * The predecessors of a segment can be older segments of this lane or of its shared sink, or can
+   * wait for those.
+   */
+  private void updateDeferredRevision() {
+    SliceItem.Segment oldest = segments.findNextSegment(finishedRevision);
+    long oldestRevision =
+        oldest != null && (oldest.closed() || lastOpenRevision > oldest.openRevision())
+            ? oldest.openRevision()
+            : Long.MAX_VALUE;
+    if (deferredRevision <= oldestRevision) {
+      deferredRevision = Long.MAX_VALUE;
+    }
+    OrderedSender sender = context.sharing().findSender();
+    long revision =
+        LongStream.concat(
+                streamWaitingRevisions(),
+                LongStream.of(sender == null ? Long.MAX_VALUE : sender.getDeferredRevision()))
+            .filter(waiting -> waiting > oldestRevision)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    if (revision < deferredRevision) {
+      deferredRevision = revision;
+      if (sender != null && sender.holdsRowsFrom(revision)) {
+        // Those rows would occupy the memory that the older ones need.
+        rewind();
+      }
+    }
+  }
 
-private LongStream streamWaitingRevisions() { return readers.stream().filter(SegmentReader::awaitsPredecessors).mapToLong(SegmentReader::getOpenRevision); }
+  private LongStream streamWaitingRevisions() {
+    return readers.stream()
+        .filter(SegmentReader::waitsBeforeHeldRows)
+        .mapToLong(SegmentReader::getOpenRevision);
+  }
 
   private void reportSharedProgress() {
-long waitingRevision = !readers.isEmpty() && readers.getFirst().awaitsPredecessors() ? readers.getFirst().getOpenRevision() : deferredRevision == Long.MAX_VALUE ? 0 : deferredRevision;
+    long waitingRevision =
+        !readers.isEmpty() && readers.getFirst().waitsBeforeHeldRows()
+            ? readers.getFirst().getOpenRevision()
+            : deferredRevision == Long.MAX_VALUE ? 0 : deferredRevision;
     long nextNumber = readers.isEmpty() ? 0 : getNextRecordNumber(readers.getFirst());
     for (int i = 1; i < readers.size() && !isDeferred(readers.get(i)); i++) {
       if (readers.get(i).getState() != State.EXHAUSTED) {
         nextNumber = Math.min(nextNumber, getNextRecordNumber(readers.get(i)));
       }
     }
-    context
-        .sharing()
-        .reportProgress(
-            getPassedRevision(),
-            nextNumber,
-            waitingRevision);
+    context.sharing().reportProgress(getPassedRevision(), nextNumber, waitingRevision);
   }
 
   /**

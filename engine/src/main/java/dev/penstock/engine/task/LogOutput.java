@@ -73,7 +73,7 @@ final class LogOutput implements TaskOutput {
     runner =
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), state.getStore(), wakeLanes);
-    watermark = new InputWatermark(context.links(), state, log.getStateAccount(), lanes);
+    watermark = new InputWatermark(context.links(), log, lanes);
     junctionState = new JunctionState(context, log, watermark);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);

@@ -105,8 +105,13 @@ final class SegmentReader {
     return state == State.EXHAUSTED ? Long.MAX_VALUE : pendingRank;
   }
 
-  boolean awaitsPredecessors() {
-    return awaitsPredecessors && !gate.isOpen();
+  /**
+   * Returns whether it waits for predecessors at a point that rows of older segments can follow.
+   */
+  boolean waitsBeforeHeldRows() {
+    return awaitsPredecessors
+        && !gate.isOpen()
+        && inputs.getPassedMark().holdsRowsBefore(key.openRevision());
   }
 
   @Nullable String getError() {
@@ -263,7 +268,8 @@ final class SegmentReader {
     }
     return (lane.isPaused() && output.hasPassedBarrier(partitionId, openRevision))
         || (!isRepeated && !output.hasCapacity(current, partitionId))
-        || lane.isDeferred(this) || !context.sharing().admitsRecords(output.isPaused());
+        || lane.isDeferred(this)
+        || !context.sharing().admitsRecords(output.isPaused());
   }
 
   private boolean containsRevision(StreamHeader header) {

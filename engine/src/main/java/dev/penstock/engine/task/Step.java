@@ -40,7 +40,7 @@ final class Step {
 
   private @Nullable SendLease lease;
   private @Nullable OrderedSender sender;
-private long openRevision;
+  private long openRevision;
 
   /**
    * Creates a step.
@@ -146,9 +146,14 @@ private long openRevision;
     lease = laneLease;
   }
 
-void setSender(@Nullable OrderedSender laneSender, long segmentOpenRevision) { sender = laneSender; openRevision = segmentOpenRevision; }
+  void setSender(@Nullable OrderedSender laneSender, long segmentOpenRevision) {
+    sender = laneSender;
+    openRevision = segmentOpenRevision;
+  }
 
-long getOpenRevision() { return openRevision; }
+  long getOpenRevision() {
+    return openRevision;
+  }
 
   /** Returns the sender that must hold the step's rows, or null if the sink is not shared. */
   @Nullable OrderedSender findSender() {

@@ -1,13 +1,12 @@
 package dev.penstock.engine.task;
 
-import java.util.function.Predicate;
-import dev.penstock.slice.StreamBarrier;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +29,11 @@ final class TimeAlignment {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * The inputs that match {@code isAwaited} must be read up to {@code timeNanos}. */
-private record Wait(long revision, long timeNanos, Predicate<Lane> isAwaited, boolean followsChange) {}
+  /** The inputs that match {@code isAwaited} must be read up to {@code timeNanos}. */
+  private record Wait(
+      long revision, long timeNanos, Predicate<Lane> isAwaited, boolean followsChange) {}
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final LogState state;
   private final InputWatermark watermark;
   private final Collection<Lane> lanes;
@@ -45,9 +45,9 @@ private final EventLoop loop;
   private final NavigableSet<Long> closeRevisions = new TreeSet<>();
 
   /** The latest drain that a partition has reached as the stream's next barrier. */
-private @Nullable StreamBarrier nextDrain;
+  private @Nullable StreamBarrier nextDrain;
 
-private EventLoop.@Nullable Timer timer;
+  private EventLoop.@Nullable Timer timer;
   private long waitStartNanos;
 
   TimeAlignment(
@@ -92,23 +92,47 @@ private EventLoop.@Nullable Timer timer;
             partitionId, createChangeWait(stream.openRevision(), stream.connectedNanos()));
   }
 
-/** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
-boolean admitsDrain(Origin input, StreamBarrier drain, long streamRevision) {
-if (drain.previousRevision() <= streamRevision) { nextDrain = drain; }
-return admitsPartition(input.partitionId(), createChangeWait(drain.barrier().revision(), input.ingestTimeNanos())); }
+  /** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
+  boolean admitsDrain(Origin input, StreamBarrier drain, long streamRevision) {
+    if (drain.previousRevision() <= streamRevision) {
+      nextDrain = drain;
+    }
+    return admitsPartition(
+        input.partitionId(), createChangeWait(drain.barrier().revision(), input.ingestTimeNanos()));
+  }
 
-/** An entry waits for the inputs of an earlier change, so that a drain releases no later record. */
-boolean admitsSortedEntry(Origin entry, long streamRevision) {
-long partitionId = entry.partitionId();
-StreamBarrier drain = nextDrain;
-if (drain != null && drain.barrier().revision() > streamRevision) {
-Predicate<Lane> hasBarrier = lane -> drain.inputKeys().contains(FlowNode.getNodeKey(lane.getPartitionId())) && isUnforcedBefore(lane, state.getStream(lane.getPartitionId()).barrierRevision(), drain.barrier().revision());
-return drain.inputKeys().contains(FlowNode.getNodeKey(partitionId)) || admitsPartition(partitionId, new Wait(drain.barrier().revision(), entry.ingestTimeNanos(), hasBarrier, true)); }
-// Until a partition reaches the barrier, only the slice tells of it.
-Long revision = closeRevisions.higher(streamRevision);
-return revision == null
- || lanes.stream().anyMatch(lane -> lane.getPartitionId() == partitionId && closesBy(lane, revision))
- || admitsPartition(partitionId, new Wait(revision, entry.ingestTimeNanos(), lane -> isBeforeRevision(lane, revision) && closesBy(lane, revision), true)); }
+  /**
+   * An entry waits for the inputs of an earlier change, so that a drain releases no later record.
+   */
+  boolean admitsSortedEntry(Origin entry, long streamRevision) {
+    long partitionId = entry.partitionId();
+    StreamBarrier drain = nextDrain;
+    if (drain != null && drain.barrier().revision() > streamRevision) {
+      Predicate<Lane> hasBarrier =
+          lane ->
+              drain.inputKeys().contains(FlowNode.getNodeKey(lane.getPartitionId()))
+                  && isUnforcedBefore(
+                      lane,
+                      state.getStream(lane.getPartitionId()).barrierRevision(),
+                      drain.barrier().revision());
+      return drain.inputKeys().contains(FlowNode.getNodeKey(partitionId))
+          || admitsPartition(
+              partitionId,
+              new Wait(drain.barrier().revision(), entry.ingestTimeNanos(), hasBarrier, true));
+    }
+    // Until a partition reaches the barrier, only the slice tells of it.
+    Long revision = closeRevisions.higher(streamRevision);
+    return revision == null
+        || lanes.stream()
+            .anyMatch(lane -> lane.getPartitionId() == partitionId && closesBy(lane, revision))
+        || admitsPartition(
+            partitionId,
+            new Wait(
+                revision,
+                entry.ingestTimeNanos(),
+                lane -> isBeforeRevision(lane, revision) && closesBy(lane, revision),
+                true));
+  }
 
   boolean hasWaitingPartition() {
     return !waitsByPartitionId.isEmpty();
@@ -184,21 +208,35 @@ return revision == null
   }
 
   private Wait createChangeWait(long revision, long timeNanos) {
-return new Wait(revision, timeNanos, lane -> isBeforeRevision(lane, revision) && !isWaitingBehindChange(lane), false); }
+    return new Wait(
+        revision,
+        timeNanos,
+        lane -> isBeforeRevision(lane, revision) && !isWaitingBehindChange(lane),
+        false);
+  }
 
-/** With clocks that differ, each of two partitions could otherwise seem to be behind the other. */
-private boolean isWaitingBehindChange(Lane lane) { Wait wait = waitsByPartitionId.get(lane.getPartitionId());
-return wait != null && wait.followsChange && !listAwaitedLanes(lane.getPartitionId(), wait).isEmpty(); }
+  /**
+   * With clocks that differ, each of two partitions could otherwise seem to be behind the other.
+   */
+  private boolean isWaitingBehindChange(Lane lane) {
+    Wait wait = waitsByPartitionId.get(lane.getPartitionId());
+    return wait != null
+        && wait.followsChange
+        && !listAwaitedLanes(lane.getPartitionId(), wait).isEmpty();
+  }
 
-private static boolean closesBy(Lane lane, long revision) {
+  private static boolean closesBy(Lane lane, long revision) {
     return lane.listUnfinishedSegments().stream()
         .anyMatch(segment -> segment.closed() && segment.closeRevision() <= revision);
   }
 
-  private boolean isBeforeRevision(Lane lane, long revision) { return isUnforcedBefore(lane, getReachedRevision(lane.getPartitionId()), revision); }
+  private boolean isBeforeRevision(Lane lane, long revision) {
+    return isUnforcedBefore(lane, getReachedRevision(lane.getPartitionId()), revision);
+  }
 
-/** A partition whose barrier was forced may be lost, so it does not count. */
-private static boolean isUnforcedBefore(Lane lane, long reachedRevision, long revision) {List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
+  /** A partition whose barrier was forced may be lost, so it does not count. */
+  private static boolean isUnforcedBefore(Lane lane, long reachedRevision, long revision) {
+    List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
     return reachedRevision < revision
         && lane.getForcedRevision() <= reachedRevision
         && segments.stream().anyMatch(segment -> segment.openRevision() < revision)

@@ -44,7 +44,8 @@ final class OrderedSenderTest {
                 .addRecords(
                     records,
                     new StreamHeader(
-                        records.origin(), -1, new Mark(0, 1, batch.rowCount(), 0, 0, 0)), 1,
+                        records.origin(), -1, new Mark(0, 1, batch.rowCount(), 0, 0, 0)),
+                    1,
                     (_, _) -> {},
                     () -> {});
           }

@@ -63,6 +63,7 @@ final class OrderServiceTest {
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(responses).containsExactly(new LogResponse.RowsGranted(1, 9, List.of(0L), Long.MAX_VALUE));
+    assertThat(responses)
+        .containsExactly(new LogResponse.RowsGranted(1, 9, List.of(0L), Long.MAX_VALUE));
   }
 }
