@@ -117,6 +117,26 @@ final class Revisions {
         : barriersByNode.get(nodeIndex);
   }
 
+  /**
+   * Returns whether the change of the arrival's revision certainly gates its path. A gate can be
+   * for only some of the paths through and around windows.
+   */
+  boolean hasNewLogic(Arrival arrival) {
+    Entry entry = arrival.entry();
+    int nodeIndex = entry.windowIndex() == 0 ? arrival.node().index() : entry.windowIndex();
+    return getBarriers(entry.getIngestorIndex(), nodeIndex).contains(entry.revision())
+        && Stream.of(getGraph(entry.revision() - 1), getGraph(entry.revision()))
+            .noneMatch(
+                graph -> graph.containsKey(nodeIndex) && readsWindow(graph, graph.get(nodeIndex)));
+  }
+
+  private static boolean readsWindow(Map<Integer, NodeSpec> graph, NodeSpec node) {
+    return node.inputs().stream()
+        .map(input -> graph.get(input.index()))
+        .anyMatch(
+            source -> source.template() == NodeSpec.Template.WINDOW || readsWindow(graph, source));
+  }
+
   WindowEffect getWindowEffect(long revision, int ingestorIndex, int windowIndex) {
     if (!getBarriers(ingestorIndex, windowIndex).contains(revision)) {
       return WindowEffect.KEEP;

@@ -101,9 +101,7 @@ final class RunChecker {
         continue;
       }
       Arrival arrival = deliveries.checkDelivery(output);
-      if (revisions
-          .getBarriers(arrival.entry().getIngestorIndex(), arrival.node().index())
-          .contains(output.revision())) {
+      if (revisions.hasNewLogic(arrival)) {
         visibleNanos.putIfAbsent(output.revision(), output.timeNanos());
       }
     }

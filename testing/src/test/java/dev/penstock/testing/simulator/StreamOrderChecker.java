@@ -133,7 +133,11 @@ final class StreamOrderChecker {
     int sortIndex = getSortIndex(sortName);
     long minRevision =
         history.getReadings(newer.recordClass().meter()).tailMap(newer.seconds()).values().stream()
-            .limit(StreamNode.LATENESS_SECONDS)
+            // Another ingestor's later records can reach the sort before a drain.
+            .limit(
+                history.features.contains(StreamFeature.SHARED_KEYS)
+                    ? Long.MAX_VALUE
+                    : StreamNode.LATENESS_SECONDS)
             .mapToLong(Reading::revision)
             .min()
             .orElseThrow();

@@ -76,12 +76,22 @@ final class StreamWindowChecker {
     }
   }
 
-  /** A record can be late if others of its meter reach a window through other holding steps. */
+  /**
+   * A record can be late if others of its meter reach a window through other holding steps, or have
+   * done so while a kept window held it.
+   */
   private boolean mayBeLate(Row row, StreamNode window) {
-    return history.graphs.stream()
-        .anyMatch(graph ->
-            graph.hasMixedPaths(
-                StreamGraph.listClasses(graph.listIngestorIndexes(), row.getMeter()),
-                window.getHolderName()));
+    return (!history.keepingRevisions.isEmpty()
+            && history.graphs.stream()
+                .anyMatch(graph ->
+                    graph.nodes.containsKey(window.index())
+                        && graph.findNodes(StreamNode::hasWindow).stream()
+                            .anyMatch(other ->
+                                graph.isUpstream(other.index(), graph.nodes.get(window.index())))))
+        || history.graphs.stream()
+            .anyMatch(graph ->
+                graph.hasMixedPaths(
+                    StreamGraph.listClasses(graph.listIngestorIndexes(), row.getMeter()),
+                    window.getHolderName()));
   }
 }
