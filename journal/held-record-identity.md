@@ -74,8 +74,8 @@ that junction any more: a split is forbidden, and so is `keepWindows`. `ScopeChe
 
 - **"A key that was here before the change is whole."** The simulator's seed 285 moved only some records of a key, through a second ingestor. The step cannot see that.
   Doubting every key after every edit would make a running backfill partial at each filter edit. So the planner flags only a change that connects an existing ingestor, or edits
-  the selection of another window differently (`RecordMoves`). Open: if one change ends the other window and a later one widens this one's filter within the same
-  interval, a key that has had records here, but none in that interval, gets `partial: false`. So does a successor ingestor that is added after the change that deleted its predecessor.
+  the selection of another window differently (`RecordMoves`). The move can take several changes, so an edit that may widen a selection also counts if the ingestor has another, unchanged window,
+  or has had one (`outlivesWindow`). A new ingestor with a new window, added after the change that deleted its predecessor, is a new pipeline, and its windows are complete.
 - **"An O(1) gate ends scale-5."** The gate took 8 ms, but new windows queued behind the 2,000,000 old parts at the sink: the original script measured 8,965 ms. `SweepPacer` keeps the sweep within 512 KiB of the
   consumers that follow it, with at least one step in 100 ms. The largest latency was then 283 ms, with a probe that searches all new output. Each is one run at a load average above 40.
 

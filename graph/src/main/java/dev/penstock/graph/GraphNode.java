@@ -75,6 +75,7 @@ public record GraphNode(
    * @param formerDestinationHashes for a window, the destinations that have stopped receiving the
    *     records of one of its ingestors since its last split
    * @param splitCount how often changes downstream have split the junction's windows
+   * @param outlivesWindow whether another window has stopped reading one of its ingestors
    */
   public record State(
       long stateId,
@@ -82,13 +83,21 @@ public record GraphNode(
       @Nullable StateLineage lineage,
       Map<String, Long> priorLogicHashes,
       List<Long> formerDestinationHashes,
-      long splitCount) {
+      long splitCount,
+      boolean outlivesWindow) {
     public State {
       lineage = StateLineage.NONE.equals(lineage) ? null : lineage;
     }
 
-    State withSplits(long count, List<Long> hashes) {
-      return new State(stateId, layouts, lineage, priorLogicHashes, hashes, count);
+    State withSplits(long count, List<Long> hashes, boolean endsOtherWindow) {
+      return new State(
+          stateId,
+          layouts,
+          lineage,
+          priorLogicHashes,
+          hashes,
+          count,
+          outlivesWindow || endsOtherWindow);
     }
 
     StateLineage getLineage() {

@@ -29,8 +29,8 @@ final class RecordMoves {
   }
 
   /**
-   * Returns the keys of the junctions that gain an existing ingestor, or whose flow changes while
-   * that of another window gets a different edit.
+   * Returns the keys of the junctions that gain an existing ingestor, or whose selection gets
+   * another edit than that of a window which can have had the records.
    */
   Set<Long> findReceivingKeys(List<FlowChange> changes) {
     Set<Long> nodeKeys = new HashSet<>();
@@ -51,23 +51,34 @@ final class RecordMoves {
         nodeKeys.add(change.nodeKey());
       }
     }
-    editsByIngestor.values().forEach(edits -> addReceivingKeys(edits, nodeKeys));
+    editsByIngestor.forEach((key, edits) -> addReceivingKeys(key, edits, nodeKeys));
     return nodeKeys;
   }
 
-  private void addReceivingKeys(Map<Long, SelectionEdit> editsByNode, Set<Long> nodeKeys) {
+  private void addReceivingKeys(
+      long ingestorKey, Map<Long, SelectionEdit> editsByNode, Set<Long> nodeKeys) {
     Set<SelectionEdit> windowEdits = new HashSet<>();
-    editsByNode.forEach((nodeKey, edit) -> {
-      if (!edit.equals(SelectionEdit.NONE)
-          && oldGraph.getNodeByKey(nodeKey).getLogic().hasWindow()) {
-        windowEdits.add(edit);
+    for (GraphNode node : oldGraph.listHoldingJunctions()) {
+      if (node.getLogic().hasWindow() && oldGraph.findFlow(node.nodeKey(), ingestorKey) != null) {
+        windowEdits.add(editsByNode.getOrDefault(node.nodeKey(), SelectionEdit.NONE));
       }
-    });
+    }
     editsByNode.forEach((nodeKey, edit) -> {
-      if (!edit.endsFlow && !Set.of(edit).containsAll(windowEdits)) {
+      // An earlier change can have narrowed a window that is unchanged now, or have removed one.
+      boolean mayWiden = !edit.removed.isEmpty();
+      boolean hasSource =
+          windowEdits.stream()
+              .anyMatch(
+                  other -> !other.equals(edit) && (mayWiden || !other.equals(SelectionEdit.NONE)));
+      if (!edit.endsFlow && (hasSource || (mayWiden && outlivesWindow(nodeKey)))) {
         nodeKeys.add(nodeKey);
       }
     });
+  }
+
+  private boolean outlivesWindow(long nodeKey) {
+    GraphNode.State state = oldGraph.getNodeByKey(nodeKey).state();
+    return state != null && state.outlivesWindow();
   }
 
   private @Nullable Set<Long> findConditions(Graph version, FlowChange change) {

@@ -91,7 +91,8 @@ final class StateResolver {
             lineage,
             priorLogicHashes,
             oldState.formerDestinationHashes(),
-            oldState.splitCount());
+            oldState.splitCount(),
+            oldState.outlivesWindow());
       }
     }
     splitNodeIds.add(nodeId);
@@ -101,7 +102,8 @@ final class StateResolver {
         null,
         priorLogicHashes,
         List.of(),
-        0);
+        0,
+        oldState != null && oldState.outlivesWindow());
   }
 
   /** Returns whether the open windows of {@code node}, which is in the new graph, stay open. */

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which junctions' open windows a change splits: those in scope, those that a destination
@@ -41,7 +42,7 @@ final class WindowSplits {
    * The hashes of the destinations that some ingestors reach in the old graph, and of those that
    * end.
    */
-  private record Reach(Set<Long> oldHashes, Set<Long> endedHashes) {}
+  private record Reach(Set<Long> oldHashes, Set<Long> endedHashes, boolean endsWindow) {}
 
   private final List<FlowChange> flowChanges;
 
@@ -145,7 +146,9 @@ final class WindowSplits {
             .toList());
     GraphNode.State amended =
         state.withSplits(
-            splitCount, formerHashes.stream().limit(MAX_FORMER_DESTINATION_COUNT).toList());
+            splitCount,
+            formerHashes.stream().limit(MAX_FORMER_DESTINATION_COUNT).toList(),
+            reach.endsWindow);
     if (!amended.equals(state)) {
       amendedNodes.add(node.withState(amended));
     }
@@ -218,7 +221,18 @@ final class WindowSplits {
         .distinct()
         .forEach(key -> endedHashes.add(hashDestination(oldGraph.getNodeByKey(key))));
     return new Reach(
-        hashDestinations(Destinations.findReached(oldGraph, ingestorIds)), endedHashes);
+        hashDestinations(Destinations.findReached(oldGraph, ingestorIds)),
+        endedHashes,
+        flowChanges.stream()
+            .anyMatch(change ->
+                ingestorKeys.contains(change.ingestorKey())
+                    && graph.findNodeByKey(change.ingestorKey()) != null
+                    && hasWindow(change.oldNode())
+                    && !hasWindow(change.newNode())));
+  }
+
+  private static boolean hasWindow(@Nullable FlowNode node) {
+    return node != null && node.stateId() != 0 && node.getLogic().hasWindow();
   }
 
   private static boolean endsDestination(FlowChange change) {

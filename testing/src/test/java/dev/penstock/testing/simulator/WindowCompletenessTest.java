@@ -172,6 +172,30 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("3 true", "2 true");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void marksAWindowPartialIfSeveralChangesMoveSomeRecordsOfItsKeyToIt(
+      boolean deletesOther, boolean splitsBetween) {
+    String even = "{'filter': 'int(time) % 2 == 0'}, " + MINUTE;
+    startGraph(
+        createJunction("minutes", "'a'", even),
+        createJunction("other", "'a'", even.replace("==", "!=")));
+    cluster.appendTimes("p.a", 0, 61);
+
+    cluster.applyChange(
+        List.of(
+            deletesOther
+                ? Operation.delete("p.other")
+                : createJunction("other", "'a'", "{'filter': false}, " + MINUTE)));
+    if (splitsBetween) {
+      cluster.applyChange(List.of(createJunction("minutes", "'a'", even.replace("1h", "2h"))));
+    }
+    cluster.applyChange(List.of(createJunction("minutes", "'a'", MINUTE)));
+    cluster.appendTimes("p.a", 62, 120);
+
+    assertThat(awaitWindows()).containsExactly("1 true", "1 true");
+  }
+
   @Test
   void marksAWindowPartialWhoseRecordsWereDiscarded() {
     startGraph(createJunction("minutes", "'a'", MINUTE));
