@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param stateId a stateful junction's state identity, which {@code resetState} changes; otherwise
  *     0
  * @param destination where an emitter delivers; null for other kinds
- * @param keyFields null unless the node writes line protocol and was planned from feature level 2
+ * @param keyFields null unless the node writes line protocol and was planned by release 0.3.0 or a
+ *     later one
  */
 public record FlowNode(
     String signature,

@@ -68,8 +68,8 @@ public record Barrier(
   /**
    * What a partition needs to accept records.
    *
-   * @param sourceJson what the source reads and how it decodes it; null without a source, and at
-   *     feature level 1
+   * @param sourceJson what the source reads and how it decodes it; null without a source, and in a
+   *     barrier from before release 0.3.0
    */
   public record IngestorLogic(
       Schema schema, String keyField, @Nullable String sourceJson, Map<String, String> options) {

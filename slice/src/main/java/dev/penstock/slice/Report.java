@@ -49,7 +49,7 @@ public sealed interface Report {
   /** The new costs of some of the sender's primaries, by log id or task id. */
   record CostsChanged(Map<Long, Cost> costsById) implements Report {}
 
-  /** The log has restarted empty, and needs a {@link LogRecovery}. From feature level 2. */
+  /** The log has restarted empty, and needs a {@link LogRecovery}. */
   record LogEmptied(long logId, long generation) implements Report {}
 
   /** A log's new status. */

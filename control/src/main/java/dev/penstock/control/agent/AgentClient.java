@@ -114,17 +114,9 @@ public final class AgentClient implements ControlClient {
   @Override
   public CompletableFuture<EmitterHold> holdEmitter(String nodeId) {
     return sendCall(
-            new Call.GetNodeFlows(nodeId, true, 0, List.of(NodeKind.EMITTER)),
-            Result.Flows.class,
-            r -> r)
-        .thenApply(result -> {
-          if (result.holdId() == 0) {
-            throw new ControlException(
-                ControlException.Code.UNAVAILABLE,
-                "The control leader runs release 0.2.0, which cannot keep the order of a repair; upgrade the control servers, or pass allowReorder=true (--allow-reorder)");
-          }
-          return new EmitterHold(result.holdId(), result.flows());
-        });
+        new Call.GetNodeFlows(nodeId, true, 0, List.of(NodeKind.EMITTER)),
+        Result.Flows.class,
+        result -> new EmitterHold(result.holdId(), result.flows()));
   }
 
   @Override

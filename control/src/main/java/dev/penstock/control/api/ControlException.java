@@ -13,7 +13,7 @@ public final class ControlException extends RuntimeException {
     EXPIRED,
     /** The outcome is unknown, and the same call may be repeated. */
     UNAVAILABLE,
-    /** The request exceeds the scopes of its token. Needs feature level 2. */
+    /** The request exceeds the scopes of its token. */
     FORBIDDEN
   }
 

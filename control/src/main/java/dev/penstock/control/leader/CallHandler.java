@@ -181,7 +181,7 @@ final class CallHandler {
 
     context.propose(
         new Command.Administer(
-            call.commandId(), call.author(), context.getEpochNanos(), command, true, true),
+            call.commandId(), call.author(), context.getEpochNanos(), command, true),
         () -> {
           holds.finishProposal(holdId);
           if (call.command() instanceof AdminCommand.Rebalance) {

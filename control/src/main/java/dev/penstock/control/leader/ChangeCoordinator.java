@@ -319,8 +319,6 @@ final class ChangeCoordinator {
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),
             true,
-            true,
-            true,
             true);
     context.proposer.proposeCommand(
         plan.sourceEdits().isEmpty()

@@ -217,7 +217,7 @@ final class FlowRenderer {
 
   private List<SegmentId> listLastPredecessors(SliceKey.Predecessors key) {
     OrderGroup group = key.group();
-    PredecessorFinder finder = new PredecessorFinder(state, true);
+    PredecessorFinder finder = new PredecessorFinder(state);
 
     return finder.listAliases(group).stream()
         .flatMap(alias ->

@@ -30,7 +30,7 @@ public sealed interface Result {
 
   record Nodes(List<NodePlacement> nodes) implements Result {}
 
-  /** {@code holdId} is 0 unless the call has started a hold, which release 0.2.0 cannot. */
+  /** {@code holdId} is 0 unless the call has started a hold. */
   record Flows(NodeFlows flows, long holdId) implements Result {}
 
   record Versions(List<FlowNode> nodes) implements Result {}

@@ -14,7 +14,7 @@ public sealed interface Command {
    * Admits an incarnation, or marks the registered one as up again.
    *
    * @param historyId becomes {@link ControlState#getHistoryId} if this is the first registration
-   * @param keepsOriginalState decides a {@link FirstReleaseReplay}; false from release 0.2.0
+   * @param keepsOriginalState false in a logged command of release 0.2.0
    */
   record RegisterServer(
       ServerInfo info, long incarnation, long historyId, boolean keepsOriginalState)
@@ -35,15 +35,12 @@ public sealed interface Command {
    *
    * @param activeNanosByRevision earlier activations, which are applied first
    * @param assignments the instances of the new nodes
-   * @param keepsReceipts whether the ingestors that it deletes become {@link ReceiptHolders}.
-   *     Version 0.1.0 deleted their logs
+   * @param keepsReceipts whether the ingestors that it deletes become {@link ReceiptHolders}. False
+   *     in a logged command of release 0.1.0
    * @param sharesSettings whether a node inherits the pause of the one that it replaces, and gives
-   *     its sink settings to removed emitters with its id and destination, and whether emitters
-   *     store where their id suffixes start and end
+   *     its sink settings to removed emitters with its id and destination, and whether the order of
+   *     a redirect is checked. False in a logged command of feature level 1
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
-   * @param ordersAliases whether a new segment finds predecessors at known aliases of its sink
-   * @param storesSuffixedRanges whether a redirected backlog's id suffixes are stored also at
-   *     feature level 1; false from release 0.2.0
    */
   record CommitChange(
       Map<Long, Long> activeNanosByRevision,
@@ -52,9 +49,7 @@ public sealed interface Command {
       List<Assignment> assignments,
       boolean redirectBacklog,
       boolean keepsReceipts,
-      boolean sharesSettings,
-      boolean ordersAliases,
-      boolean storesSuffixedRanges)
+      boolean sharesSettings)
       implements Command {}
 
   /** A commit that also changes which subscriptions the ingestors read. */
@@ -82,16 +77,10 @@ public sealed interface Command {
   /**
    * Applies and audits an operator command that the leader has validated.
    *
-   * @param ordersAliases as in {@link CommitChange}
    * @param keepsReceipts whether a forced activation makes its deleted ingestors {@link
    *     ReceiptHolders}
    */
   record Administer(
-      long commandId,
-      String author,
-      long epochNanos,
-      AdminCommand command,
-      boolean ordersAliases,
-      boolean keepsReceipts)
+      long commandId, String author, long epochNanos, AdminCommand command, boolean keepsReceipts)
       implements Command {}
 }

@@ -15,18 +15,12 @@ public final class CommandApplier {
   private final AssignmentEditor assignments;
   private final RevisionEditor revisions;
 
-  private CommandApplier(ControlState state, StateDelta delta, Command command) {
+  private CommandApplier(ControlState state, StateDelta delta) {
     this.state = state;
     this.delta = delta;
     this.assignments = new AssignmentEditor(state, delta);
-    boolean ordersAliases =
-        switch (command) {
-          case Command.CommitChange commit -> commit.ordersAliases();
-          case Command.CommitSourceChange change -> change.commit().ordersAliases();
-          case Command.Administer administration -> administration.ordersAliases();
-          default -> false;
-        };
-    this.revisions = new RevisionEditor(state, delta, assignments, ordersAliases);
+
+    this.revisions = new RevisionEditor(state, delta, assignments);
   }
 
   /** Applies {@code command} and returns what it has changed. */
@@ -39,7 +33,7 @@ public final class CommandApplier {
   /** Has the same result with any {@code plannedEdits}, which only save time. */
   public static void applyCommand(
       ControlState state, StateDelta delta, Command command, List<PlannedEdit> plannedEdits) {
-    CommandApplier applier = new CommandApplier(state, delta, command);
+    CommandApplier applier = new CommandApplier(state, delta);
     switch (command) {
       case Command.RegisterServer registration -> applier.registerServer(registration);
       case Command.Reassign reassignment -> applier.applyReassignment(reassignment);

@@ -78,12 +78,10 @@ public final class PredecessorFinder {
   private final Map<String, Departures> departuresByDomain = new HashMap<>();
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
   private final Map<IngestorDeparture, Set<Long>> laterIngestorsByDeparture = new HashMap<>();
-  private final boolean ordersAliases;
   private final StreamMoves streamMoves;
 
-  public PredecessorFinder(ControlState state, boolean ordersAliases) {
+  public PredecessorFinder(ControlState state) {
     this.state = state;
-    this.ordersAliases = ordersAliases;
     flows = state.flows;
     streamMoves = new StreamMoves(state);
   }
@@ -97,13 +95,11 @@ public final class PredecessorFinder {
 
   /** Returns the groups of the same ingestor whose predecessors count as those of {@code group}. */
   public List<OrderGroup> listAliases(OrderGroup group) {
-    return ordersAliases
-        ? aliasesByDomain
-            .computeIfAbsent(group.domain(), _ -> flows.findClosedAliases(group))
-            .stream()
-            .map(domain -> new OrderGroup(domain, group.ingestorKey()))
-            .toList()
-        : List.of(group);
+    return aliasesByDomain
+        .computeIfAbsent(group.domain(), _ -> flows.findClosedAliases(group))
+        .stream()
+        .map(domain -> new OrderGroup(domain, group.ingestorKey()))
+        .toList();
   }
 
   /**

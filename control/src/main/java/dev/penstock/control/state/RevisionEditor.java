@@ -24,11 +24,8 @@ final class RevisionEditor {
   private final ControlState state;
   private final StateDelta delta;
   private final AssignmentEditor assignments;
-  private final boolean ordersAliases;
 
-  RevisionEditor(
-      ControlState state, StateDelta delta, AssignmentEditor assignments, boolean ordersAliases) {
-    this.ordersAliases = ordersAliases;
+  RevisionEditor(ControlState state, StateDelta delta, AssignmentEditor assignments) {
     this.state = state;
     this.delta = delta;
     this.assignments = assignments;
@@ -45,7 +42,7 @@ final class RevisionEditor {
       return;
     }
     if (commit.redirectBacklog()
-        && commit.ordersAliases()
+        && commit.sharesSettings()
         && RedirectOrder.findConflict(state, commit.delta(), null) != null) {
       return;
     }
@@ -325,7 +322,7 @@ final class RevisionEditor {
 
   /** Orders the segments of {@code ids} that open at or after {@code minOpenRevision}. */
   void addPredecessors(List<FlowId> ids, long minOpenRevision) {
-    PredecessorFinder finder = new PredecessorFinder(state, ordersAliases);
+    PredecessorFinder finder = new PredecessorFinder(state);
     for (FlowId id : ids) {
       FlowRecord stored = state.flows.get(id);
       FlowRecord flow = finder.addPredecessors(stored, stored.countSegmentsBefore(minOpenRevision));

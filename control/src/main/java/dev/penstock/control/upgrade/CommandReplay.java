@@ -114,7 +114,6 @@ public final class CommandReplay {
                     stored.author(),
                     stored.epochNanos(),
                     command,
-                    stored.ordersAliases(),
                     stored.keepsReceipts()));
     switch (command) {
       case AdminCommand.RedirectBacklog _ -> new RepairedIds(state).runRepair(false, apply);

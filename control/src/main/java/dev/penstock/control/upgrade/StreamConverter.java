@@ -122,7 +122,7 @@ final class StreamConverter {
 
   /** A segment that followed a stored segment behind a junction must follow its mirror too. */
   private void addPredecessors() {
-    PredecessorFinder finder = new PredecessorFinder(state, true);
+    PredecessorFinder finder = new PredecessorFinder(state);
     for (FlowRecord flow : List.copyOf(state.getFlows().getAll())) {
       FlowRecord ordered = finder.addPredecessors(flow, 0);
       if (ordered != null) {

@@ -100,7 +100,7 @@ final class DecisionProposerTest {
   private void drainServer(String name) {
     proposeCommand(
         new Command.Administer(
-            proposals.size(), "", 0, new AdminCommand.DrainServer(name, true), true, true));
+            proposals.size(), "", 0, new AdminCommand.DrainServer(name, true), true));
   }
 
   private void proposeCommand(Command command) {

@@ -34,8 +34,7 @@ class FirstReleaseReplayTest {
 
     for (Command command :
         List.of(
-            new Command.Administer(
-                1, "", 0, new AdminCommand.PauseEmitter("p.out", false), false, false),
+            new Command.Administer(1, "", 0, new AdminCommand.PauseEmitter("p.out", false), false),
             new Command.Reassign(
                 Map.of(), List.of(initial.assignments.get(EMITTER_KEY).withPrimary("d2"))),
             new Command.RegisterServer(describeServer("d2", next), 2, 0, isDirectUpgrade))) {

@@ -23,8 +23,7 @@ class PredecessorFinderTest {
   void copiesTheSegmentsOfALongBacklogOnce() {
     List<FlowId> ids = List.of(addFlow(3072, "first"), addFlow(4096, "second"));
     StateDelta delta = new StateDelta();
-    RevisionEditor editor =
-        new RevisionEditor(state, delta, new AssignmentEditor(state, delta), true);
+    RevisionEditor editor = new RevisionEditor(state, delta, new AssignmentEditor(state, delta));
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 

@@ -131,9 +131,6 @@ final class ProducerExpiry {
     return new OutboxMessage.ExpiryDecision(senderId, expiredIds, activeIds);
   }
 
-  /**
-   * Returns this partition while a server of release 0.2.0, which answers no query, may be running.
-   */
   private long findVerdictPartitionId(String windowId) {
     Receipt last = producers.findLastReceipt(windowId);
     boolean isShare =
