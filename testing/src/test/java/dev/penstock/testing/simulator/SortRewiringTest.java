@@ -220,6 +220,23 @@ final class SortRewiringTest {
     assertThat(listSeconds(1)).containsExactly(100L, 101L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderAfterBothEmittersOfASinkHaveLeftTheSort(boolean deletesSort) {
+    holdRecords();
+    applyChange(
+        Operation.delete("p.out"), SequencedCluster.createEmitter("p.next", "data-2", "sort", 1));
+    cluster.appendTimes("p.b", 103);
+
+    Operation reroute = SequencedCluster.createEmitter("p.next", "data-2", "b", 1);
+    cluster.applyChange(
+        deletesSort ? List.of(reroute, DELETE_SECOND, DELETE_SORT) : List.of(reroute));
+    cluster.simulation.runFor(Duration.ofSeconds(75));
+    resumeDelivery("p.out");
+
+    assertDeliveredInOrder();
+  }
+
   /** Leaves 1 in the backlog of p.out, and 100 to 102 in the sort. */
   private void holdRecords() {
     cluster.setPaused("p.out", true);
