@@ -2,7 +2,6 @@ package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.Scheduler;
-import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.task.SegmentReader.State;
@@ -15,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +29,7 @@ final class Lane implements Scheduler.Pollable {
 
   private final TaskContext server;
   private final LaneContext context;
+  private final ReaderOrder order;
   private final long createdNanos;
   private final CongestionMonitor.PartitionLanes partitionLanes;
 
@@ -50,12 +49,6 @@ final class Lane implements Scheduler.Pollable {
 
   /** Covers an emitter's deliveries since the last restart. */
   private @Nullable SendLease lease;
-
-  /**
-   * The segments that open from this revision on wait until the lane's older ones have finished,
-   * whose held rows pass them.
-   */
-  private long deferredRevision = Long.MAX_VALUE;
 
   private long activeRevision;
 
@@ -88,6 +81,7 @@ final class Lane implements Scheduler.Pollable {
             new CompletionQueue(),
             sharing,
             wake);
+    order = new ReaderOrder(readers, sharing);
     segments = new FlowSegments(List.of(), destination);
     createdNanos = server.loop().getMonotonicNanos();
     partitionLanes = server.congestion().addLane(partitionId, this);
@@ -140,7 +134,7 @@ final class Lane implements Scheduler.Pollable {
       context.sharing().runSender(context.completions(), isPaused || context.output().isPaused());
       advanceReaders();
       if (context.sharing().findSender() != null) {
-        reportSharedProgress();
+        order.reportProgress(getPassedRevision());
       }
     }
     isScheduled = isWoken;
@@ -254,7 +248,7 @@ final class Lane implements Scheduler.Pollable {
         readers.stream()
             .filter(reader -> reader.getState() != State.EXHAUSTED)
             .mapToLong(reader ->
-                reader.getState() == State.READING ? getNextRecordNumber(reader) : Long.MAX_VALUE)
+                reader.getState() == State.READING ? reader.getNextRecordNumber() : Long.MAX_VALUE)
             .max()
             .orElse(Long.MAX_VALUE);
     return new Inspector.LaneProgress(
@@ -294,26 +288,8 @@ final class Lane implements Scheduler.Pollable {
     return startReader(revision, known == null ? signature : known.signature());
   }
 
-  /** Returns whether no other reader has an earlier step than {@code reader}. */
-  boolean isNext(SegmentReader reader) {
-    for (int i = 0; i < readers.size(); i++) {
-      SegmentReader other = readers.get(i);
-      if (other.getOpenRevision() > reader.getOpenRevision() && isDeferred(other)) {
-        break;
-      }
-      if (other.getPendingRank() < reader.getPendingRank()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  boolean isDeferred(SegmentReader reader) {
-    return reader.getOpenRevision() >= deferredRevision;
-  }
-
-  boolean hasOlderReader(SegmentReader reader) {
-    return !readers.getFirst().equals(reader);
+  ReaderOrder getOrder() {
+    return order;
   }
 
   /**
@@ -369,10 +345,8 @@ final class Lane implements Scheduler.Pollable {
   private void advanceReaders() {
     reportFinishedSegments();
     if (!context.output().isLog()
-        && (readers.size() > 1
-            || !finishingCursors.isEmpty()
-            || deferredRevision != Long.MAX_VALUE)) {
-      updateDeferredRevision();
+        && (readers.size() > 1 || !finishingCursors.isEmpty() || order.hasDeferredSegment())) {
+      updateDeferredSegments();
     }
     SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
     if (next != null) {
@@ -402,54 +376,14 @@ final class Lane implements Scheduler.Pollable {
     return readers.getLast();
   }
 
-  /**
-   * The predecessors of a segment can be older segments of this lane or of its shared sink, or can
-   * wait for those.
-   */
-  private void updateDeferredRevision() {
+  private void updateDeferredSegments() {
     SliceItem.Segment oldest = segments.findNextSegment(finishedRevision);
-    long oldestRevision =
+    if (order.updateDeferredSegments(
         oldest != null && (oldest.closed() || lastOpenRevision > oldest.openRevision())
             ? oldest.openRevision()
-            : Long.MAX_VALUE;
-    if (deferredRevision <= oldestRevision) {
-      deferredRevision = Long.MAX_VALUE;
+            : Long.MAX_VALUE)) {
+      rewind();
     }
-    OrderedSender sender = context.sharing().findSender();
-    long revision =
-        LongStream.concat(
-                streamWaitingRevisions(),
-                LongStream.of(sender == null ? Long.MAX_VALUE : sender.getDeferredRevision()))
-            .filter(waiting -> waiting > oldestRevision)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    if (revision < deferredRevision) {
-      deferredRevision = revision;
-      if (sender != null && sender.holdsRowsFrom(revision)) {
-        // Those rows would occupy the memory that the older ones need.
-        rewind();
-      }
-    }
-  }
-
-  private LongStream streamWaitingRevisions() {
-    return readers.stream()
-        .filter(SegmentReader::waitsBeforeHeldRows)
-        .mapToLong(SegmentReader::getOpenRevision);
-  }
-
-  private void reportSharedProgress() {
-    long waitingRevision =
-        !readers.isEmpty() && readers.getFirst().waitsBeforeHeldRows()
-            ? readers.getFirst().getOpenRevision()
-            : deferredRevision == Long.MAX_VALUE ? 0 : deferredRevision;
-    long nextNumber = readers.isEmpty() ? 0 : getNextRecordNumber(readers.getFirst());
-    for (int i = 1; i < readers.size() && !isDeferred(readers.get(i)); i++) {
-      if (readers.get(i).getState() != State.EXHAUSTED) {
-        nextNumber = Math.min(nextNumber, getNextRecordNumber(readers.get(i)));
-      }
-    }
-    context.sharing().reportProgress(getPassedRevision(), nextNumber, waitingRevision);
   }
 
   /**
@@ -457,10 +391,6 @@ final class Lane implements Scheduler.Pollable {
    */
   private long getPassedRevision() {
     return readers.isEmpty() ? lastOpenRevision : readers.getFirst().getOpenRevision() - 1;
-  }
-
-  private static long getNextRecordNumber(SegmentReader reader) {
-    return reader.getInputs().getPassedMark().nextRecordNumber();
   }
 
   private @Nullable RemoteCursor findEarliestOpenCursor() {

@@ -85,6 +85,10 @@ final class SegmentReader {
     return key.openRevision();
   }
 
+  long getNextRecordNumber() {
+    return inputs.getPassedMark().nextRecordNumber();
+  }
+
   State getState() {
     return state;
   }
@@ -227,7 +231,8 @@ final class SegmentReader {
     boolean isDiscarded = isDiscarded(entry.getPosition());
     setPendingRank(getRank(entry.getPosition(), isOwn));
     boolean needsOrder = output.isLog() || (isOwn && !isDiscarded && barrier == null);
-    if ((needsOrder && !lane.isNext(this)) || !output.prepareEntry(entry, opensSegment)) {
+    if ((needsOrder && !lane.getOrder().isNext(this))
+        || !output.prepareEntry(entry, opensSegment)) {
       return;
     }
     if (!isDiscarded && (isBlocked || (!gate.isOpen() && !opensSegment))) {
@@ -261,14 +266,14 @@ final class SegmentReader {
         return awaitsPredecessors || output.hasPassedBarrier(partitionId, openRevision);
       }
       // In a log, an older segment cannot overtake this one, and a predecessor may wait for it.
-      boolean ignoresPredecessors = output.isLog() && lane.hasOlderReader(this);
+      boolean ignoresPredecessors = output.isLog() && lane.getOrder().hasOlderReader(this);
       if (!gate.tryOpen(findSliceSegment(), lane.getActiveRevision(), ignoresPredecessors)) {
         return awaitsPredecessors;
       }
     }
     return (lane.isPaused() && output.hasPassedBarrier(partitionId, openRevision))
         || (!isRepeated && !output.hasCapacity(current, partitionId))
-        || lane.isDeferred(this)
+        || lane.getOrder().isDeferred(this)
         || !context.sharing().admitsRecords(output.isPaused());
   }
 

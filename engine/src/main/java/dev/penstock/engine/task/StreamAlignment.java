@@ -244,10 +244,12 @@ final class StreamAlignment {
       return false;
     }
     SliceItem.Segment first = segments.getFirst();
+    boolean hasBarrier = next.inputKeys().contains(FlowNode.getNodeKey(lane.getPartitionId()));
     boolean isForced =
         lane.getForcedRevision() >= revision
             || segments.stream()
-                .anyMatch(segment -> isForced(segment) && segment.closeRevision() == revision);
+                .anyMatch(segment ->
+                    isForced(segment) && (segment.closeRevision() == revision || !hasBarrier));
     // After the stream's last barrier, the records of a forced partition would have no consumer.
     if (isForced && !next.endsStream()) {
       return false;
@@ -257,7 +259,7 @@ final class StreamAlignment {
     }
     // A new input has no earlier rows. Only a stream without records must learn whether it has had
     // any.
-    return next.inputKeys().contains(FlowNode.getNodeKey(lane.getPartitionId()))
+    return hasBarrier
         && (first.openRevision() < revision
             || state.getStream(log.getLogId()).head().nextRecordNumber() == 0);
   }

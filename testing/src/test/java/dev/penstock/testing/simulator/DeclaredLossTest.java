@@ -75,6 +75,37 @@ final class DeclaredLossTest {
     assertThat(changes).allMatch(change -> change.state() == ChangeView.State.RETIRED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"p.in", "p.count", "p.sorted"})
+  void restoresTheLostBarriersOfASort(String nodeId) {
+    cluster.applyChange(
+        List.of(
+            ScriptedCluster.createNode(
+                "p.sorted",
+                "data-7",
+                "'kind': 'junction', 'inputs': ['count'], 'steps': [{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '2s'}}]"),
+            createEmitter("p.out", "sorted", 4)));
+    loseEntries(
+        nodeId,
+        () -> {
+          sendRecords("lost", 10);
+          cluster.members.stalledDestinations.add(4);
+          cluster.applyChange(List.of(createEmitter("p.out", "sorted", 5)));
+          cluster.applyChange(List.of(createCounter(2)));
+          sendRecords("last", 10);
+        });
+    cluster.members.stalledDestinations.clear();
+
+    List<String> keys = sendRecords("later", 5);
+    cluster.applyChange(List.of(createEmitter("p.out", "sorted", 6)));
+
+    assertDelivered(keys, 5);
+    assertDelivered(sendRecords("moved", 5), 6);
+    List<ChangeView> changes =
+        cluster.members.await(member -> member.control().getHistory(Long.MAX_VALUE, 10));
+    assertThat(changes).allMatch(change -> change.state() == ChangeView.State.RETIRED);
+  }
+
   @Test
   void retiresARemovedJunctionThatHasLostItsLastBarrier() {
     loseEntries(
