@@ -135,7 +135,8 @@ final class WindowBatch {
       addToWindows(entry, row, rule, isSkewed);
     } else if (isSkewed) {
       failRow(row, "more than maxClockSkew after the ingest time");
-    } else if (entry.hasReleasedAfter(timeNanos)) {
+    } else if (provenance == null ? entry.hasReleasedAfter(timeNanos) : timeNanos < entry.watermarkNanos) {
+      // A key also looks idle while a window or sort upstream holds its records.
       failRow(row, "before that of a record which the sort has already released for this key");
     } else {
       holdRecord(entry, row, timeNanos);
@@ -157,7 +158,7 @@ final class WindowBatch {
     held.recordRevision = input.getRevision(row);
     held.arrivalNanos = nowNanos;
     held.isPartialRecord = input.provenance() != null && input.provenance().isPartial(row);
-    if (timeNanos < entry.drainedUntilNanos) {
+    if (timeNanos < entry.drainedUntilNanos || entry.hasReleasedAfter(timeNanos)) {
       emitWindow(entry, held, row, true);
     } else {
       entry.insertWindow(held);
