@@ -65,13 +65,15 @@ class SortTest {
 
   @Test
   void failsNoRecordThatASortUpstreamHeldWhileItsKeyLookedIdle() {
-    JunctionFixture second = new JunctionFixture("{steps: [{sort: {time: 'time', lateness: '1s'}}]}");
+    JunctionFixture second =
+        new JunctionFixture("{steps: [{sort: {time: 'time', lateness: '1s'}}]}");
     second.processRows(List.of(createReading("a", 9, 9)));
     processTimes(5);
     fixture.ingestTimeNanos += 5 * SECOND;
     processTimes(20);
 
-    assertThat(second.processOutputs(fixture, "value")).containsExactly("1-0 default 9", "1-0 default 5");
+    assertThat(second.processOutputs(fixture, "value"))
+        .containsExactly("1-0 default 9", "1-0 default 5");
     assertThat(second.reorderedCount).isEqualTo(1);
   }
 

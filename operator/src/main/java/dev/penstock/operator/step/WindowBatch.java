@@ -135,7 +135,9 @@ final class WindowBatch {
       addToWindows(entry, row, rule, isSkewed);
     } else if (isSkewed) {
       failRow(row, "more than maxClockSkew after the ingest time");
-    } else if (provenance == null ? entry.hasReleasedAfter(timeNanos) : timeNanos < entry.watermarkNanos) {
+    } else if (provenance == null
+        ? entry.hasReleasedAfter(timeNanos)
+        : timeNanos < entry.watermarkNanos) {
       // A key also looks idle while a window or sort upstream holds its records.
       failRow(row, "before that of a record which the sort has already released for this key");
     } else {
