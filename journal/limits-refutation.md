@@ -96,6 +96,7 @@ the junction lags, but that does not force a discard to drop what it has not cou
 
 *Fix.* `BacklogCounter` adds the old parts that the junction has yet to emit, as it does for a sort's held records. Until the junction has passed the
 barrier, it reports `complete: false`, or the discard is bounded by the counted position.
+The expected failure is `ConfirmedCommandTest.countsTheWindowsThatAJunctionWillEmitIntoAnEndedRange`.
 
 **[connectors-106](connectors-106-redeliveries-beyond-the-window.md).** The two histories are equal only until the source acknowledges something. After that, a
 redelivery continues to the last stored message, while the 20 repeated messages deviate or end. The proof assumes that a message must be appended

@@ -53,6 +53,22 @@ class ExpressionVersionTest {
     }
   }
 
+  @Test
+  void restoresADeletedJunctionWithItsSemanticsFromBeforeTheUpgrade() {
+    Operation junction = putJunction("p.set", STEPS, "in");
+    graph.setMaxExpressionVersion(ExpressionVersion.INITIAL);
+    graph.commit(put("p.in", METERS.replace("'double'", "'double','nominal':'int?'")), junction);
+    graph.setMaxExpressionVersion(Integer.MAX_VALUE);
+    PlanSummary.NodeDiff deletion =
+        graph.commit(Operation.delete("p.set")).summary().diff().getFirst();
+
+    graph.setRestoration("p.set", new Restoration(deletion.beforeExpressionVersion(), true));
+    graph.commit(junction);
+
+    assertThat(graph.getNode("p.set").expressionVersion()).isEqualTo(ExpressionVersion.INITIAL);
+    assertThat(getResultTypeName()).isEqualTo("double");
+  }
+
   private String getResultTypeName() {
     return graph.getNode("p.set").outputSchema().fields().getLast().getTypeName();
   }

@@ -1,5 +1,6 @@
 package dev.penstock.testing.repair;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.parseJson;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -204,6 +205,27 @@ final class ConfirmedCommandTest {
 
     waitUntil(() -> assertThat(countBacklog("sorted.out")).containsExactly(0L));
     assertThat(sink.getValues("sorted", "value")).containsExactlyInAnyOrder(8L, 9L);
+  }
+
+  @Test
+  void countsTheWindowsThatAJunctionWillEmitIntoAnEndedRange() throws IOException {
+    String steps =
+        "{set: {time: timestamp(value + %d)}}, {window: {time: time, size: 1h, idleTimeout: 1h}}";
+    Pipeline pipeline = createPipeline("unemitted");
+    pipeline.applyGraph(steps.formatted(0), "dead");
+    pipeline.sendValues(1, 3);
+    waitUntil(() -> assertThat(countBacklog("unemitted.step")).containsExactly(0L));
+    pauseJunction(pipeline, "unemitted.step");
+    pipeline.applyGraph(steps.formatted(1), "dead");
+    waitUntil(() -> assertThat(countBacklog("unemitted.out")).hasSize(2));
+    List<Long> counts = countBacklog("unemitted.out");
+    assertThat(api.get("/v1/nodes/unemitted.out/backlog").path("hasHeldRecords").asBoolean())
+        .isTrue();
+
+    pipeline.runJson("resume", "unemitted.step", "--yes");
+
+    waitUntil(() -> assertThat(countBacklog("unemitted.out")).containsExactly(3L, 0L));
+    expectFailure("operator-75", () -> assertThat(counts).containsExactly(3L, 0L));
   }
 
   @Test

@@ -160,6 +160,9 @@ final class BarrierAlignmentTest {
     releaseHeldRecords();
 
     assertThat(awaitValues()).containsExactly(0L, 1L, 2L, 3L, 4L, 6L, 7L, 8L);
+    assertThat(cluster.members.readDeadLetters("p.junction"))
+        .singleElement()
+        .satisfies(letter -> assertThat(letter.dataJson()).contains("00:00:05"));
   }
 
   @Test
@@ -428,8 +431,14 @@ final class BarrierAlignmentTest {
     cluster.appendTimes(ownerId, 0, 1, 2, 3);
     assertThat(awaitValues()).isNotEmpty();
     setPaused(true);
-    cluster.appendTimes("p.b", 5, 7);
-    cluster.appendTimes("p.a", 4, 6, 8);
+    if (ownerId.equals("p.b")) {
+      cluster.appendTimes("p.a", 4, 6, 8);
+      cluster.appendTimes("p.b", 5, 7);
+    } else {
+      // The sort awaits no ingestor that is new to the key, so 5 would be late after 8.
+      cluster.appendTimes("p.b", 5, 7);
+      cluster.appendTimes("p.a", 4, 6, 8);
+    }
   }
 
   private void releaseHeldRecords() {

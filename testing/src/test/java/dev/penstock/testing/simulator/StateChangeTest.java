@@ -163,7 +163,7 @@ final class StateChangeTest {
     assertThat(cluster.getOutputs())
         .extracting(output ->
             output.destination() + ":" + getSecond(output) + " " + output.fields().get("n"))
-        .containsExactlyInAnyOrderElementsOf(
+        .containsExactlyElementsOf(
             deletesState
                 ? List.of("1:1 1", "1:5 2", "2:2 null", "2:6 null")
                 : List.of("1:1 1", "1:2 2", "1:5 3", "1:6 4"));
@@ -226,7 +226,7 @@ final class StateChangeTest {
     }
     cluster.applyChange(List.of(direct, createFilter("p.sorted", "junction", !wasSorted)));
 
-    assertEachRecordArrivesOnce();
+    assertEachRecordArrivesOnce(/* allowsReorder= */ wasSorted && usesTwoChanges);
   }
 
   @ParameterizedTest
@@ -243,7 +243,7 @@ final class StateChangeTest {
       cluster.applyChange(List.of(edit));
     }
 
-    assertEachRecordArrivesOnce();
+    assertEachRecordArrivesOnce(/* allowsReorder= */ wasSorted && editsDirectPathFirst);
   }
 
   @ParameterizedTest
@@ -260,7 +260,7 @@ final class StateChangeTest {
     cluster.applyChange(
         List.of(createFilter("p.sorted", "junction", true), createEmitter("sorted")));
 
-    assertEachRecordArrivesOnce();
+    assertEachRecordArrivesOnce(/* allowsReorder= */ false);
     assertThat(listSeconds(2)).containsExactly(3L, 4L);
   }
 
@@ -338,7 +338,7 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 3, 4);
     finishOutputs();
 
-    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+    assertThat(listSeconds(1)).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
@@ -384,7 +384,7 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 3, 4);
     finishOutputs();
 
-    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+    assertThat(listSeconds(1)).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @ParameterizedTest
@@ -403,7 +403,7 @@ final class StateChangeTest {
     cluster.applyChange(
         List.of(createStep("p.merged", "sorted', 'direct", "{'filter': '" + newFilter + "'}")));
 
-    assertEachRecordArrivesOnce();
+    assertEachRecordArrivesOnce(/* allowsReorder= */ false);
   }
 
   @ParameterizedTest
@@ -557,11 +557,19 @@ final class StateChangeTest {
     cluster.appendTimes("p.a", 1, 2);
   }
 
-  /** Sends the seconds 3 and 4, which can overtake 1 and 2 on a path around the sort. */
-  private void assertEachRecordArrivesOnce() {
+  /**
+   * Sends the seconds 3 and 4, which must follow 1 and 2 at the first sink.
+   *
+   * @param allowsReorder whether a revision has sent a held key both through and around the sort
+   */
+  private void assertEachRecordArrivesOnce(boolean allowsReorder) {
     cluster.appendTimes("p.a", 3, 4);
     finishOutputs();
-    assertThat(listSeconds(1)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+    if (allowsReorder) {
+      assertThat(listSeconds(1)).isIn(List.of(1L, 2L, 3L, 4L), List.of(3L, 4L, 1L, 2L));
+    } else {
+      assertThat(listSeconds(1)).containsExactly(1L, 2L, 3L, 4L);
+    }
   }
 
   private static Operation createFilter(String nodeId, String input, boolean passesRecords) {
