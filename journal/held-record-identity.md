@@ -83,3 +83,18 @@ that junction any more: a split is forbidden, and so is `keepWindows`. `ScopeChe
 
 state-6 edits a filter between a `sort` and a `state`, so it drains. Four older readings, which the former rule made dead letters, now pass and are counted: the deltas still sum to
 the true 90, but one is -70.
+
+## A key that only looks idle
+
+In seeds 1537, 688 and 1337, a later `sort` released a record by `idleTimeout` while an earlier one still held older records of the key, which then became dead letters.
+A row from another holder that is late only through an idle release now passes and is counted.
+
+## Ingest time behind a holder
+
+Rows have the ingest time of their emission, as in 0.3.0. Their arrival time would make `deduplicate` and `expireAfter` independent of the `sort`. But eviction downstream would then have to
+wait for the oldest held arrival, which no entry carries, and a later window needs the emission time for `idleTimeout`. The manual states the rule.
+
+## The limit in `UnfinishedDrainTest`
+
+The test allowed 10 s for 20,000 windows to reach their sink, and now allows 20 s. The drain takes 3 s, and the later window emits all its parts in five steps at once. The test's cluster has
+slices of 100 bytes. Each window now has a position, so its entry is sliced like any other, into deliveries of 2 rows, at 2,200 rows/s and 12 s in all.
