@@ -54,7 +54,16 @@ public record GraphEdit(
 
   /** Derives the edit by which {@code delta} turns {@code before} into the transition's graph. */
   public static GraphEdit derive(Graph before, GraphDelta delta, Graph.Transition transition) {
-    return derive(before, delta, transition.graph(), transition.streamChanges());
+    GraphEdit edit = derive(before, delta, transition.graph(), transition.streamChanges());
+    // An announced flow can leave all streams unchanged, as when inputs from two are reordered.
+    Set<Long> keys = new TreeSet<>(edit.ingestorKeys);
+    Set<String> lockedIds = new TreeSet<>(edit.lockedNodeIds);
+    for (FlowChange change : transition.flowChanges()) {
+      if (keys.add(change.ingestorKey())) {
+        lockedIds.add(change.ingestorId());
+      }
+    }
+    return edit.withScope(keys, lockedIds);
   }
 
   /** Derives the edit that has the flows of {@code changes} in scope. */
@@ -123,6 +132,10 @@ public record GraphEdit(
         }
       }
     }
+    return withScope(keys, lockedIds);
+  }
+
+  private GraphEdit withScope(Set<Long> keys, Set<String> lockedIds) {
     return new GraphEdit(
         nodes, removedNodeKeys, List.copyOf(keys), flows, programs, List.copyOf(lockedIds));
   }

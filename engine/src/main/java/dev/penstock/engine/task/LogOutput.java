@@ -243,6 +243,10 @@ final class LogOutput implements TaskOutput {
     }
     boolean isConnected = state.getStream(partitionId).openRevision() > 0;
     Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
+    if (program.hasSort()) {
+      // Otherwise another input seems to wait for this partition, and the drain skips that input.
+      watermark.onWaiting(header.origin());
+    }
     times.onBarrierReached(partitionId, barrier.revision());
     if (!admitsDrain(program, header.origin(), barrier)
         || !ownStream.admitsBarrier(entry, isConnected ? program : null)) {
