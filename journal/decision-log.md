@@ -19,3 +19,15 @@ Costs: the leader has a second set of indexes (the records are shared), and copi
 
 Not everything is listed. A change can have 500,000 flows in scope, so `CutFlows` stands for the segments and node versions that follow from the
 graph. Snapshots already derived the graph's flows from its nodes.
+
+I guessed that this would keep wide changes small. The script of stress-6 (140,000 flows in scope) showed otherwise. Each row is one run on a shared machine:
+
+| Build | Load average | Longest wait of an unrelated change | Elections |
+| --- | --- | --- | --- |
+| 0.3.0 | 14 | 2.2 s | 0 |
+| Decisions | 17 | 12.7 s | 1 |
+| Without the unchanged versions of spliced segments; the entry had 21.6 MB and no such segment | 20 | 12.9 s | 1 |
+| Also without the barriers' signatures, which the flow table has | 52 | 5.7 s | 0 |
+
+The script's limit is 5 s, and 0.3.0 took 4.5 to 6.2 s at a load of 40 to 100. So the last row shows neither a regression nor its absence. The leader
+cuts the flows twice, so some cost must remain.

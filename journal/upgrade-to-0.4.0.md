@@ -39,3 +39,18 @@ as usual. A mirror waits for the segment that it mirrors, so old rows come first
 The feature level alone would refuse an old server only once it reaches the leader. Until then two data servers could replicate entries that one
 cannot read, and a new control server could convert a running cluster. So the wire version is raised, an unconverted server exits when it meets an
 old peer, and the leader waits 2 s before it converts, so that such a peer is seen first.
+
+## Wrong guesses
+
+- A mirror that waits for its mirrored segment deadlocks a chained window, which aligns both on each barrier. There the mirror's records wait
+  instead, until the former input is at a barrier or has ended (`StreamAlignment.awaitsFormerRows`).
+- A junction only records its progress in its input's stream, and appends no entry. The old segments behind a paused junction then saw a gap and
+  stopped. While such a segment has a cursor, the junction appends an empty entry for each input.
+- A chained window whose first junction had a backlog closes only once its former input has ended. Its values are those of 0.3.0, but its revision
+  can be a later one: label 3 instead of 1 in the archive's `paused-chain`.
+
+## Evidence
+
+`upgrade_compatibility.py`, adapted to the new window ids, has 0 differences in 14,085 outputs from 0.3.0, and in 14,535 from 0.2.0. One run of
+`held_load.py --upgrade kill` (14,840 records, 197 changes) had no loss or duplicate. Its checker, which has the rules of 0.3.0, reported 39 outputs
+with a `_revision` below a record's receipt. I read one, a window.

@@ -91,7 +91,7 @@ final class StoredFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-spilled.zip", "0.2.0.zip"})
+  @ValueSource(strings = {"0.1.0-snapshot-2.zip", "0.1.0-spilled.zip", "0.2.0.zip"})
   void givesTheAnswersAndOutputsOfTheReleaseThatWroteTheFiles(String archive) throws IOException {
     restoreDataDirectories(archive);
     assertThat(findFile("data-1", "log-.*\\.v1")).isNotEmptyFile();
