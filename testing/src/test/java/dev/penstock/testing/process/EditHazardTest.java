@@ -100,8 +100,7 @@ final class EditHazardTest extends ClusterFixture {
     assertThat(postRecords(ingestor, 3, lines).statusCode()).isEqualTo(404);
     createChange().putNode(ingestor, definition).commit();
     assertThat(postRecords(ingestor, 3, LINES).body()).isEqualTo(third);
-    // Unlike a replacement, a later ingestor lets the sequence restart.
-    assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(200);
+    assertThat(postRecords(ingestor, 1, LINES).statusCode()).isEqualTo(409);
     assertThat(postRecords(ingestor, 1, lines).body()).isEqualTo(first);
   }
 
