@@ -19,6 +19,10 @@ public record EntryBody(byte[] prefix, byte[] rows) {
 
   private static final byte PARTITION_TAG = 1;
   private static final byte NODE_TAG = 2;
+
+/** As {@link #NODE_TAG}, where a discard has dropped records. The rows can be absent. */
+private static final byte GAP_TAG = 3;
+
   private static final RecordCodec<Barrier.IngestorLogic> LOGIC =
       RecordCodec.of(Barrier.IngestorLogic.class);
 
@@ -46,7 +50,13 @@ public record EntryBody(byte[] prefix, byte[] rows) {
         encodePrefix(NODE_TAG, routes), BatchCodec.encodeRecords(output.records()));
   }
 
-  public int getSizeBytes() {
+  /** Returns whether a discard has dropped records of the entry, or just before it. */
+public static boolean marksGap(byte[] payload) { ByteBuffer body = EntryFormat.readBody(payload); return body.hasRemaining() && body.get() == GAP_TAG; }
+
+/** Returns this output of a node such that {@link #marksGap} is true. */
+public EntryBody withGap() { byte[] tagged = prefix.length == 0 ? encodePrefix(GAP_TAG, prefix) : prefix.clone(); tagged[0] = GAP_TAG; return new EntryBody(tagged, rows); }
+
+public int getSizeBytes() {
     return prefix.length + rows.length;
   }
 
@@ -72,7 +82,8 @@ public record EntryBody(byte[] prefix, byte[] rows) {
       byte tag = body.get();
       byte[] content = new byte[body.getInt()];
       body.get(content);
-      if (tag == NODE_TAG) {
+      if (!body.hasRemaining()) { return null; }
+if (tag != PARTITION_TAG) {
         byte[] rows = new byte[body.remaining()];
         body.get(rows);
         Records records = BatchCodec.decodeRecords(rows);

@@ -1,5 +1,6 @@
 package dev.penstock.engine.feed;
 
+import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.owner.DeadLetterStore;
@@ -29,6 +30,7 @@ public final class FeedEntry {
   private final Subscription subscription;
   private final byte[] payload;
   private final StreamHeader header;
+private final boolean marksGap;
   private final @Nullable Barrier barrier;
   private final Map<Long, Barrier.FlowChange> flowChanges;
   private final Map<String, Optional<Junction.Output>> outputs = new ConcurrentHashMap<>();
@@ -56,7 +58,7 @@ public final class FeedEntry {
     this.subscription = subscription;
     this.payload = payload;
     whole = this;
-    header = EntryFormat.readHeader(payload);
+    header = EntryFormat.readHeader(payload); marksGap = !feed.isPartitionLog() && EntryBody.marksGap(payload);
     barrier = EntryFormat.readBarrier(payload);
     flowChanges =
         barrier == null
@@ -71,7 +73,7 @@ public final class FeedEntry {
     feed = whole.feed;
     subscription = whole.subscription;
     payload = EntryFormat.NO_BYTES;
-    this.header = header;
+    this.header = header; marksGap = whole.marksGap;
     barrier = null;
     flowChanges = Map.of();
     this.selector = selector;
@@ -81,7 +83,10 @@ public final class FeedEntry {
     return header;
   }
 
-  public long getPosition() {
+  /** See {@link EntryBody#marksGap}. */
+public boolean marksGap() { return marksGap; }
+
+public long getPosition() {
     return header.mark().position();
   }
 

@@ -126,11 +126,13 @@ final class InputMerger {
     if (first == null) {
       return null;
     }
-    long endNumber = first.getHeader().mark().nextRecordNumber();
+    boolean hasDiscardedRows = false;
+long endNumber = first.getHeader().mark().nextRecordNumber();
     for (int i = 0; i < entries.length; i++) {
       // A later entry has records of this step if another log has divided them.
       FeedEntry entry = Objects.requireNonNull(entries[i]);
-      if (getRevisionRank(entry) != getRevisionRank(first)
+      hasDiscardedRows |= entry.marksGap();
+if (getRevisionRank(entry) != getRevisionRank(first)
           || (entry.getPosition() != first.getPosition()
               && (!entry.isDivisible()
                   || entry.getHeader().origin().firstRecordNumber() >= endNumber))) {
@@ -142,7 +144,7 @@ final class InputMerger {
             && passed.nextRecordNumber() > first.getHeader().origin().firstRecordNumber()
             && first.getPosition() - passed.position() == endNumber - passed.nextRecordNumber();
     return new Step(
-        logKeys, entries, isStarted ? first.getPart(passed.nextRecordNumber(), endNumber) : first);
+        logKeys, entries, isStarted ? first.getPart(passed.nextRecordNumber(), endNumber) : first, hasDiscardedRows);
   }
 
   /**

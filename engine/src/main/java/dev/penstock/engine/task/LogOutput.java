@@ -197,7 +197,8 @@ final class LogOutput implements TaskOutput {
     if (program.getHolder() == null) {
       return applyStep(program, step, step.getInputRecords(), wakeLane);
     }
-    Program current = ownStream.selectProgram(program, step.getHeader().origin().partitionId());
+    if (step.hasDiscardedRows()) { recordGap(step.getHeader().origin()); }
+Program current = ownStream.selectProgram(program, step.getHeader().origin().partitionId());
     if (current == null || !sweeper.sweepBefore(current, step, wakeLane)) {
       return false;
     }
@@ -219,11 +220,8 @@ final class LogOutput implements TaskOutput {
   public boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
     StreamHeader header = step.getHeader();
     runner.finishTasks(header.origin().partitionId());
-    if (results.getOwnStream().barrierRevision() > 0 && step.getEntry().getRecordCount() > 0) {
-      Holder.recordGap(state.getStore(), header.origin().ingestTimeNanos());
-      junctionState.appendUpdates();
-    }
-    skippedSteps.addStep(header, onDone);
+    if (results.getOwnStream().barrierRevision() > 0 && (step.hasDiscardedRows() || step.getEntry().getRecordCount() > 0)) { recordGap(header.origin()); }
+skippedSteps.addStep(step, onDone);
     if (isLast) {
       skippedSteps.appendEntry(header.origin().partitionId());
     }
@@ -357,7 +355,9 @@ final class LogOutput implements TaskOutput {
         || times.admitsDrain(origin, own, results.getOwnStream().barrierRevision());
   }
 
-  private void wakeTask() {
+  private void recordGap(Origin input) { runner.finishTasks(input.partitionId()); Holder.recordGap(state.getStore(), input.ingestTimeNanos()); junctionState.appendUpdates(); }
+
+private void wakeTask() {
     wakeLanes.run();
     ownStream.wake();
   }
@@ -419,7 +419,7 @@ final class LogOutput implements TaskOutput {
     int inputRowCount = input == null ? 0 : input.getRowCount();
     StreamHeader header = step.getHeader();
     if (program.getHolder() == null) {
-      results.appendAtInput(header, inputRowCount, result);
+      results.appendAtInput(step, inputRowCount, result);
       return;
     }
     results.appendToOwnStream(

@@ -54,8 +54,8 @@ final class ResultWriter {
     return state.getStream(streamId);
   }
 
-  /** Appends {@code result} to the stream of {@code input}, at its position. */
-  void appendAtInput(StreamHeader input, int inputRowCount, JunctionRunner.Result result) {
+  /** Appends {@code result} to the stream of {@code step}, at its position. */
+void appendAtInput(Step step, int inputRowCount, JunctionRunner.Result result) { StreamHeader input = step.getHeader();
     if (result.emission() != null) {
       counters.add(
           input.origin().revision(),
@@ -74,8 +74,7 @@ final class ResultWriter {
                 input.origin(),
                 mark.position(),
                 mark.nextRecordNumber(),
-                mark.revisions(),
-                body,
+                mark.revisions(), step.hasDiscardedRows() ? body.withGap() : body,
                 result.updates()));
   }
 

@@ -246,7 +246,7 @@ final class SegmentReader {
       }
     } else if (barrier != null) {
       passBarrier(current, step, barrier);
-    } else if (isDiscarded || !isOwn) {
+    } else if (isDiscarded || !isOwn) { if (isOwn) { step.markDiscarded(); }
       skipRecords(step);
     } else if (admitsRecords(current, step)) {
       passRecords(current, step);
@@ -325,9 +325,9 @@ final class SegmentReader {
       skipRecords(whole);
       return;
     }
-    Step step =
-        evaluator.evaluateStep(
-            Objects.requireNonNull(selectProgram(entry.getPosition())),
+    Program selected = Objects.requireNonNull(selectProgram(entry.getPosition()));
+if (!selected.equals(current)) { whole.markDiscarded(); }
+Step step = evaluator.evaluateStep(selected,
             whole,
             repair.isReprocessed(origin));
     if (step != null) {

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 final class SkippedSteps {
   private static final long COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private record Run(StreamHeader last, List<Runnable> completions) {}
+  private record Run(StreamHeader last, boolean hasDiscardedRows, List<Runnable> completions) {}
 
   private final EventLoop loop;
   private final LogWriter writer;
@@ -30,8 +30,8 @@ final class SkippedSteps {
     this.writer = writer;
   }
 
-  /** Runs {@code onDone} once the log has committed an entry at or after {@code header}. */
-  void addStep(StreamHeader header, Runnable onDone) {
+  /** Runs {@code onDone} once the log has committed an entry at or after {@code step}. */
+void addStep(Step step, Runnable onDone) { StreamHeader header = step.getHeader();
     long partitionId = header.origin().partitionId();
     Run run = runsByPartitionId.get(partitionId);
     if (run == null) {
@@ -41,7 +41,7 @@ final class SkippedSteps {
     completions.add(onDone);
     // A restarted lane repeats steps.
     if (run == null || header.mark().position() > run.last().mark().position()) {
-      runsByPartitionId.put(partitionId, new Run(header, completions));
+      runsByPartitionId.put(partitionId, new Run(header, step.hasDiscardedRows() || (run != null && run.hasDiscardedRows), completions));
     }
   }
 
@@ -58,7 +58,7 @@ final class SkippedSteps {
           last.mark().position(),
           last.mark().nextRecordNumber(),
           last.mark().revisions(),
-          EntryBody.EMPTY,
+          run.hasDiscardedRows ? EntryBody.EMPTY.withGap() : EntryBody.EMPTY,
           List.of());
     }
     writer.runAfterCommit(() -> run.completions().forEach(Runnable::run));

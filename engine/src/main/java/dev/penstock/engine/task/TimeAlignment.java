@@ -94,7 +94,8 @@ final class TimeAlignment {
 
   /** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
   boolean admitsDrain(Origin input, StreamBarrier drain, long streamRevision) {
-    if (drain.previousRevision() <= streamRevision) {
+    watermark.onWaiting(input);
+if (drain.previousRevision() <= streamRevision) {
       nextDrain = drain;
     }
     return admitsPartition(
