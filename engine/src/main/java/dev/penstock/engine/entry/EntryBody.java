@@ -20,8 +20,8 @@ public record EntryBody(byte[] prefix, byte[] rows) {
   private static final byte PARTITION_TAG = 1;
   private static final byte NODE_TAG = 2;
 
-/** As {@link #NODE_TAG}, where a discard has dropped records. The rows can be absent. */
-private static final byte GAP_TAG = 3;
+  /** As {@link #NODE_TAG}, where a discard has dropped records. The rows can be absent. */
+  private static final byte GAP_TAG = 3;
 
   private static final RecordCodec<Barrier.IngestorLogic> LOGIC =
       RecordCodec.of(Barrier.IngestorLogic.class);
@@ -51,12 +51,19 @@ private static final byte GAP_TAG = 3;
   }
 
   /** Returns whether a discard has dropped records of the entry, or just before it. */
-public static boolean marksGap(byte[] payload) { ByteBuffer body = EntryFormat.readBody(payload); return body.hasRemaining() && body.get() == GAP_TAG; }
+  public static boolean marksGap(byte[] payload) {
+    ByteBuffer body = EntryFormat.readBody(payload);
+    return body.hasRemaining() && body.get() == GAP_TAG;
+  }
 
-/** Returns this output of a node such that {@link #marksGap} is true. */
-public EntryBody withGap() { byte[] tagged = prefix.length == 0 ? encodePrefix(GAP_TAG, prefix) : prefix.clone(); tagged[0] = GAP_TAG; return new EntryBody(tagged, rows); }
+  /** Returns this output of a node such that {@link #marksGap} is true. */
+  public EntryBody withGap() {
+    byte[] tagged = prefix.length == 0 ? encodePrefix(GAP_TAG, prefix) : prefix.clone();
+    tagged[0] = GAP_TAG;
+    return new EntryBody(tagged, rows);
+  }
 
-public int getSizeBytes() {
+  public int getSizeBytes() {
     return prefix.length + rows.length;
   }
 
@@ -82,8 +89,10 @@ public int getSizeBytes() {
       byte tag = body.get();
       byte[] content = new byte[body.getInt()];
       body.get(content);
-      if (!body.hasRemaining()) { return null; }
-if (tag != PARTITION_TAG) {
+      if (!body.hasRemaining()) {
+        return null;
+      }
+      if (tag != PARTITION_TAG) {
         byte[] rows = new byte[body.remaining()];
         body.get(rows);
         Records records = BatchCodec.decodeRecords(rows);

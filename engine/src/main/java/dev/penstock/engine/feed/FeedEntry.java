@@ -30,7 +30,7 @@ public final class FeedEntry {
   private final Subscription subscription;
   private final byte[] payload;
   private final StreamHeader header;
-private final boolean marksGap;
+  private final boolean marksGap;
   private final @Nullable Barrier barrier;
   private final Map<Long, Barrier.FlowChange> flowChanges;
   private final Map<String, Optional<Junction.Output>> outputs = new ConcurrentHashMap<>();
@@ -58,7 +58,8 @@ private final boolean marksGap;
     this.subscription = subscription;
     this.payload = payload;
     whole = this;
-    header = EntryFormat.readHeader(payload); marksGap = !feed.isPartitionLog() && EntryBody.marksGap(payload);
+    header = EntryFormat.readHeader(payload);
+    marksGap = !feed.isPartitionLog() && EntryBody.marksGap(payload);
     barrier = EntryFormat.readBarrier(payload);
     flowChanges =
         barrier == null
@@ -73,7 +74,8 @@ private final boolean marksGap;
     feed = whole.feed;
     subscription = whole.subscription;
     payload = EntryFormat.NO_BYTES;
-    this.header = header; marksGap = whole.marksGap;
+    this.header = header;
+    marksGap = whole.marksGap;
     barrier = null;
     flowChanges = Map.of();
     this.selector = selector;
@@ -84,9 +86,11 @@ private final boolean marksGap;
   }
 
   /** See {@link EntryBody#marksGap}. */
-public boolean marksGap() { return marksGap; }
+  public boolean marksGap() {
+    return marksGap;
+  }
 
-public long getPosition() {
+  public long getPosition() {
     return header.mark().position();
   }
 

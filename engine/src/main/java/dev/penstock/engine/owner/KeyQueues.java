@@ -3,6 +3,7 @@ package dev.penstock.engine.owner;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.RowOrder;
+import dev.penstock.slice.SharedSink;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The undelivered rows of one partition for one shared sink, by key. A sender may send a row once
@@ -35,9 +37,10 @@ final class KeyQueues<S> {
     boolean isGranted;
 
     /**
-     * False for a window that a release up to 0.3.0 has stored under the number of an input record.
+     * The sender's segments around the row. Null for a window that a release up to 0.3.0 has stored
+     * under the number of an input record.
      */
-    boolean isCopy;
+    SharedSink.@Nullable Range range;
 
     Row(S sender, LogRequest.PendingRow pending) {
       this.sender = sender;
@@ -51,12 +54,12 @@ final class KeyQueues<S> {
 
     /** Returns the order below which all senders must have added their rows. */
     RowOrder getRequiredProgress() {
-      return isCopy ? order : RowOrder.of(order.recordNumber());
+      return range != null ? order : RowOrder.of(order.recordNumber());
     }
 
     private RowOrder getQueuePosition() {
       return new RowOrder(
-          2 * order.recordNumber() + (isCopy ? 1 : 0), getRequiredProgress().copyIndexes());
+          2 * order.recordNumber() + (range != null ? 1 : 0), getRequiredProgress().copyIndexes());
     }
   }
 
@@ -112,14 +115,22 @@ final class KeyQueues<S> {
         queuesByKeyHash.remove(keyHash);
       }
       Set<S> senders = null;
+      // An emitter that starts after another has left follows all of its rows, equal copies too.
+      long earliestCloseRevision = Long.MAX_VALUE;
       for (Copies<S> copies : queue.values()) {
         Set<S> nextSenders = new HashSet<>();
         for (Row<S> row : copies.rows) {
-          if (senders == null || senders.contains(row.sender)) {
+          if ((senders == null || senders.contains(row.sender))
+              && (row.range == null || row.range.firstOpenRevision() < earliestCloseRevision)) {
             nextSenders.add(row.sender);
             if (row.isEligible && !row.isGranted) {
               grantRow.accept(row);
             }
+          }
+        }
+        for (Row<S> row : copies.rows) {
+          if (copies.isDelivered && row.range != null && row.range.closeRevision() != 0) {
+            earliestCloseRevision = Math.min(earliestCloseRevision, row.range.closeRevision());
           }
         }
         if (!copies.isDelivered) {

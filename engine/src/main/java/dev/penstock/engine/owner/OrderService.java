@@ -65,7 +65,11 @@ final class OrderService {
     void enqueueRow(KeyQueues.Row<Session> row) {
       if (queues != null && row.openRevision < deferredRevision) {
         row.isEligible = false;
-        row.isCopy = ranges.stream().anyMatch(range -> range.containsRevision(row.revision));
+        row.range =
+            ranges.stream()
+                .filter(range -> range.containsRevision(row.revision))
+                .findAny()
+                .orElse(null);
         ineligibleRows.add(row);
         queues.addRow(row);
       }

@@ -127,12 +127,12 @@ final class InputMerger {
       return null;
     }
     boolean hasDiscardedRows = false;
-long endNumber = first.getHeader().mark().nextRecordNumber();
+    long endNumber = first.getHeader().mark().nextRecordNumber();
     for (int i = 0; i < entries.length; i++) {
       // A later entry has records of this step if another log has divided them.
       FeedEntry entry = Objects.requireNonNull(entries[i]);
       hasDiscardedRows |= entry.marksGap();
-if (getRevisionRank(entry) != getRevisionRank(first)
+      if (getRevisionRank(entry) != getRevisionRank(first)
           || (entry.getPosition() != first.getPosition()
               && (!entry.isDivisible()
                   || entry.getHeader().origin().firstRecordNumber() >= endNumber))) {
@@ -144,7 +144,10 @@ if (getRevisionRank(entry) != getRevisionRank(first)
             && passed.nextRecordNumber() > first.getHeader().origin().firstRecordNumber()
             && first.getPosition() - passed.position() == endNumber - passed.nextRecordNumber();
     return new Step(
-        logKeys, entries, isStarted ? first.getPart(passed.nextRecordNumber(), endNumber) : first, hasDiscardedRows);
+        logKeys,
+        entries,
+        isStarted ? first.getPart(passed.nextRecordNumber(), endNumber) : first,
+        hasDiscardedRows);
   }
 
   /**

@@ -197,8 +197,10 @@ final class LogOutput implements TaskOutput {
     if (program.getHolder() == null) {
       return applyStep(program, step, step.getInputRecords(), wakeLane);
     }
-    if (step.hasDiscardedRows()) { recordGap(step.getHeader().origin()); }
-Program current = ownStream.selectProgram(program, step.getHeader().origin().partitionId());
+    if (step.hasDiscardedRows()) {
+      recordGap(step.getHeader().origin());
+    }
+    Program current = ownStream.selectProgram(program, step.getHeader().origin().partitionId());
     if (current == null || !sweeper.sweepBefore(current, step, wakeLane)) {
       return false;
     }
@@ -220,8 +222,11 @@ Program current = ownStream.selectProgram(program, step.getHeader().origin().par
   public boolean skipRecords(Step step, boolean isLast, Runnable onDone) {
     StreamHeader header = step.getHeader();
     runner.finishTasks(header.origin().partitionId());
-    if (results.getOwnStream().barrierRevision() > 0 && (step.hasDiscardedRows() || step.getEntry().getRecordCount() > 0)) { recordGap(header.origin()); }
-skippedSteps.addStep(step, onDone);
+    if (results.getOwnStream().barrierRevision() > 0
+        && (step.hasDiscardedRows() || step.getEntry().getRecordCount() > 0)) {
+      recordGap(header.origin());
+    }
+    skippedSteps.addStep(step, onDone);
     if (isLast) {
       skippedSteps.appendEntry(header.origin().partitionId());
     }
@@ -355,9 +360,13 @@ skippedSteps.addStep(step, onDone);
         || times.admitsDrain(origin, own, results.getOwnStream().barrierRevision());
   }
 
-  private void recordGap(Origin input) { runner.finishTasks(input.partitionId()); Holder.recordGap(state.getStore(), input.ingestTimeNanos()); junctionState.appendUpdates(); }
+  private void recordGap(Origin input) {
+    runner.finishTasks(input.partitionId());
+    Holder.recordGap(state.getStore(), input.ingestTimeNanos());
+    junctionState.appendUpdates();
+  }
 
-private void wakeTask() {
+  private void wakeTask() {
     wakeLanes.run();
     ownStream.wake();
   }

@@ -55,7 +55,8 @@ final class ResultWriter {
   }
 
   /** Appends {@code result} to the stream of {@code step}, at its position. */
-void appendAtInput(Step step, int inputRowCount, JunctionRunner.Result result) { StreamHeader input = step.getHeader();
+  void appendAtInput(Step step, int inputRowCount, JunctionRunner.Result result) {
+    StreamHeader input = step.getHeader();
     if (result.emission() != null) {
       counters.add(
           input.origin().revision(),
@@ -74,7 +75,8 @@ void appendAtInput(Step step, int inputRowCount, JunctionRunner.Result result) {
                 input.origin(),
                 mark.position(),
                 mark.nextRecordNumber(),
-                mark.revisions(), step.hasDiscardedRows() ? body.withGap() : body,
+                mark.revisions(),
+                step.hasDiscardedRows() ? body.withGap() : body,
                 result.updates()));
   }
 

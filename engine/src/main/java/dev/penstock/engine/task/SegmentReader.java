@@ -246,7 +246,10 @@ final class SegmentReader {
       }
     } else if (barrier != null) {
       passBarrier(current, step, barrier);
-    } else if (isDiscarded || !isOwn) { if (isOwn) { step.markDiscarded(); }
+    } else if (isDiscarded || !isOwn) {
+      if (isOwn) {
+        step.markDiscarded();
+      }
       skipRecords(step);
     } else if (admitsRecords(current, step)) {
       passRecords(current, step);
@@ -326,10 +329,10 @@ final class SegmentReader {
       return;
     }
     Program selected = Objects.requireNonNull(selectProgram(entry.getPosition()));
-if (!selected.equals(current)) { whole.markDiscarded(); }
-Step step = evaluator.evaluateStep(selected,
-            whole,
-            repair.isReprocessed(origin));
+    if (!selected.equals(current)) {
+      whole.markDiscarded();
+    }
+    Step step = evaluator.evaluateStep(selected, whole, repair.isReprocessed(origin));
     if (step != null) {
       if (context.destination() != null) {
         step.setLease(lane.useLease());

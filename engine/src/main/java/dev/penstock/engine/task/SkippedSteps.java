@@ -31,7 +31,8 @@ final class SkippedSteps {
   }
 
   /** Runs {@code onDone} once the log has committed an entry at or after {@code step}. */
-void addStep(Step step, Runnable onDone) { StreamHeader header = step.getHeader();
+  void addStep(Step step, Runnable onDone) {
+    StreamHeader header = step.getHeader();
     long partitionId = header.origin().partitionId();
     Run run = runsByPartitionId.get(partitionId);
     if (run == null) {
@@ -41,7 +42,12 @@ void addStep(Step step, Runnable onDone) { StreamHeader header = step.getHeader(
     completions.add(onDone);
     // A restarted lane repeats steps.
     if (run == null || header.mark().position() > run.last().mark().position()) {
-      runsByPartitionId.put(partitionId, new Run(header, step.hasDiscardedRows() || (run != null && run.hasDiscardedRows), completions));
+      runsByPartitionId.put(
+          partitionId,
+          new Run(
+              header,
+              step.hasDiscardedRows() || (run != null && run.hasDiscardedRows),
+              completions));
     }
   }
 

@@ -33,7 +33,7 @@ final class Step {
   private final List<Long> logKeys;
   private final @Nullable FeedEntry[] entries;
   private final FeedEntry entry;
-private boolean hasDiscardedRows;
+  private boolean hasDiscardedRows;
 
   private @Nullable Result result;
   private boolean isPartial;
@@ -50,7 +50,12 @@ private boolean hasDiscardedRows;
    *     than the step, or null if it has none of them
    * @param entry an entry with exactly the step's position and records
    */
-  Step(List<Long> logKeys, @Nullable FeedEntry[] entries, FeedEntry entry, boolean hasDiscardedRows) { this.hasDiscardedRows = hasDiscardedRows;
+  Step(
+      List<Long> logKeys,
+      @Nullable FeedEntry[] entries,
+      FeedEntry entry,
+      boolean hasDiscardedRows) {
+    this.hasDiscardedRows = hasDiscardedRows;
     this.logKeys = logKeys;
     this.entries = entries;
     this.entry = entry;
@@ -70,11 +75,15 @@ private boolean hasDiscardedRows;
   }
 
   /** Returns whether a discard, here or upstream, may have dropped rows of the step. */
-boolean hasDiscardedRows() { return hasDiscardedRows; }
+  boolean hasDiscardedRows() {
+    return hasDiscardedRows;
+  }
 
-void markDiscarded() { hasDiscardedRows |= entry.getRecordCount() > 0; }
+  void markDiscarded() {
+    hasDiscardedRows |= entry.getRecordCount() > 0;
+  }
 
-List<Long> getLogKeys() {
+  List<Long> getLogKeys() {
     return logKeys;
   }
 
@@ -91,7 +100,11 @@ List<Long> getLogKeys() {
     long firstNumber = entry.getHeader().origin().firstRecordNumber();
     for (FeedEntry source : entries) {
       if (source != null && source.getPosition() == entry.getPosition()) {
-        return new Step(logKeys, entries, source.getPart(firstNumber, firstNumber + recordCount), hasDiscardedRows);
+        return new Step(
+            logKeys,
+            entries,
+            source.getPart(firstNumber, firstNumber + recordCount),
+            hasDiscardedRows);
       }
     }
     throw new IllegalStateException("No input log has position=" + entry.getPosition());

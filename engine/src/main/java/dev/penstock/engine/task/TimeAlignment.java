@@ -95,7 +95,7 @@ final class TimeAlignment {
   /** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
   boolean admitsDrain(Origin input, StreamBarrier drain, long streamRevision) {
     watermark.onWaiting(input);
-if (drain.previousRevision() <= streamRevision) {
+    if (drain.previousRevision() <= streamRevision) {
       nextDrain = drain;
     }
     return admitsPartition(

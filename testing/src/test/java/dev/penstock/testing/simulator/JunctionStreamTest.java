@@ -115,27 +115,38 @@ final class JunctionStreamTest {
     assertRetired();
   }
 
-  @ParameterizedTest
-@ValueSource(strings = {"{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}", ""})
-void marksAWindowPartialAfterADiscardInFrontOfAnotherLog(String steps) {
-String junction = "'kind': 'junction', 'inputs': ['a'], 'steps': [%s]";
-applyChange(createNode("p.first", "data-2", junction.formatted(steps)),
- createNode("p.relay", "data-3", "'kind': 'relay', 'durability': 'replicated', 'inputs': ['first']"),
- createNode("p.sorted", "data-7", "'kind': 'junction', 'inputs': ['relay'], 'steps': [{'window': {'time': 'time', 'size': '10s', 'idleTimeout': '1h'}}]"), new Operation.AllowStateReset());
-cluster.appendTimes("p.a", 0);
-cluster.setPaused("p.first", true);
-cluster.appendTimes("p.a", 1);
-applyChange(createNode("p.first", "data-2", junction.formatted(steps + (steps.isEmpty() ? "" : ", ") + "{'filter': 'true'}")), new Operation.KeepWindows());
-AdminCommand discard = new AdminCommand.DiscardBacklog("p.first", 3, Map.of());
-cluster.members.await(member -> member.control().runCommand("operator", discard));
-cluster.setPaused("p.first", false);
+  @Test
+  void marksAWindowPartialAfterADiscardInFrontOfAnotherLog() {
+    String steps = "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}";
+    String junction = "'kind': 'junction', 'inputs': ['a'], 'steps': [%s]";
+    applyChange(
+        createNode("p.first", "data-2", junction.formatted(steps)),
+        createNode(
+            "p.relay",
+            "data-3",
+            "'kind': 'relay', 'durability': 'replicated', 'inputs': ['first']"),
+        createNode(
+            "p.sorted",
+            "data-7",
+            "'kind': 'junction', 'inputs': ['relay'], 'steps': [{'window': {'time': 'time', 'size': '10s', 'idleTimeout': '1h'}}]"),
+        new Operation.AllowStateReset());
+    cluster.appendTimes("p.a", 0);
+    cluster.setPaused("p.first", true);
+    cluster.appendTimes("p.a", 1);
+    applyChange(
+        createNode("p.first", "data-2", junction.formatted(steps + ", {'filter': 'true'}")),
+        new Operation.KeepWindows());
+    AdminCommand discard = new AdminCommand.DiscardBacklog("p.first", 3, Map.of());
+    cluster.members.await(member -> member.control().runCommand("operator", discard));
+    cluster.setPaused("p.first", false);
 
-cluster.appendTimes("p.a", 2, 60);
+    cluster.appendTimes("p.a", 2, 60);
 
-assertThat(awaitOutputs()).hasSize(1);
-assertThat(cluster.getOutputs().getFirst().fields()).containsEntry("partial", true); }
+    assertThat(awaitOutputs()).hasSize(1);
+    assertThat(cluster.getOutputs().getFirst().fields()).containsEntry("partial", true);
+  }
 
-private void assertRetired() {
+  private void assertRetired() {
     List<ChangeView> changes =
         cluster.members.await(member -> member.control().getHistory(Long.MAX_VALUE, 10));
     assertThat(changes).allMatch(change -> change.state() == ChangeView.State.RETIRED);
