@@ -6,12 +6,16 @@ import dev.penstock.graph.Flow;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,7 @@ public final class BacklogSuffixes {
   private final IdHistory history;
   private final Map<SegmentId, String> suffixesBySegment = new HashMap<>();
   private final Map<String, Map<Long, List<SinkUse>>> usesByDestination = new HashMap<>();
+  private final Map<String, List<FlowRecord>> movedFlowsByDestination = new TreeMap<>();
   private @Nullable String conflict;
 
   private BacklogSuffixes(ControlState state, List<NodeRecord> emitters) {
@@ -77,14 +82,20 @@ public final class BacklogSuffixes {
                 .limit(1);
     BacklogSuffixes suffixes =
         new BacklogSuffixes(state, movedEmitters.stream().flatMap(streamRecords).toList());
+    record Move(FlowRecord flow, GraphNode emitter, String assignedSuffix) {}
+    List<Move> moves = new ArrayList<>();
     for (GraphNode moved : movedEmitters) {
       streamRecords
           .apply(moved)
           .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
-          .forEach(flow ->
-              suffixes.selectForMove(
-                  flow, moved, after.getStreamFlows(moved.nodeId()).get(flow.id().ingestorKey())));
+          .forEach(flow -> {
+            Flow next = after.getStreamFlows(moved.nodeId()).get(flow.id().ingestorKey());
+            moves.add(new Move(flow, moved, next == null ? "" : next.getNode().getEmitterSuffix()));
+          });
     }
+    // Of several backlogs for one sink, that of the emitter with plain ids keeps its own.
+    moves.sort(Comparator.comparing(Move::assignedSuffix));
+    moves.forEach(move -> suffixes.selectForMove(move.flow, move.emitter, move.assignedSuffix));
     return suffixes;
   }
 
@@ -128,18 +139,22 @@ public final class BacklogSuffixes {
   /**
    * A backlog that follows its emitter keeps its ids, unless another emitter may have used them.
    */
-  private void selectForMove(FlowRecord flow, GraphNode moved, @Nullable Flow newFlow) {
+  private void selectForMove(FlowRecord flow, GraphNode moved, String assigned) {
     String destination = Objects.requireNonNull(moved.sink()).destination();
-    String assigned = newFlow == null ? "" : newFlow.getNode().getEmitterSuffix();
     String stated = assigned.isEmpty() ? moved.findDeclaredSuffix() : assigned;
     List<SinkUse> others = listOtherUses(flow, destination);
+    List<SinkUse> arrivals = addArrival(flow, destination);
     for (FlowRecord.Segment segment : flow.segments()) {
       if (segment.overtakenAt().contains(destination)
           || history.sharesIds(segment.version().destination(), destination)) {
         continue;
       }
       SinkUse other =
-          others.stream()
+          Stream.concat(
+                  others.stream(),
+                  arrivals.stream()
+                      .filter(use ->
+                          !history.sharesIds(segment.version().destination(), use.destination())))
               .filter(use ->
                   (use.closeRevision() == 0 || use.closeRevision() > segment.openRevision())
                       && !use.readsOtherRoutes(state.flows, state.flows.getSelection(segment)))
@@ -152,7 +167,7 @@ public final class BacklogSuffixes {
               other == null ? getProgram(segment).getEmitterSuffix() : stated)
           && other != null) {
         conflict =
-            "The backlog of %s could repeat ids that %s has delivered to %s. Give the emitter an idSuffix: an empty one if they deliver no record in common, otherwise one that the sink has not seen"
+            "The backlog of %s could repeat ids that %s has delivered or will deliver to %s. Give the emitter an idSuffix: an empty one if they deliver no record in common, otherwise one that the sink has not seen"
                 .formatted(moved.nodeId(), other.nodeId(), destination);
         return;
       }
@@ -180,22 +195,56 @@ public final class BacklogSuffixes {
   }
 
   private List<SinkUse> listOtherUses(FlowRecord flow, String destination) {
-    Set<Long> ingestorKeys = findIngestorKeys(flow.id().ingestorKey());
     return usesByDestination
         .computeIfAbsent(
             destination,
             _ -> SinkUse.collectUses(state, other -> history.sharesIds(other, destination)))
         .entrySet()
         .stream()
-        .filter(uses -> !Collections.disjoint(findIngestorKeys(uses.getKey()), ingestorKeys))
+        .filter(uses -> canShareRecords(uses.getKey(), flow.id().ingestorKey()))
         .flatMap(uses -> uses.getValue().stream())
         .filter(use -> use.flowId().nodeKey() != flow.id().nodeKey())
         .toList();
   }
 
-  private Set<Long> findIngestorKeys(long streamKey) {
+  /**
+   * Records the move of {@code flow}, and returns the backlogs of its ingestors that move there
+   * too.
+   */
+  private List<SinkUse> addArrival(FlowRecord flow, String destination) {
+    List<SinkUse> uses =
+        movedFlowsByDestination.entrySet().stream()
+            .filter(entry -> history.sharesIds(entry.getKey(), destination))
+            .flatMap(entry -> entry.getValue().stream())
+            .filter(other ->
+                other.id().nodeKey() != flow.id().nodeKey()
+                    && canShareRecords(other.id().ingestorKey(), flow.id().ingestorKey()))
+            .flatMap(other ->
+                other.segments().stream()
+                    .map(segment -> SinkUse.addSegment(null, state.flows, other, segment)))
+            .toList();
+    movedFlowsByDestination.computeIfAbsent(destination, _ -> new ArrayList<>()).add(flow);
+    return uses;
+  }
+
+  private boolean canShareRecords(long firstStreamKey, long secondStreamKey) {
+    Set<Long> first = findIngestorKeys(firstStreamKey);
+    Set<Long> second = findIngestorKeys(secondStreamKey);
+    return first == null || second == null || !Collections.disjoint(first, second);
+  }
+
+  /**
+   * Returns null for a sort or an ended stream, whose earlier ingestors the graph does not show.
+   */
+  private @Nullable Set<Long> findIngestorKeys(long streamKey) {
+    NodeRecord known = state.findNode(streamKey);
+    if (known != null && known.definition().kind() == NodeKind.INGESTOR) {
+      return Set.of(streamKey);
+    }
     GraphNode node = state.graph.findNodeByKey(streamKey);
-    return node == null ? Set.of(streamKey) : state.graph.getFlows(node.nodeId()).keySet();
+    return node != null && node.getLogic().hasWindow()
+        ? state.graph.getFlows(node.nodeId()).keySet()
+        : null;
   }
 
   private FlowNode getProgram(FlowRecord.Segment segment) {

@@ -66,7 +66,7 @@ public final class IngestorOptions {
     if (hasUnit) {
       inherited.remove("epochUnit");
     }
-    if (hasUnit || isLineProtocol) {
+    if (hasUnit || isLineProtocol || explicit.containsKey("dateOrder")) {
       inherited.remove("timeFormat");
     }
     DecodeOptions defaults = DecodeOptions.parse(inherited);

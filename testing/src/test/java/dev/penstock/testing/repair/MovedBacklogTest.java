@@ -79,6 +79,60 @@ final class MovedBacklogTest {
   }
 
   @Test
+  void keepsIdsDistinctWhenOneChangeRedirectsTwoBacklogsToOneSink() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "pair");
+    sink.setStatus("pair-a", 503);
+    sink.setStatus("pair-b", 503);
+    Path file = Path.of(pipeline.writeGraph(PASS, "pair-a"));
+    String graph = Files.readString(file);
+    graph +=
+        graph
+            .substring(graph.indexOf("      out:"))
+            .replace("out:", "second:")
+            .replace("pair-a", "pair-b");
+    pipeline.applyText(graph);
+    String id = pipeline.sendValues(1, 1).getFirst();
+
+    Files.writeString(file, graph.replaceAll("pair-[ab]", "pair-c"));
+    pipeline.runJson(
+        "apply", "--yes", "--redirect-backlog", "--preview-timeout=0", "-f", file.toString());
+
+    waitUntil(() ->
+        assertThat(sink.getRecords("pair-c").toString()).contains(id + "\"", id + "/pair.second"));
+  }
+
+  @Test
+  void requiresASuffixForARedirectToTheSinkOfADeletedSort() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "gone");
+    sink.setStatus("gone-b", 503);
+    Path file =
+        Path.of(
+            pipeline.writeGraph(
+                "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 1s}}", "gone-a"));
+    String graph = Files.readString(file);
+    String direct =
+        graph
+            .substring(graph.indexOf("      out:"))
+            .replace("out:", "second:")
+            .replace("[step]", "[source]");
+    pipeline.applyText(graph + direct.replace("gone-a", "gone-b"));
+    pipeline.sendValues(1, 1);
+    waitUntil(() -> assertThat(sink.getRecords("gone-a")).isNotEmpty());
+    String source = graph.substring(0, graph.indexOf("      step:"));
+    pipeline.applyText(source + direct.replace("gone-a", "gone-b"));
+    waitUntil(() -> assertThat(pipeline.runJson("status").toString()).doesNotContain("gone.step"));
+
+    Files.writeString(file, source + direct);
+
+    assertThat(
+            pipeline
+                .runCommand(
+                    "apply", "--yes", "--redirect-backlog", "--force", "-f", file.toString())
+                .err())
+        .contains("idSuffix");
+  }
+
+  @Test
   void comparesKnownAliasesForIdsAndRedirects() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "two");
     Path file = Path.of(pipeline.writeGraph(PASS, "two"));
