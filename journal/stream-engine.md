@@ -30,3 +30,8 @@ to be sorted while that ingestor lagged. The record is now late with and without
 cases send it first.
 
 One simulator JVM (Temurin 25.0.3) crashed in C2's `PhiNode::Ideal`.
+
+## Open
+
+streams-1 and streams-2 have one cause. Old rows can pass new ones only between two segments of an emitter: a log has
+one order, and a segment outside the change has rows of both revisions. Waiting there could deadlock, so those two do not wait.

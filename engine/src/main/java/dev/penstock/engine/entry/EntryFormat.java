@@ -48,6 +48,7 @@ public final class EntryFormat {
   }
 
   /** Encodes a stream entry. */
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
   public static byte[] encode(
       long generation,
       StreamHeader header,

@@ -148,40 +148,63 @@ final class JunctionStreamTest {
   }
 
   @Test
-void ordersAKeyThatMovesBetweenTwoSortsOfAReplicatedRelay() {
-applyChange(createFilter("left", "a", "size(key) == 1"), createFilter("right", "a", "size(key) != 1"), createSort("'left'", 1),
- createNode("p.other", "data-7", "'kind': 'junction', 'inputs': ['right'], 'steps': [{'sort': {'time': 'time', 'lateness': '10s', 'idleTimeout': '1h'}}]"),
- createNode("p.relay", "data-3", "'kind': 'relay', 'durability': 'replicated', 'inputs': ['sorted', 'other']"),
- createEmitter("relay", "json"));
-cluster.appendTimes("p.a", 5);
-cluster.appendRecords("p.a", List.of("other"));
+  void ordersAKeyThatMovesBetweenTwoSortsOfAReplicatedRelay() {
+    applyChange(
+        createFilter("left", "a", "size(key) == 1"),
+        createFilter("right", "a", "size(key) != 1"),
+        createSort("'left'", 1),
+        createNode(
+            "p.other",
+            "data-7",
+            "'kind': 'junction', 'inputs': ['right'], 'steps': [{'sort': {'time': 'time', 'lateness': '10s', 'idleTimeout': '1h'}}]"),
+        createNode(
+            "p.relay",
+            "data-3",
+            "'kind': 'relay', 'durability': 'replicated', 'inputs': ['sorted', 'other']"),
+        createEmitter("relay", "json"));
+    cluster.appendTimes("p.a", 5);
+    cluster.appendRecords("p.a", List.of("other"));
 
-applyChange(createFilter("left", "a", "size(key) != 1"), createFilter("right", "a", "size(key) == 1"));
-cluster.appendTimes("p.a", 6, 100);
+    applyChange(
+        createFilter("left", "a", "size(key) != 1"), createFilter("right", "a", "size(key) == 1"));
+    cluster.appendTimes("p.a", 6, 100);
 
-List<String> outputs = awaitOutputs();
-expectFailure("streams-1", () -> assertThat(outputs).isEmpty()); }
+    List<String> outputs = awaitOutputs();
+    expectFailure("streams-1", () -> assertThat(outputs).isEmpty());
+  }
 
-@Test
-void ordersAnEmitterOutsideTheScopeBehindAWaitingOneOfItsSink() {
-String sibling = "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': 1}";
-applyChange(createFilter("even", "sorted", "int(time) % 2 == 0"), createFilter("odd", "sorted", "int(time) % 2 == 1"), createFilter("direct", "a", "int(time) % 2 == 1"),
- createEmitter("even", "json"), createNode("p.sibling", "data-8", sibling.formatted("direct")));
-cluster.setPaused("p.direct", true);
-cluster.appendRecords("p.a", List.of("other"));
+  @Test
+  void ordersAnEmitterOutsideTheScopeBehindAWaitingOneOfItsSink() {
+    String sibling = "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': 1}";
+    applyChange(
+        createFilter("even", "sorted", "int(time) % 2 == 0"),
+        createFilter("odd", "sorted", "int(time) % 2 == 1"),
+        createFilter("direct", "a", "int(time) % 2 == 1"),
+        createEmitter("even", "json"),
+        createNode("p.sibling", "data-8", sibling.formatted("direct")));
+    cluster.setPaused("p.direct", true);
+    cluster.appendRecords("p.a", List.of("other"));
 
-applyChange(Operation.delete("p.sibling"), createNode("p.successor", "data-8", sibling.formatted("odd")));
-cluster.appendTimes("p.a", 1, 2, 100);
-cluster.setPaused("p.direct", false);
+    applyChange(
+        Operation.delete("p.sibling"),
+        createNode("p.successor", "data-8", sibling.formatted("odd")));
+    cluster.appendTimes("p.a", 1, 2, 100);
+    cluster.setPaused("p.direct", false);
 
-List<String> outputs = awaitOutputs();
-assertThat(outputs).hasSize(2);
-expectFailure("streams-2", () -> assertThat(outputs).containsExactly("1 json", "2 json")); }
+    List<String> outputs = awaitOutputs();
+    assertThat(outputs).hasSize(2);
+    expectFailure("streams-2", () -> assertThat(outputs).containsExactly("1 json", "2 json"));
+  }
 
-private static Operation createFilter(String name, String input, String condition) {
-return createNode("p." + name, "data-2", "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': '%s'}]".formatted(input, condition)); }
+  private static Operation createFilter(String name, String input, String condition) {
+    return createNode(
+        "p." + name,
+        "data-2",
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': '%s'}]"
+            .formatted(input, condition));
+  }
 
-private void assertRetired() {
+  private void assertRetired() {
     List<ChangeView> changes =
         cluster.members.await(member -> member.control().getHistory(Long.MAX_VALUE, 10));
     assertThat(changes).allMatch(change -> change.state() == ChangeView.State.RETIRED);
