@@ -53,3 +53,30 @@ The first two include behavior that 0.3.0 documented. These seeds have the chang
 | promise-5 | 842, with `SORTS,COUNTERS` | A counter moves behind a running `sort`, and its sink moves. 5 of 1,000 seeds with those features count a reading twice in a counter. |
 
 `HeldRecordRewiringTest` scripts the five. Its six cases for them fail on 2fb09093, and the control, a backfill, passes.
+
+## On the new code
+
+| Find | Outcome |
+| --- | --- |
+| Counterexample to S5, by reasoning: filters behind and around a window swap their keys, and no destination leaves or joins | Such an edit splits. |
+| A held record had a wrong record number if its batch was filtered upstream, so ids repeated | Fixed. |
+| A key that a route moved between two running streams overtook its held records | Fixed. |
+| `partial: false` after a part of a key's records moved, or behind a successor of the ingestor | Fixed. |
+| A drain released later records of a lagging key's other ingestor (23 of 200 `sharedKeys` seeds) | Fixed. |
+| Chained sorts made dead letters when the later one found a key idle | Fixed. |
+| An ingestor that was announced in a scope got no barrier if a change only reordered inputs from two streams | Fixed. |
+| An emitter passes a waiting one of its sink behind a `sort` (seed 859) | Open when this was written. |
+| Two stalls, in which a change never retires (seeds 3451 and 3976) | Open when this was written. |
+
+The checkers accept four behaviors that a strict reading would not:
+
+- A change behind a second `sort` drains the first, which is wider than S2.
+- While a flow waits for another path to its sink, older revisions pass it in send order, so that sink can be unsorted.
+- A kept window that joins a later window can be late there.
+- A new junction behind an ingestor that was deleted, and restored by a later change, is a new pipeline, so its first windows are complete.
+
+My wrong guesses: the generator retried additions to a full graph for ever, which I first took for a slow checker. Most of the first
+apparent stalls after faults were a timeout of 130 s, which is too short for a new primary's two heartbeat rounds.
+
+A seed costs about 0.3 CPU seconds (`streams`), 0.9 (`sharedKeys`) or 1.3 (`cluster`) on a loaded machine. Each of the seven new planted bugs
+fails a seed below 100.
