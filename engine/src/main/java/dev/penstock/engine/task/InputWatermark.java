@@ -47,7 +47,6 @@ final class InputWatermark {
   /** Each heartbeat costs two log entries, so a round over many partitions is made less often. */
   private static final long ROUND_NANOS_PER_LANE = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private final LogLinks links;
   private final EventLoop loop;
   private final LogState state;
   private final StateAccount account;
@@ -101,7 +100,6 @@ final class InputWatermark {
   InputWatermark(LogLinks links, ServingLog log, Collection<Lane> lanes) {
     account = log.getStateAccount();
     ownStreamId = log.getLogId();
-    this.links = links;
     loop = links.getLoop();
     state = log.getWriter().getState();
     this.lanes = lanes;
