@@ -211,10 +211,13 @@ final class StreamAlignment {
   }
 
   private Stream<Barrier> streamLostBarriers() {
-    return Stream.ofNullable(log.getItem().recovery())
-        .flatMap(recovery -> recovery.barriers().stream())
-        .filter(barrier ->
-            barrier.ingestorKey() == log.getLogId() && barrier.revision() > getStreamRevision());
+    LogRecovery recovery = log.getItem().recovery();
+    return recovery == null
+        ? Stream.empty()
+        : recovery.barriers().stream()
+            .filter(barrier ->
+                barrier.ingestorKey() == log.getLogId()
+                    && barrier.revision() > getStreamRevision());
   }
 
   /** Returns the id of a partition that must reach {@code next} first, or 0. */
