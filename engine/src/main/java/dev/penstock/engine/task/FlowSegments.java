@@ -35,9 +35,12 @@ record FlowSegments(List<SliceItem.Segment> all, @Nullable String destination) {
     return openRevision < all.getLast().openRevision() && findSegment(openRevision) == null;
   }
 
-  /** Returns whether the segment of {@code openRevision} and all later ones have retired. */
-  boolean isRetiredSuccessor(long openRevision) {
-    return all.getLast().closeRevision() == openRevision;
+  /**
+   * Returns whether the slice ends the flow by {@code openRevision}. That segment has then retired,
+   * or a later slice brings it.
+   */
+  boolean followsEnd(long openRevision) {
+    return all.getLast().closed() && all.getLast().closeRevision() <= openRevision;
   }
 
   /** Returns the opening revisions of the destination's segments. */

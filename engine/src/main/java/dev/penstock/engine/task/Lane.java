@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.link.SendLease;
@@ -108,12 +109,18 @@ final class Lane implements Scheduler.Pollable {
     }
     for (SegmentReader reader : List.copyOf(readers)) {
       long openRevision = reader.getOpenRevision();
-      if (reader.getState() == State.COMPILING && segments.isOmitted(openRevision)) {
+      if (reader.getState() == State.COMPILING
+          && (segments.isOmitted(openRevision) || segments.followsEnd(openRevision))) {
         // The program never arrives if the segment had another destination and has retired.
         lastOpenRevision -= lastOpenRevision == openRevision ? 1 : 0;
         reader.close();
         readers.remove(reader);
       }
+    }
+    RevisionRange passed =
+        hasReaders() ? readers.getFirst().getInputs().getPassedMark().revisions() : null;
+    if (passed != null) {
+      startSliceSegments(passed.barrierRevision());
     }
     wake();
   }
@@ -280,7 +287,7 @@ final class Lane implements Scheduler.Pollable {
     if (signature == null
         || revision <= lastOpenRevision
         || segments.isOmitted(revision)
-        || segments.isRetiredSuccessor(revision)) {
+        || segments.followsEnd(revision)) {
       return null;
     }
     // A redirect or a reprocess replaces, in the slice, the version that the barrier names.

@@ -23,6 +23,11 @@ final class ClusterSimulationTest {
     checkSeeds(StreamRun::runSeed, 200);
   }
 
+  @Test
+  void deliversHeldRecordsAfterLaterSegmentsOfAnotherSinkHaveRetired() {
+    assertThat(StreamRun.runSeed(3976).outputCount()).isPositive();
+  }
+
   private static void checkSeeds(LongFunction<ClusterRun.Summary> run, long defaultSeedCount)
       throws InterruptedException {
     SeedRunner.Result result =
