@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import java.util.List;
+import java.util.function.Predicate;
 import dev.penstock.engine.entry.Mark;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +43,12 @@ final class CompletionQueue {
   void add(Completion completion, Mark @Nullable [] marks, boolean isPending) {
     completion.marks = marks;
     completion.isComplete |= !isPending;
-    Completion last = inFlight.peekLast();
+    if (marks == null) { addSegmentEnd(completion); return; }
+Completion last = inFlight.peekLast();
     if (completion.isComplete && last == null) {
       completion.cursors.commit(marks);
     } else if (completion.isComplete && last != null && last.cursors.equals(completion.cursors)) {
-      last.marks = marks != null && marks.length == 0 ? last.marks : marks;
+      last.marks = marks.length == 0 ? last.marks : marks;
     } else {
       inFlight.add(completion);
     }
@@ -61,7 +64,17 @@ final class CompletionQueue {
     inFlight.clear();
   }
 
-  private void commitCompleted() {
+  /** The steps of a later segment that overlaps can be waiting for this one to finish. */
+private void addSegmentEnd(Completion end) {
+long openRevision = end.cursors.getKey().openRevision();
+Predicate<Completion> isLater = step -> step.cursors.getKey().openRevision() > openRevision;
+List<Completion> laterSteps = inFlight.stream().filter(isLater).toList();
+inFlight.removeIf(isLater);
+inFlight.add(end);
+inFlight.addAll(laterSteps);
+commitCompleted(); }
+
+private void commitCompleted() {
     while (!inFlight.isEmpty() && inFlight.getFirst().isComplete) {
       Completion completion = inFlight.remove();
       completion.cursors.commit(completion.marks);
