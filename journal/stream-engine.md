@@ -23,6 +23,7 @@ A held row borrowed an input partition's position and revision. Now its junction
 | A shared sink can always follow stream order | `cluster` 88: a member's predecessors waited for old rows behind rows that waited for the member | Segments from the waiting one on are deferred in all members |
 | Ignoring the waiting member is enough | `streams` 2 and `cluster` 156 then reordered rows | The same |
 | Only the junction's own log must exceed `maxBacklog` | `streams` 196: the successor's backlog filled a log upstream of the sort | Heartbeat requests suspend the limit upstream for 5 s, every second |
+| A lane commits its cursors in step order | `streams` 3451: a segment's end was queued behind rows of a later one, which waited for it | An end passes the steps of later segments |
 | A new partition has had no records | `streams` 744: a replaced ingestor's second part had `partial: false` | A replacement numbers its records from 1 |
 
 `BarrierAlignmentTest` sent time 5 through a second ingestor 200 ms after time 8, with a lateness of 1 s, and expected it

@@ -1,9 +1,9 @@
 package dev.penstock.engine.task;
 
-import java.util.List;
-import java.util.function.Predicate;
 import dev.penstock.engine.entry.Mark;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Commits a lane's cursors in step order, although its steps may complete in any order. */
@@ -43,8 +43,11 @@ final class CompletionQueue {
   void add(Completion completion, Mark @Nullable [] marks, boolean isPending) {
     completion.marks = marks;
     completion.isComplete |= !isPending;
-    if (marks == null) { addSegmentEnd(completion); return; }
-Completion last = inFlight.peekLast();
+    if (marks == null) {
+      addSegmentEnd(completion);
+      return;
+    }
+    Completion last = inFlight.peekLast();
     if (completion.isComplete && last == null) {
       completion.cursors.commit(marks);
     } else if (completion.isComplete && last != null && last.cursors.equals(completion.cursors)) {
@@ -65,16 +68,17 @@ Completion last = inFlight.peekLast();
   }
 
   /** The steps of a later segment that overlaps can be waiting for this one to finish. */
-private void addSegmentEnd(Completion end) {
-long openRevision = end.cursors.getKey().openRevision();
-Predicate<Completion> isLater = step -> step.cursors.getKey().openRevision() > openRevision;
-List<Completion> laterSteps = inFlight.stream().filter(isLater).toList();
-inFlight.removeIf(isLater);
-inFlight.add(end);
-inFlight.addAll(laterSteps);
-commitCompleted(); }
+  private void addSegmentEnd(Completion end) {
+    long openRevision = end.cursors.getKey().openRevision();
+    Predicate<Completion> isLater = step -> step.cursors.getKey().openRevision() > openRevision;
+    List<Completion> laterSteps = inFlight.stream().filter(isLater).toList();
+    inFlight.removeIf(isLater);
+    inFlight.add(end);
+    inFlight.addAll(laterSteps);
+    commitCompleted();
+  }
 
-private void commitCompleted() {
+  private void commitCompleted() {
     while (!inFlight.isEmpty() && inFlight.getFirst().isComplete) {
       Completion completion = inFlight.remove();
       completion.cursors.commit(completion.marks);

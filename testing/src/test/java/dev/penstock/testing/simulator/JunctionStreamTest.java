@@ -196,6 +196,11 @@ final class JunctionStreamTest {
     expectFailure("streams-2", () -> assertThat(outputs).containsExactly("1 json", "2 json"));
   }
 
+  @Test
+  void finishesASegmentWhileALaterOneWaitsAtASharedSink() {
+    assertThat(StreamRun.runSeed(3451).outputCount()).isPositive();
+  }
+
   private static Operation createFilter(String name, String input, String condition) {
     return createNode(
         "p." + name,
