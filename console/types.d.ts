@@ -48,7 +48,6 @@ interface Backlog {
   segments: BacklogSegment[];
   stateless?: boolean;
   canDropRecords?: boolean;
-  hasHeldRecords?: boolean;
   /** Bounds a discard to the records that `segments` counts. */
   end: unknown;
 }

@@ -7,3 +7,9 @@ It is open. A held record joins the emitter's backlog only when it is released, 
 Counting the held records of an ended range needs a scan of the junction's state, which was not tried. The question now names the uncertainty.
 
 Expected failure: `ConfirmedCommandTest.countsTheRecordsThatASortWillReleaseIntoAnEndedRange`.
+
+## Release 0.4.0
+
+That test passes: an ended range counts what a `sort` holds. Behind a `window`, the count has `complete: false` until the stream's oldest held
+revision has passed the range, and is exact from then on (`reportsALowerBoundUntilTheSplitWindowsAreEmitted`). The open windows are not added: they are
+counted by their opening revision, and after `keepWindows` that is not the range into which they are emitted.

@@ -101,7 +101,6 @@ function describeCommand(
     stateless,
     paused,
     canDropRecords,
-    hasHeldRecords,
   },
 ) {
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
@@ -167,9 +166,8 @@ function describeCommand(
           createElement(
             "p.notice.error",
             `The ${endedSegments.length > 0 ? ended : `${formatRecordCount(segments)} of the backlog`} ${stateless && !paused ? "will write no dead letters here. Its consumers still receive them: to drop records, pause the junction first, or discard a consumer's backlog" : "will never be delivered"}.`,
-            !complete && " The count is a lower bound, because a server did not answer.",
-            hasHeldRecords &&
-              " The count omits the windows that a junction upstream has yet to emit into an ended range, which are discarded too.",
+            !complete &&
+              " The count is a lower bound, because a server did not answer or a junction has yet to emit windows into an ended range.",
           ),
           hasChoice &&
             createElement(

@@ -54,7 +54,7 @@ public final class BacklogCommand {
       }
       if (!backlog.path("complete").asBoolean()) {
         terminal.printLine(
-            "A log did not answer, has dropped entries or has too many windows to count, so the counts are lower bounds.");
+            "A log did not answer, has dropped entries or has too many windows to count, or a junction has yet to emit windows into an ended range, so the counts are lower bounds.");
       }
       return 0;
     }
@@ -258,10 +258,7 @@ public final class BacklogCommand {
       }
       return "Discard "
           + subject
-          + (all ? ", and the backlogs of removed junctions that have no other consumer?" : "?")
-          + (backlog.path("hasHeldRecords").asBoolean()
-              ? " The count omits the windows that a junction upstream has yet to emit into an ended range, which are discarded too."
-              : "");
+          + (all ? ", and the backlogs of removed junctions that have no other consumer?" : "?");
     }
   }
 }

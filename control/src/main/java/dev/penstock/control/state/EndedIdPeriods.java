@@ -31,11 +31,7 @@ public record EndedIdPeriods(List<IdPeriod> periods) {
       IdPeriod old = describeFlow(before, id, revision);
       IdPeriod next = describeFlow(after, id, revision);
       if (!Objects.equals(old.destination(), next.destination())
-          || !old.suffixes().emitterSuffix().equals(next.suffixes().emitterSuffix())
-          || !next.suffixes()
-              .suffixesByInput()
-              .entrySet()
-              .containsAll(old.suffixes().suffixesByInput().entrySet())) {
+          || !old.suffixes().equals(next.suffixes())) {
         periods.add(old);
       }
     }

@@ -4,6 +4,7 @@ import dev.penstock.control.api.IdPeriod;
 import dev.penstock.graph.FlowSuffixes;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.IdSuffixes;
 import dev.penstock.graph.PlanSummary;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,7 +38,7 @@ public final class IdPeriodReader {
     long firstRevision = reader.addEndedPeriods(fromRevision);
     List<IdPeriod> result = new ArrayList<>();
     reader.periodsByFlow.forEach((id, periods) -> {
-      result.addAll(reader.markAmbiguousPeriods(id, periods));
+      result.addAll(reader.markRewiredPeriods(id, reader.markAmbiguousPeriods(id, periods)));
       result.add(
           new IdPeriod(
               id.nodeKey(),
@@ -128,12 +129,63 @@ public final class IdPeriodReader {
               .containsAll(current.suffixesByInput().keySet());
       marked.add(
           isPlain && (hasGainedOverlap || hasOtherInputs)
-              ? new IdPeriod(
-                  id.nodeKey(), id.ingestorKey(), period.beforeRevision(), null, period.suffixes())
+              ? copyAsAmbiguous(period, period.beforeRevision())
               : period);
       next = period;
     }
     return marked;
+  }
+
+  /**
+   * An edge that a record's revision lacked can carry records that another emitter delivered to the
+   * sink, so a repair must state the suffix of all revisions before the latest such edge.
+   */
+  private List<IdPeriod> markRewiredPeriods(FlowId id, List<IdPeriod> periods) {
+    String destination = periods.getFirst().destination();
+    if (destination == null) {
+      return periods;
+    }
+    long edgeRevision = getLatestEdgeRevision(id.ingestorKey());
+    List<IdPeriod> marked = new ArrayList<>(periods);
+    marked.removeIf(period -> period.beforeRevision() <= edgeRevision);
+    if (edgeRevision == 0 || marked.isEmpty() || !hasOtherEmitter(id, destination)) {
+      return periods;
+    }
+    if (periods.stream().noneMatch(period -> period.beforeRevision() == edgeRevision)) {
+      marked.add(copyAsAmbiguous(marked.getLast(), edgeRevision));
+    }
+    periods.stream()
+        .filter(period -> period.beforeRevision() <= edgeRevision)
+        .forEach(period -> marked.add(copyAsAmbiguous(period, period.beforeRevision())));
+    return marked;
+  }
+
+  /** Returns the last revision that added a current input of one of the nodes, or 0. */
+  private long getLatestEdgeRevision(long ingestorKey) {
+    long revision = 0;
+    for (List<IdPeriod> periods : periodsByFlow.values()) {
+      Set<String> currentInputs = periods.getFirst().suffixes().suffixesByInput().keySet();
+      for (IdPeriod period : periods) {
+        if (period.ingestorKey() == ingestorKey
+            && !period.suffixes().suffixesByInput().keySet().containsAll(currentInputs)) {
+          revision = Math.max(revision, period.beforeRevision());
+        }
+      }
+    }
+    return revision;
+  }
+
+  private boolean hasOtherEmitter(FlowId id, String destination) {
+    String scope = IdSuffixes.getScope(destination);
+    return SinkUse.collectUses(state, other -> IdSuffixes.getScope(other).equals(scope))
+        .getOrDefault(id.ingestorKey(), List.of())
+        .stream()
+        .anyMatch(use -> use.flowId().nodeKey() != id.nodeKey());
+  }
+
+  private static IdPeriod copyAsAmbiguous(IdPeriod period, long beforeRevision) {
+    return new IdPeriod(
+        period.nodeKey(), period.ingestorKey(), beforeRevision, null, period.suffixes());
   }
 
   private void addPeriod(IdPeriod period) {

@@ -108,10 +108,6 @@ final class BacklogEndpoints {
                 flows.isStatelessJunction()
                     && flows.segments().stream().noneMatch(segment -> segment.node().ownsLog()))
             .put("canDropRecords", flows.paused() && !flows.getStatelessJunctionKeys().isEmpty())
-            .put(
-                "hasHeldRecords",
-                flows.segments().stream()
-                    .anyMatch(segment -> segment.origin() == NodeFlows.StreamOrigin.WINDOW))
             .put("end", formatEnd(flows.revision(), backlog.getEndPositions()));
     if (!flows.removed() && flows.node().sink() != null) {
       document.put("destination", Objects.requireNonNull(flows.node().sink()).destination());

@@ -149,7 +149,21 @@ public final class BacklogCounter {
         isComplete = false;
       }
     }
+    if (segment.origin() == NodeFlows.StreamOrigin.WINDOW && !segment.discarded()) {
+      isComplete &= !canReceiveOldParts(segment);
+    }
     return parts;
+  }
+
+  /** Returns whether {@code segment} is closed and its junction can still emit windows into it. */
+  private boolean canReceiveOldParts(NodeFlows.Segment segment) {
+    return segment.closeRevision() != 0
+        && boundsByPartition.entrySet().stream()
+            .filter(bounds -> FlowNode.getNodeKey(bounds.getKey()) == segment.ingestorKey())
+            .anyMatch(bounds -> {
+              RevisionRange revisions = bounds.getValue().head().revisions();
+              return revisions == null || revisions.oldestHeldRevision() < segment.closeRevision();
+            });
   }
 
   /** Counts the records that a sort will release into a closed segment. */

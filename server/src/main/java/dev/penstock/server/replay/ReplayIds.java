@@ -26,7 +26,7 @@ final class ReplayIds {
   private final IdHistory history;
   private final Map<List<Long>, List<FlowNode>> nodesByIngestorAndRevision = new HashMap<>();
 
-  /** Blocks. {@code statedSuffix} applies where an emitter has none stored. */
+  /** Blocks. {@code statedSuffix} overrides the stored suffix of every emitter. */
   ReplayIds(
       ControlClient control,
       List<FlowNode> nodes,
@@ -80,7 +80,7 @@ final class ReplayIds {
    * #restoreSuffixes}.
    */
   String convertLetterSuffix(FlowNode restored, long ingestorKey, long revision, String suffix) {
-    if (findStoredSuffix(restored, ingestorKey, revision) != null) {
+    if (restored.getEmitterSuffix().equals(findStoredSuffix(restored, ingestorKey, revision))) {
       return suffix;
     }
     String former = history.getSuffixes(restored.nodeKey(), ingestorKey, revision).emitterSuffix();
@@ -99,8 +99,10 @@ final class ReplayIds {
   }
 
   private String selectEmitterSuffix(FlowNode node, long ingestorKey, long revision) {
+    if (statedSuffix != null && node.destination() != null) {
+      return statedSuffix;
+    }
     return Optional.ofNullable(findStoredSuffix(node, ingestorKey, revision))
-        .or(() -> Optional.ofNullable(statedSuffix))
         .or(() ->
             Optional.ofNullable(
                 Futures.awaitResult(control.getNodeFlows(node.nodeId()))
@@ -110,6 +112,7 @@ final class ReplayIds {
             new HttpProblem(
                 409,
                 IdHistory.describeMissingSuffix(
-                    node, Objects.requireNonNull(node.destination()), revision)));
+                    node, Objects.requireNonNull(node.destination()), revision)
+                    + ". A stated suffix applies to all records of this replay. It cannot restore the suffix of an input that was rewired or renamed before release 0.4.0"));
   }
 }

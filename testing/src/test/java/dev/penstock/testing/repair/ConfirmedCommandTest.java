@@ -273,6 +273,27 @@ final class ConfirmedCommandTest {
   }
 
   @Test
+  void reportsALowerBoundUntilTheSplitWindowsAreEmitted() throws IOException {
+    String steps =
+        "{set: {time: timestamp(value)}}, {window: {time: time, size: %dh, idleTimeout: 1h, aggregates: {value: {sum: value}}}}";
+    String path = "/v1/nodes/parts.out/backlog";
+    Pipeline pipeline = createPipeline("parts");
+    pipeline.applyGraph(steps.formatted(1), "dead");
+    pauseJunction(pipeline, "parts.step");
+    pipeline.sendValues(1, 7);
+    pipeline.applyGraph(steps.formatted(2), "dead");
+    assertThat(api.get(path).path("complete").asBoolean()).isFalse();
+
+    pipeline.runJson("resume", "parts.step", "--yes");
+
+    waitUntil(() -> {
+      JsonNode backlog = api.get(path);
+      assertThat(backlog.path("complete").asBoolean()).isTrue();
+      assertThat(backlog.at("/segments/0/records").asLong()).isEqualTo(7);
+    });
+  }
+
+  @Test
   void countsTheWindowsThatATimeoutHasEmitted() throws IOException {
     Pipeline pipeline = createPipeline("idle");
     pipeline.applyGraph(

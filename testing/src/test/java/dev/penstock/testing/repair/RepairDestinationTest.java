@@ -219,6 +219,34 @@ final class RepairDestinationTest {
     assertThat(listOutputs()).containsExactly(id + "=1", id + "/scaled=10");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"split", "split:low", "split:default','split:low"})
+  void asksForASuffixOnceAJunctionReadsTheRouteOfADeletedEmitter(String inputs) throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(
+        "{'op':'put','node':'%s.split','definition':{'kind':'junction','inputs':['source'],'routes':[{'name':'low','when':'value < 5'}]}}"
+            .formatted(name),
+        formatJunction("scale", "split:default"),
+        formatEmitter("low", "split:low", name),
+        formatEmitter("out", "scale", name));
+    String id = sendRecord(1);
+    applyOperations(formatJunction("scale", inputs), formatDeletion("low"));
+
+    replayWithSuffix("out", "/scaled");
+
+    assertThat(listOutputs()).containsExactly(id + "=1", id + "/scaled=10");
+  }
+
+  @Test
+  void replaysWithAStatedSuffixInsteadOfTheStoredOne() throws IOException {
+    pipeline.applyGraph(SCALE, name);
+    String id = sendRecord(1);
+
+    replayEmitter("out", "--id-suffix=/fresh");
+
+    assertThat(listOutputs()).containsExactly(id + "=10", id + "/fresh=10");
+  }
+
   @Test
   void replaysWithTheSuffixThatANewEmitterDeclares() throws IOException {
     pipeline.applyGraph(SCALE, name);
@@ -365,6 +393,11 @@ final class RepairDestinationTest {
   private String formatEmitter(String node, String input, String sinkPath) {
     return "{'op':'put','node':'%s.%s','definition':{'kind':'emitter','inputs':['%s'],'sink':{'type':'http','url':'%s'}}}"
         .formatted(name, node, input, sink.getUrl(sinkPath));
+  }
+
+  private String formatJunction(String node, String inputs) {
+    return "{'op':'put','node':'%s.%s','definition':{'kind':'junction','inputs':['%s'],'steps':[{'set':{'value':'value * 10'}}]}}"
+        .formatted(name, node, inputs);
   }
 
   private String formatDeletion(String node) {
