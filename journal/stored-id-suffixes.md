@@ -33,10 +33,10 @@ does, which also covers operator-50.
 - A route edit between two plain emitters of one sink is no such case. A replay then delivers a record under the id that the other
   emitter gave it, as a correction. A reprocess used to add a suffix there, and now does the same as the replay.
 - T2-1: a junction before A is rewired to B's route, and A stays plain because B is deleted or gets the suffix. A replay reused 5 of 5 of B's ids,
-  and ignored a stated suffix. It now asks if any edge of the path is newer than the record and another emitter has used the sink, and a stated
+  and ignored a stated suffix. It now asks if the stored suffix is empty, any edge of the path is newer than the record and another emitter has used the sink, and a stated
   suffix always applies. Asking after every rewiring would refuse the ordinary repair of a lone emitter. Refusing a suffix that differs from the stored
   one would block dead letters of mixed revisions, whose replay has no range. The cost: a fresh suffix gives A's own earlier outputs second ids.
-- Open: no emitter suffix restores the suffix of an input that 0.3.0 rewired or renamed (T2-2), or whose junction was deleted and added again (T2-4).
+- Open: no emitter suffix restores the suffix of an input that 0.3.0 rewired or renamed (T2-2, listed as replay-1), or whose junction was deleted and added again (T2-4, replay-2).
 
 ## Wrong guess
 

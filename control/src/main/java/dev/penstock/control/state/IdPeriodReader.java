@@ -129,7 +129,7 @@ public final class IdPeriodReader {
               .containsAll(current.suffixesByInput().keySet());
       marked.add(
           isPlain && (hasGainedOverlap || hasOtherInputs)
-              ? copyAsAmbiguous(period, period.beforeRevision())
+              ? markIfPlain(period, period.beforeRevision())
               : period);
       next = period;
     }
@@ -138,7 +138,8 @@ public final class IdPeriodReader {
 
   /**
    * An edge that a record's revision lacked can carry records that another emitter delivered to the
-   * sink, so a repair must state the suffix of all revisions before the latest such edge.
+   * sink, so a repair must state the suffix of the revisions with plain ids before the latest such
+   * edge.
    */
   private List<IdPeriod> markRewiredPeriods(FlowId id, List<IdPeriod> periods) {
     String destination = periods.getFirst().destination();
@@ -152,11 +153,11 @@ public final class IdPeriodReader {
       return periods;
     }
     if (periods.stream().noneMatch(period -> period.beforeRevision() == edgeRevision)) {
-      marked.add(copyAsAmbiguous(marked.getLast(), edgeRevision));
+      marked.add(markIfPlain(marked.getLast(), edgeRevision));
     }
     periods.stream()
         .filter(period -> period.beforeRevision() <= edgeRevision)
-        .forEach(period -> marked.add(copyAsAmbiguous(period, period.beforeRevision())));
+        .forEach(period -> marked.add(markIfPlain(period, period.beforeRevision())));
     return marked;
   }
 
@@ -183,9 +184,13 @@ public final class IdPeriodReader {
         .anyMatch(use -> use.flowId().nodeKey() != id.nodeKey());
   }
 
-  private static IdPeriod copyAsAmbiguous(IdPeriod period, long beforeRevision) {
+  private static IdPeriod markIfPlain(IdPeriod period, long beforeRevision) {
     return new IdPeriod(
-        period.nodeKey(), period.ingestorKey(), beforeRevision, null, period.suffixes());
+        period.nodeKey(),
+        period.ingestorKey(),
+        beforeRevision,
+        period.suffixes().emitterSuffix().isEmpty() ? null : period.destination(),
+        period.suffixes());
   }
 
   private void addPeriod(IdPeriod period) {

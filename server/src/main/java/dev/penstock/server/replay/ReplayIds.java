@@ -112,7 +112,7 @@ final class ReplayIds {
             new HttpProblem(
                 409,
                 IdHistory.describeMissingSuffix(
-                    node, Objects.requireNonNull(node.destination()), revision)
+                        node, Objects.requireNonNull(node.destination()), revision)
                     + ". A stated suffix applies to all records of this replay. It cannot restore the suffix of an input that was rewired or renamed before release 0.4.0"));
   }
 }

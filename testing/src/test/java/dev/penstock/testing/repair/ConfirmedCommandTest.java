@@ -219,8 +219,7 @@ final class ConfirmedCommandTest {
     pipeline.applyGraph(steps.formatted(1), "dead");
     waitUntil(() -> assertThat(countBacklog("unemitted.out")).hasSize(2));
     List<Long> counts = countBacklog("unemitted.out");
-    assertThat(api.get("/v1/nodes/unemitted.out/backlog").path("hasHeldRecords").asBoolean())
-        .isTrue();
+    assertThat(api.get("/v1/nodes/unemitted.out/backlog").path("complete").asBoolean()).isFalse();
 
     pipeline.runJson("resume", "unemitted.step", "--yes");
 

@@ -1,5 +1,6 @@
 package dev.penstock.testing.repair;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.parseJson;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -235,6 +236,21 @@ final class RepairDestinationTest {
     replayWithSuffix("out", "/scaled");
 
     assertThat(listOutputs()).containsExactly(id + "=1", id + "/scaled=10");
+  }
+
+  @Test
+  void replaysWithTheIdsOfAnInputThatWasDeletedAndAddedAgain() throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(formatJunction("scale", "source"), formatEmitter("out", "scale", name));
+    applyOperations(formatEmitter("out", "scale','source", name));
+    sendRecord(2);
+    applyOperations(formatDeletion("scale"), formatEmitter("out", "source", name));
+    applyOperations(
+        formatJunction("scale", "source"), formatEmitter("out", "scale','source", name));
+
+    pipeline.runJson("replay", name + ".out", "--from-revision=1", "--yes");
+
+    expectFailure("replay-2", () -> assertThat(listOutputs()).hasSize(2));
   }
 
   @Test
