@@ -200,6 +200,11 @@ final class JunctionStream implements Scheduler.Pollable {
     }
   }
 
+  /** Returns whether a barrier below {@code revision} waits for the partition. */
+  boolean awaitsPartitionBefore(long partitionId, long revision) {
+    return alignment.awaitsPartitionBefore(partitionId, revision);
+  }
+
   boolean hasWaitingPartition() {
     return alignment.hasWaitingPartition();
   }

@@ -77,11 +77,11 @@ final class LogOutput implements TaskOutput {
     junctionState = new JunctionState(context, log, watermark);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
-    times = new TimeAlignment(context.loop(), state, watermark, lanes, wakeLanes);
     memory = new MemoryAdmission(context.loop(), log, watermark);
     evictor = new StateEvictor(context.loop(), log);
     sweeper = new WindowSweeper(context.loop(), log.getStateAccount(), services);
     ownStream = new JunctionStream(context, log, share, services, lanes, wakeLanes);
+    times = new TimeAlignment(context.loop(), state, watermark, lanes, ownStream, wakeLanes);
   }
 
   @Override

@@ -104,6 +104,15 @@ final class StreamAlignment {
     return !arrivalsByPartitionId.isEmpty();
   }
 
+  boolean awaitsPartitionBefore(long partitionId, long revision) {
+    long passedRevision = state.getStream(partitionId).barrierRevision();
+    return arrivalsByPartitionId.values().stream()
+        .anyMatch(arrival ->
+            arrival.getRevision() < revision
+                && arrival.getRevision() > passedRevision
+                && arrival.barrier.inputKeys().contains(FlowNode.getNodeKey(partitionId)));
+  }
+
   /** Returns the barrier that the stream must get now, or null. */
   @Nullable StreamBarrier findDueBarrier() {
     StreamBarrier next = findNextBarrier();

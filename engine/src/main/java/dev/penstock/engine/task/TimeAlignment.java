@@ -37,6 +37,7 @@ final class TimeAlignment {
   private final LogState state;
   private final InputWatermark watermark;
   private final Collection<Lane> lanes;
+  private final JunctionStream stream;
   private final Runnable wakeLanes;
   private final Map<Long, Wait> waitsByPartitionId = new LinkedHashMap<>();
   private final Map<Long, Long> reachedRevisionsByPartitionId = new HashMap<>();
@@ -55,7 +56,9 @@ final class TimeAlignment {
       LogState state,
       InputWatermark watermark,
       Collection<Lane> lanes,
+      JunctionStream stream,
       Runnable wakeLanes) {
+    this.stream = stream;
     this.loop = loop;
     this.state = state;
     this.watermark = watermark;
@@ -86,10 +89,10 @@ final class TimeAlignment {
    * A newly connected partition waits, so that its records change no window of an earlier backlog.
    */
   boolean admitsConnection(long partitionId) {
-    StreamState stream = state.getStream(partitionId);
-    return stream.head().ingestTimeNanos() > stream.connectedNanos()
+    StreamState input = state.getStream(partitionId);
+    return input.head().ingestTimeNanos() > input.connectedNanos()
         || admitsPartition(
-            partitionId, createChangeWait(stream.openRevision(), stream.connectedNanos()));
+            partitionId, createChangeWait(input.openRevision(), input.connectedNanos()));
   }
 
   /** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
@@ -200,6 +203,10 @@ final class TimeAlignment {
   }
 
   private List<Lane> listAwaitedLanes(long partitionId, Wait wait) {
+    // The other inputs cannot advance while an earlier barrier waits for this partition.
+    if (wait.followsChange && stream.awaitsPartitionBefore(partitionId, wait.revision)) {
+      return List.of();
+    }
     return lanes.stream()
         .filter(
             lane -> FlowNode.getNodeKey(lane.getPartitionId()) != FlowNode.getNodeKey(partitionId))

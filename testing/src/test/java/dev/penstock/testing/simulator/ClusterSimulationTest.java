@@ -2,9 +2,12 @@ package dev.penstock.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.testing.KnownBugs;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the seeds from {@code -Dsimulation.firstSeed}, {@code -Dsimulation.seedCount} of them. */
 final class ClusterSimulationTest {
@@ -26,6 +29,22 @@ final class ClusterSimulationTest {
   @Test
   void deliversHeldRecordsAfterLaterSegmentsOfAnotherSinkHaveRetired() {
     assertThat(StreamRun.runSeed(3976).outputCount()).isPositive();
+  }
+
+  @Test
+  void passesAnEntryThatAnEarlierBarrierOfItsSortAwaits() {
+    assertThat(StreamRun.runSeed(8483).outputCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {6848, 8688, 9423})
+  void keepsTheOrderOfEventTimeAcrossChanges(long seed) {
+    KnownBugs.expectFailure("streams-3", () -> StreamRun.runSeed(seed));
+  }
+
+  @Test
+  void ordersTheExplodedCopiesOfAWindowAtASharedSink() {
+    KnownBugs.expectFailure("streams-4", () -> ClusterRun.runSeed(1055));
   }
 
   private static void checkSeeds(LongFunction<ClusterRun.Summary> run, long defaultSeedCount)
