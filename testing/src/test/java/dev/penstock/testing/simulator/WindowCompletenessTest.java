@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
+import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -481,6 +482,20 @@ final class WindowCompletenessTest {
 
     assertThat(awaitWindows()).containsExactly("1 true", "1 true");
     assertThat(cluster.getOutputs()).allMatch(output -> output.destination() == 1);
+  }
+
+  @Test
+  void marksTheRestOfASplitWindowAsPartialAfterItsWholePipelineIsRestored() {
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 60, 61, 62);
+    cluster.applyChange(Stream.of("p.a", "p.minutes", "p.out").map(Operation::delete).toList());
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 63, 64, 120);
+
+    List<String> windows = awaitWindows();
+    assertThat(windows).hasSize(2).startsWith("3 true");
+    KnownBugs.expectFailure("streams-5", () -> assertThat(windows).endsWith("2 true"));
   }
 
   /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
