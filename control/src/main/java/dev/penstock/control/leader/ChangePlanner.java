@@ -173,9 +173,13 @@ final class ChangePlanner {
         if (!problems.isEmpty()) {
           yield createInvalid(problems);
         }
-        GraphEdit edit =
+        Planned reusable =
             rebase != null && plan.delta().equals(rebase.earlier().delta())
-                ? rebase.earlier().edit()
+                ? rebase.earlier()
+                : null;
+        GraphEdit edit =
+            reusable != null
+                ? reusable.edit()
                 : GraphEdit.derive(graph, plan.delta(), plan.transition())
                     .withStreams(graph, plan.graph(), plan.summary().streams());
         yield new Planned(
@@ -184,7 +188,9 @@ final class ChangePlanner {
             plan,
             edit,
             SourceEdit.findEdits(planner, graph, plan.graph(), edit),
-            EndedIdPeriods.compareFlows(graph, plan.transition(), base.revision() + 1));
+            reusable != null
+                ? reusable.endedIdPeriods().withRevision(base.revision() + 1)
+                : EndedIdPeriods.compareFlows(graph, plan.transition(), base.revision() + 1));
       }
     };
   }

@@ -238,7 +238,7 @@ public final class ControlState {
    */
   public void cutFlows(GraphEdit edit, long revision) {
     recorder.recordUpdate(() -> new TableUpdate.CutFlows(revision));
-    recorder.collectUpdates(() -> {
+    recorder.runUnrecorded(() -> {
       flows.addPrograms(edit.programs().values());
       edit.flows().forEach(flow -> cutFlow(flow, revision));
     });

@@ -38,6 +38,16 @@ public record EndedIdPeriods(List<IdPeriod> periods) {
     return new EndedIdPeriods(List.copyOf(periods));
   }
 
+  /** Returns the same periods for a change that is rebased to {@code revision}. */
+  public EndedIdPeriods withRevision(long revision) {
+    return new EndedIdPeriods(
+        periods.stream()
+            .map(old ->
+                new IdPeriod(
+                    old.nodeKey(), old.ingestorKey(), revision, old.destination(), old.suffixes()))
+            .toList());
+  }
+
   static IdPeriod describeFlow(Graph graph, FlowId id, long beforeRevision) {
     Flow flow = findFlow(graph, id);
     return new IdPeriod(

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -56,6 +57,9 @@ public final class FlowTable {
   private final SetIndex<OrderGroup, FlowId> closedIdsByGroup = new SetIndex<>();
 
   private final SetIndex<String, OrderGroup> closedGroupsByDomain = new SetIndex<>();
+
+  /** Lets the groups of one destination share a string and its cached hash code. */
+  private final Map<String, String> domainsByDestination = new WeakHashMap<>();
 
   /** The domains that have a closed segment, by {@link OrderGroup#listDomainKeys}. */
   private final SetIndex<String, String> closedDomainsByKey = new SetIndex<>();
@@ -144,7 +148,17 @@ public final class FlowTable {
 
   /** Returns the group of {@code segment}, or null if its node observes no order. */
   public @Nullable OrderGroup findGroup(FlowRecord flow, FlowRecord.Segment segment) {
-    return OrderGroup.find(getProgram(segment.version().signature()), flow.id().ingestorKey());
+    FlowNode node = getProgram(segment.version().signature());
+    String destination = node.destination();
+    String domain = destination == null ? null : domainsByDestination.get(destination);
+    if (domain != null) {
+      return new OrderGroup(domain, flow.id().ingestorKey());
+    }
+    OrderGroup group = OrderGroup.find(node, flow.id().ingestorKey());
+    if (group != null && destination != null) {
+      domainsByDestination.put(destination, group.domain());
+    }
+    return group;
   }
 
   /** Returns the opening revisions of the flow's closed segments that have {@code destination}. */
@@ -412,7 +426,7 @@ public final class FlowTable {
           group, flow.id(), backlog == null ? delta > 0 : backlog.countsByGroup.containsKey(group));
       String domain = group.domain();
       boolean wasEmpty = getClosedGroups(domain).isEmpty();
-      closedGroupsByDomain.update(domain, group, !getClosedIds(group).isEmpty());
+      closedGroupsByDomain.update(domain, group, delta > 0 || !getClosedIds(group).isEmpty());
       if (wasEmpty != getClosedGroups(domain).isEmpty()) {
         group.listDomainKeys().forEach(key -> closedDomainsByKey.update(key, domain, wasEmpty));
       }
@@ -423,7 +437,7 @@ public final class FlowTable {
   private void updateUseCounts(
       List<FlowRecord.Segment> segments, List<FlowRecord.Segment> opposite, int index, int delta) {
     FlowRecord.Version version = segments.get(index).version();
-    if (index >= opposite.size() || !version.equals(opposite.get(index).version())) {
+    if (index >= opposite.size() || !Objects.equals(version, opposite.get(index).version())) {
       version.programSignatures().forEach(key -> programUseCounts.addAndGet(key, delta));
       version.inputLogKeys().forEach(key -> addCount(inputLogUseCounts, key, delta));
     }

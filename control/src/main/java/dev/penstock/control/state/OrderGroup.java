@@ -2,7 +2,6 @@ package dev.penstock.control.state;
 
 import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.FlowNode;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  *     destination, or a node that owns a log
  */
 public record OrderGroup(String domain, long ingestorKey) implements Comparable<OrderGroup> {
-  private static final Comparator<OrderGroup> ORDER =
-      Comparator.comparingLong(OrderGroup::ingestorKey).thenComparing(OrderGroup::domain);
-
   private static final String SINK_PREFIX = "sink/";
 
   /** Returns the group of a flow that runs {@code node}; null if no order is observed there. */
@@ -45,6 +41,20 @@ public record OrderGroup(String domain, long ingestorKey) implements Comparable<
 
   @Override
   public int compareTo(OrderGroup other) {
-    return ORDER.compare(this, other);
+    int order = Long.compare(ingestorKey, other.ingestorKey);
+    return order != 0 ? order : domain.compareTo(other.domain);
+  }
+
+  // The generated methods are several times slower without the optimizing compiler.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof OrderGroup group
+        && ingestorKey == group.ingestorKey
+        && domain.equals(group.domain);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * domain.hashCode() + Long.hashCode(ingestorKey);
   }
 }

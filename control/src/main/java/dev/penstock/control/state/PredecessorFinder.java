@@ -210,6 +210,12 @@ public final class PredecessorFinder {
     }
     Departures departures =
         departuresByDomain.computeIfAbsent(group.domain(), _ -> findDepartures(group));
+    if (previous != null
+        && departures.all.isEmpty()
+        && departures.fromJunctions.isEmpty()
+        && !flow.readsJunctionStream()) {
+      return ids;
+    }
     List<Predecessor> replaced = new ArrayList<>();
     for (Predecessor other : departures.byIngestorId.getOrDefault(flow.ingestorId(), List.of())) {
       if (other.flow.id().ingestorKey() != group.ingestorKey()) {
@@ -270,7 +276,7 @@ public final class PredecessorFinder {
       FlowRecord.Segment segment,
       OrderGroup group) {
     Set<FlowId> closedIds = flows.getClosedIds(group);
-    if (closedIds.isEmpty() || closedIds.equals(Set.of(flow.id()))) {
+    if (closedIds.isEmpty() || (closedIds.size() == 1 && closedIds.contains(flow.id()))) {
       return null;
     }
     if (flow.readsJunctionStream()
@@ -392,7 +398,11 @@ public final class PredecessorFinder {
   }
 
   private @Nullable Predecessor findFirstDeparture(FlowRecord flow, OrderGroup group) {
-    return flows.getDepartureRevisions(flow, group.findDestination()).stream()
+    RevisionList revisions = flows.getDepartureRevisions(flow, group.findDestination());
+    if (revisions.isEmpty()) {
+      return null;
+    }
+    return revisions.stream()
         .map(flow::getSegment)
         .filter(segment -> group.equals(flows.findGroup(flow, segment)))
         .findFirst()

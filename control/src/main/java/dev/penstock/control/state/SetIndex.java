@@ -24,15 +24,19 @@ public final class SetIndex<K, V extends Comparable<V>> {
     Set<V> values = sets.get(key);
     if (values == null) {
       // Many keys have one value, for which a tree takes four times the memory.
-      sets.compute(key, (_, _) -> present ? Set.of(value) : null);
-    } else if (present != values.contains(value)) {
-      Set<V> sorted = values instanceof TreeSet ? values : new TreeSet<>(values);
       if (present) {
-        sorted.add(value);
-      } else {
-        sorted.remove(value);
+        sets.put(key, Set.of(value));
       }
-      sets.compute(key, (_, _) -> sorted.isEmpty() ? null : sorted);
+    } else if (values instanceof TreeSet || present != values.contains(value)) {
+      if (!(values instanceof TreeSet)) {
+        values = new TreeSet<>(values);
+        sets.put(key, values);
+      }
+      if (present) {
+        values.add(value);
+      } else if (values.remove(value) && values.isEmpty()) {
+        sets.remove(key);
+      }
     }
   }
 }

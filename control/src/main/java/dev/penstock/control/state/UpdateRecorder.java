@@ -18,14 +18,23 @@ final class UpdateRecorder {
 
   /** Runs {@code edit} and returns its writes, which an enclosing call does not get. */
   List<TableUpdate> collectUpdates(Runnable edit) {
-    List<TableUpdate> enclosing = updates;
     List<TableUpdate> collected = new ArrayList<>();
-    updates = collected;
+    runEdit(edit, collected);
+    return collected;
+  }
+
+  /** Runs {@code edit} without computing a {@link TableUpdate} for any of its writes. */
+  void runUnrecorded(Runnable edit) {
+    runEdit(edit, null);
+  }
+
+  private void runEdit(Runnable edit, @Nullable List<TableUpdate> target) {
+    List<TableUpdate> enclosing = updates;
+    updates = target;
     try {
       edit.run();
     } finally {
       updates = enclosing;
     }
-    return collected;
   }
 }
