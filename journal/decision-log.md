@@ -31,3 +31,28 @@ I guessed that this would keep wide changes small. The script of stress-6 (140,0
 
 The script's limit is 5 s, and 0.3.0 took 4.5 to 6.2 s at a load of 40 to 100. So the last row shows neither a regression nor its absence. The leader
 cuts the flows twice, so some cost must remain.
+
+## The regression is real, and only reduced
+
+A tester measured 5.1 to 13.3 s with elections on an idle machine, against 2.4 to 2.9 s and none for 0.3.0. A flight recording of the control
+servers shows the cause: `SpeculativeState.decideCommand` blocks the leader's event loop for about 2 s, including a full collection of 0.4 s
+(500 MB live in a heap of 768 MB). A follower already leads before the entry is proposed, so the edit is lost, and its retry deposes the next leader.
+Encoding the entry takes under 0.25 s and follows that election, so compressing it was not tried.
+
+Changes, none of which alters a decision:
+
+- `cutFlows` computed a `SpliceFlow` for each flow and then discarded it. It now records nothing.
+- The groups of a destination share their domain string, `SetIndex` does fewer lookups, and `PredecessorFinder` creates fewer streams over empty lists.
+- A rebased plan reuses its `EndedIdPeriods`. Computing them again took about 0.45 s on the commit worker; the gain was not measured separately.
+
+One run each, on three control servers:
+
+| Build | Load average | `decideCommand`, thread CPU time | Allocated | Elections | Longest outage | Edit committed within the 20 s run |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 133 | 2,125 ms | 538 MB | 1 | 9.0 s | No |
+| After | 118 | 1,295 ms | 282 MB | 1 | 12.6 s | Yes |
+| After | 145 | Not measured | Not measured | 1 | 10.1 s | Yes |
+
+The script still fails at this load, and 1 and 2 unrelated changes got a 503 in the runs after. The outages are not comparable, because only those
+runs include the commit. An idle machine was not measured. A full fix must move `decideCommand`, and the followers'
+`PlannedEdit.findOrCompute`, off the event loop.
