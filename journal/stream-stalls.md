@@ -8,3 +8,8 @@ beyond the end of the slice's flow, and starts those that a later slice brings. 
 
 **Seed 8483.** Barrier 3 waited for one partition. That partition's entry waited until another ingestor had reached its ingest time, because of change 4, and that
 ingestor stood at barrier 3. Each kind of wait was free of cycles alone, but not both together. Now an entry that an earlier barrier awaits does not wait for time.
+
+## Open: chained junctions after the upgrade
+
+With `pre → first → second`, `pre` paused and an ingestor replaced under 0.3.0, `second` waits for ever after the upgrade (24 of 24 cases; 12 controls pass).
+The guess was a stored predecessor on the segments of `second`. Clearing the predecessors of all its flows after the conversion changed nothing, and was undone.

@@ -7,7 +7,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the seeds from {@code -Dsimulation.firstSeed}, {@code -Dsimulation.seedCount} of them. */
 final class ClusterSimulationTest {
@@ -37,9 +37,19 @@ final class ClusterSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {6848, 8688, 9423})
-  void keepsTheOrderOfEventTimeAcrossChanges(long seed) {
-    KnownBugs.expectFailure("streams-3", () -> StreamRun.runSeed(seed));
+  @CsvSource({
+    "streams-3, 20467",
+    "streams-3, 20780",
+    "streams-3, 22486",
+    "streams-5, 33447",
+    "streams-6, 34738",
+    "streams-7, 20593",
+    "streams-7, 24592",
+    "streams-8, 21232",
+    "streams-8, 21303"
+  })
+  void passesTheSeedOfAKnownBug(String bugId, long seed) {
+    KnownBugs.expectFailure(bugId, () -> StreamRun.runSeed(seed));
   }
 
   @Test
