@@ -91,17 +91,7 @@ function formatRecordCount(segments) {
 /** @param {string} command @param {Backlog} backlog @returns {{path: string, content: Child[], createBody?: () => object, idSuffixField?: HTMLElement}} */
 function describeCommand(
   command,
-  {
-    segments,
-    revision,
-    removed,
-    destination,
-    end,
-    complete,
-    stateless,
-    paused,
-    canDropRecords,
-  },
+  { segments, revision, removed, destination, end, complete, stateless, paused, canDropRecords },
 ) {
   const endedSegments = segments.filter((segment) => segment.beforeRevision && !segment.discarded);
   const ended = `${formatRecordCount(endedSegments)} from before revision ${revision}`;
