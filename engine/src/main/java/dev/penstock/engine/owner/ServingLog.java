@@ -8,6 +8,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.runtime.EventLoop;
@@ -75,6 +76,10 @@ public final class ServingLog {
 
   public long getLogId() {
     return writer.getLog().getLogId();
+  }
+
+  public long getNodeKey() {
+    return FlowNode.getNodeKey(getLogId());
   }
 
   public SliceItem.Log getItem() {

@@ -20,9 +20,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +38,10 @@ final class JunctionStream implements Scheduler.Pollable {
   private final Scheduler.Share share;
   private final JunctionServices services;
   private final StreamAlignment alignment;
+  private final StreamActivation activation;
   private final SweepPacer pacer;
   private final Runnable wakeLanes;
   private final Runnable wakeTask;
-
-  /** The input keys of each barrier that is not known to be active, by revision. */
-  private final NavigableMap<Long, List<Long>> inactiveBarriers = new TreeMap<>();
-
-  private final Map<Long, Long> activeRevisionsByInputKey = new HashMap<>();
 
   /** By input key, the latest barrier that has changed its flow. The slice can lack it. */
   private final Map<Long, Long> flowRevisionsByInputKey = new HashMap<>();
@@ -84,6 +78,7 @@ final class JunctionStream implements Scheduler.Pollable {
     programs = context.programs();
     state = log.getWriter().getState();
     alignment = new StreamAlignment(context.loop(), log, lanes);
+    activation = new StreamActivation(log);
     pacer = new SweepPacer(context.loop(), state, log.getLogId(), this::wake);
     wakeTask =
         () -> {
@@ -127,6 +122,7 @@ final class JunctionStream implements Scheduler.Pollable {
 
   void setFlows(Collection<SliceItem.Flow> newFlows) {
     flows = newFlows;
+    alignment.setFlows(flows);
     forcedSegmentsByInputKey.clear();
     for (SliceItem.Flow flow : flows) {
       List<SliceItem.Segment> forced =
@@ -149,7 +145,7 @@ final class JunctionStream implements Scheduler.Pollable {
     }
     StreamAlignment.Arrival arrival =
         new StreamAlignment.Arrival(
-            own, entry.getHeader(), previous, entry.findFlowChange(log.getLogId()) != null);
+            own, entry.getHeader(), previous, entry.findFlowChange(log.getNodeKey()) != null);
     if (arrival.getRevision() <= getRevision()) {
       recordInputChange(own, List.of(arrival));
       services.state().appendUpdates();
@@ -211,8 +207,7 @@ final class JunctionStream implements Scheduler.Pollable {
 
   /** Takes note that {@code revision} is active on an input, and so are its earlier barriers. */
   void onInputActive(long partitionId, long revision) {
-    activeRevisionsByInputKey.merge(FlowNode.getNodeKey(partitionId), revision, Math::max);
-    publishActiveRevision();
+    activation.onInputActive(partitionId, revision);
   }
 
   @Nullable String getError() {
@@ -266,22 +261,20 @@ final class JunctionStream implements Scheduler.Pollable {
       }
     }
     recordInputChange(due, arrivals);
-    services
-        .results()
-        .appendOwnBarrier(
-            due.barrier(),
-            oldestHeldRevision,
-            services.watermark().getLowWatermarkNanos(0),
-            arrivals.stream().anyMatch(StreamAlignment.Arrival::followsRecords),
-            services.state().drainUpdates());
+    BarrierWriter.appendOwnBarrier(
+        log.getWriter(),
+        due.barrier(),
+        oldestHeldRevision,
+        services.watermark().getLowWatermarkNanos(0),
+        arrivals.stream().anyMatch(StreamAlignment.Arrival::followsRecords),
+        services.state().drainUpdates());
     arrivals.stream()
         .filter(StreamAlignment.Arrival::changesFlow)
         .forEach(arrival ->
             flowRevisionsByInputKey.put(
                 FlowNode.getNodeKey(arrival.header().origin().partitionId()), revision));
     alignment.removeArrivals(revision);
-    inactiveBarriers.put(revision, due.inputKeys());
-    publishActiveRevision();
+    activation.addBarrier(due);
     if (isDraining) {
       reportDrain(revision);
     }
@@ -399,17 +392,5 @@ final class JunctionStream implements Scheduler.Pollable {
       }
     }
     return null;
-  }
-
-  private void publishActiveRevision() {
-    for (Map.Entry<Long, List<Long>> barrier : inactiveBarriers.descendingMap().entrySet()) {
-      long revision = barrier.getKey();
-      if (barrier.getValue().stream()
-          .anyMatch(key -> activeRevisionsByInputKey.getOrDefault(key, 0L) >= revision)) {
-        log.publishActiveRevision(log.getLogId(), revision);
-        inactiveBarriers.headMap(revision, true).clear();
-        return;
-      }
-    }
   }
 }

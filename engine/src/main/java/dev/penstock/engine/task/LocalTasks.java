@@ -101,7 +101,7 @@ public final class LocalTasks {
   }
 
   public void onServing(ServingLog log) {
-    updateTasks(log.getLogId());
+    updateTasks(log.getNodeKey());
   }
 
   /** Passes {@code request} to the logs upstream of the task that owns its log. */

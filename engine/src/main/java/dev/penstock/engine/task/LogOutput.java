@@ -245,7 +245,7 @@ final class LogOutput implements TaskOutput {
       return true;
     }
     boolean isConnected = state.getStream(partitionId).openRevision() > 0;
-    Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
+    Barrier.FlowChange change = entry.findFlowChange(log.getNodeKey());
     if (program.hasSort()) {
       // Otherwise another input seems to wait for this partition, and the drain skips that input.
       watermark.onWaiting(header.origin());
@@ -267,23 +267,16 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean processBarrier(FeedEntry entry, Runnable onDone) {
-    StreamHeader header = entry.getHeader();
-    Barrier barrier = Objects.requireNonNull(entry.getBarrier());
-    StreamState stream = state.getStream(header.origin().partitionId());
-    if (!isAppended(header) || barrier.revision() > stream.barrierRevision()) {
-      // An input log can have restored the barrier at a position that this log has passed.
-      long position = Math.max(entry.getPosition(), stream.head().getNextEntryPosition());
-      writer.appendBarrier(
-          header.origin(), position, header.mark().revisions(), barrier, List.of());
+    if (BarrierWriter.appendInputBarrier(writer, entry)) {
       ownStream.onInputStopped();
       watermark.onLanesChanged();
       alignment.onLanesChanged();
     }
     // A finished segment lets the control plane delete this log, so it waits for the dead letters.
-    Barrier.FlowChange change = entry.findFlowChange(log.getLogId());
+    Barrier.FlowChange change = entry.findFlowChange(log.getNodeKey());
     boolean removesFlow = change != null && change.signature() == null;
     if (removesFlow) {
-      sweeper.removePartition(stream.partitionId());
+      sweeper.removePartition(entry.getHeader().origin().partitionId());
     }
     writer.runAfterCommit(removesFlow ? () -> failures.runWhenEmpty(onDone) : onDone);
     return true;
@@ -353,7 +346,7 @@ final class LogOutput implements TaskOutput {
   }
 
   private boolean admitsDrain(Program program, Origin origin, Barrier barrier) {
-    StreamBarrier own = program.hasSort() ? barrier.findStream(log.getLogId()) : null;
+    StreamBarrier own = program.hasSort() ? barrier.findStream(log.getNodeKey()) : null;
     return own == null
         || own.release() != StreamChange.Release.DRAIN
         || hasPassedBarrier(log.getLogId(), barrier.revision())

@@ -61,7 +61,7 @@ final class LostBarriers {
     }
     for (long partitionId : recovery.partitionIds()) {
       long ingestorKey = FlowNode.getNodeKey(partitionId);
-      if (partitionId != log.getLogId()
+      if (ingestorKey != log.getNodeKey()
           && flows.stream().noneMatch(flow -> flow.ingestorKey() == ingestorKey)) {
         Mark head = log.getWriter().getState().getStream(partitionId).head();
         Origin next =

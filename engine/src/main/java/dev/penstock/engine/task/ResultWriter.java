@@ -15,7 +15,6 @@ import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.operator.Holder;
-import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -170,32 +169,6 @@ final class ResultWriter {
             }
           });
     }
-  }
-
-  /**
-   * Appends {@code barrier} to the junction's own stream.
-   *
-   * @param followsRecords whether an input has had records. A record number above 0 tells that to
-   *     the windows downstream.
-   */
-  void appendOwnBarrier(
-      Barrier barrier,
-      long oldestHeldRevision,
-      long watermarkNanos,
-      boolean followsRecords,
-      List<StateUpdate> updates) {
-    StreamState stream = getOwnStream();
-    Mark head = stream.head();
-    writer.appendBarrier(
-        new Origin(
-            streamId,
-            Math.max(head.nextRecordNumber(), followsRecords ? 1 : 0),
-            stream.barrierRevision(),
-            Math.max(head.ingestTimeNanos(), watermarkNanos)),
-        Mark.getPosition(writer.getUniqueEndOffset()),
-        new RevisionRange(oldestHeldRevision, barrier.revision()),
-        barrier,
-        updates);
   }
 
   private void appendAfterEmptyEntry(

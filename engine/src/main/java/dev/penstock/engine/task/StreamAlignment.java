@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +55,8 @@ final class StreamAlignment {
   private final LogState state;
   private final Collection<Lane> lanes;
   private final Map<Long, Arrival> arrivalsByPartitionId = new LinkedHashMap<>();
+  private Set<Long> flowKeys = Set.of();
+  private Collection<StreamBarrier> announcedBarriers = List.of();
   private long waitStartNanos;
 
   StreamAlignment(EventLoop loop, ServingLog log, Collection<Lane> lanes) {
@@ -69,7 +70,7 @@ final class StreamAlignment {
    * Returns the barrier that the stream must have before a partition passes {@code input}, or null.
    */
   @Nullable StreamBarrier findRequiredBarrier(Barrier input) {
-    StreamBarrier carried = input.findStream(log.getLogId());
+    StreamBarrier carried = input.findStream(log.getNodeKey());
     if (carried == null) {
       carried = log.getItem().conversion().findBarrier(input.revision());
     }
@@ -80,6 +81,15 @@ final class StreamAlignment {
             .max(Comparator.comparingLong(Barrier::revision))
             .map(this::restoreBarrier)
             .orElse(null);
+  }
+
+  void setFlows(Collection<SliceItem.Flow> flows) {
+    flowKeys = flows.stream().map(SliceItem.Flow::ingestorKey).collect(Collectors.toSet());
+  }
+
+  /** Sets the barriers at which the lanes of the node's other instances wait. */
+  void setAnnouncedBarriers(Collection<StreamBarrier> barriers) {
+    announcedBarriers = barriers;
   }
 
   /** Returns whether the partition was not waiting yet. */
@@ -189,9 +199,10 @@ final class StreamAlignment {
   private @Nullable StreamBarrier findNextBarrier() {
     return Stream.of(
             arrivalsByPartitionId.values().stream().map(Arrival::barrier),
+            announcedBarriers.stream(),
             Stream.ofNullable(findConvertedBarrier()),
             log.getItem().forcedBarriers().stream()
-                .flatMap(forced -> Stream.ofNullable(forced.findStream(log.getLogId()))),
+                .flatMap(forced -> Stream.ofNullable(forced.findStream(log.getNodeKey()))),
             streamLostBarriers().map(this::restoreBarrier))
         .flatMap(barriers -> barriers)
         .filter(candidate -> candidate.barrier().revision() > getStreamRevision())
@@ -204,15 +215,11 @@ final class StreamAlignment {
    * carried it.
    */
   private StreamBarrier restoreBarrier(Barrier lost) {
-    Set<Long> laneKeys =
-        lanes.stream()
-            .map(lane -> FlowNode.getNodeKey(lane.getPartitionId()))
-            .collect(Collectors.toSet());
     List<Long> inputKeys =
         Objects.requireNonNull(log.getItem().recovery()).barriers().stream()
             .filter(barrier -> barrier.revision() >= lost.revision())
             .map(Barrier::ingestorKey)
-            .filter(laneKeys::contains)
+            .filter(flowKeys::contains)
             .distinct()
             .toList();
     // Any key can have had records in the lost windows.
@@ -225,17 +232,15 @@ final class StreamAlignment {
         ? Stream.empty()
         : recovery.barriers().stream()
             .filter(barrier ->
-                barrier.ingestorKey() == log.getLogId()
+                barrier.ingestorKey() == log.getNodeKey()
                     && barrier.revision() > getStreamRevision());
   }
 
   /** Returns the id of a partition that must reach {@code next} first, or 0. */
   private long findAwaitedPartition(StreamBarrier next) {
     long revision = next.barrier().revision();
-    Set<Long> unknownKeys = new TreeSet<>(next.inputKeys());
     for (Lane lane : lanes) {
       long partitionId = lane.getPartitionId();
-      unknownKeys.remove(FlowNode.getNodeKey(partitionId));
       Arrival arrival = arrivalsByPartitionId.get(partitionId);
       long reachedRevision =
           arrival != null ? arrival.getRevision() : state.getStream(partitionId).barrierRevision();
@@ -246,7 +251,7 @@ final class StreamAlignment {
     // A barrier can arrive before the slice that has the flow of a new input.
     return isBeforeLoss(revision) || isConverted(revision)
         ? 0
-        : unknownKeys.stream().findFirst().orElse(0L);
+        : next.inputKeys().stream().filter(key -> !flowKeys.contains(key)).findFirst().orElse(0L);
   }
 
   private boolean isAligned(Lane lane, StreamBarrier next) {
