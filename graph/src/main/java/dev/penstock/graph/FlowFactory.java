@@ -132,7 +132,8 @@ final class FlowFactory {
         node.ownsLog(),
         stateId,
         destination,
-        tracesKey ? traceKeyFields(links) : null);
+        tracesKey ? traceKeyFields(links) : null,
+        node.kind() == NodeKind.INGESTOR ? 1 : node.partitionCount());
   }
 
   private KeyFields traceKeyFields(List<Flow.Link> links) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param destination where an emitter delivers; null for other kinds
  * @param keyFields null unless the node writes line protocol and was planned by release 0.3.0 or a
  *     later one
+ * @param logCount the number of logs of a junction or relay that owns any; otherwise 1
  */
 public record FlowNode(
     String signature,
@@ -38,9 +39,29 @@ public record FlowNode(
     boolean ownsLog,
     long stateId,
     @Nullable String destination,
-    @Nullable KeyFields keyFields) {
+    @Nullable KeyFields keyFields,
+    int logCount) {
   /** The most partitions or instances that a node may have. */
   public static final int MAX_PARTITION_COUNT = 1024;
+
+  public FlowNode {
+    // Release 0.3.0 and earlier ones stored no count.
+    logCount = Math.max(1, logCount);
+  }
+
+  /**
+   * Returns the id of the log, of the {@code logCount} of node {@code logKey}, that has a stream's
+   * partition.
+   */
+  public static long getLogId(long logKey, int logCount, long partitionId) {
+    long streamKey = getNodeKey(partitionId);
+    return logKey == streamKey ? partitionId : logKey + (partitionId - streamKey) % logCount;
+  }
+
+  /** Returns the id of this node's log that has a stream's partition. */
+  public long getLogId(long partitionId) {
+    return getLogId(nodeKey, logCount, partitionId);
+  }
 
   /** Returns the key of the node that owns a log or task id. */
   public static long getNodeKey(long logOrTaskId) {
@@ -72,7 +93,8 @@ public record FlowNode(
         ownsLog,
         stateId,
         newDestination,
-        keyFields);
+        keyFields,
+        logCount);
   }
 
   public NodeLogic getLogic() {

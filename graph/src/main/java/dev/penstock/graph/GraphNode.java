@@ -3,6 +3,7 @@ package dev.penstock.graph;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.StateLineage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definitionJson the definition as submitted
  * @param server the preferred primary, if the node is pinned
- * @param partitionCount an ingestor's partitions; 1 for other kinds
+ * @param partitionCount the number of logs that the node owns, or 1 if it owns none. Another count
+ *     needs another {@code nodeKey}
  * @param maxBacklogBytes the limit of each log that the node owns
  * @param keyFields the distinct keys of the ingestors upstream, sorted by name; an ingestor's own
  * @param depth the number of edges on the longest path from an ingestor
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     emitter, which traces the key through expressions above 0; 0 for other nodes
  * @param idSuffixes null if release 0.3.0 or an earlier one stored the node, until a change gives
  *     it other suffixes than its names imply
+ * @param formerKeys the keys that the node had with other partition counts, newest first. A long
+ *     list omits some before the last
  */
 public record GraphNode(
     String nodeId,
@@ -43,7 +47,10 @@ public record GraphNode(
     @Nullable State state,
     @Nullable Sink sink,
     int expressionVersion,
-    @Nullable IdSuffixes idSuffixes) {
+    @Nullable IdSuffixes idSuffixes,
+    List<Long> formerKeys) {
+  private static final int MAX_FORMER_KEY_COUNT = 128;
+
   /**
    * An input.
    *
@@ -168,6 +175,49 @@ public record GraphNode(
         newState,
         newSink,
         expressionVersion,
-        newSuffixes);
+        newSuffixes,
+        formerKeys);
+  }
+
+  /** Returns the first key that the node has had, which no change of its partition count alters. */
+  public long getIdentityKey() {
+    return formerKeys.isEmpty() ? nodeKey : formerKeys.getLast();
+  }
+
+  /** Returns the key that the node had with its previous partition count, or 0. */
+  public long getParentKey() {
+    return formerKeys.isEmpty() ? 0 : formerKeys.getFirst();
+  }
+
+  /** Returns a copy with other partitions. If {@code newKey} differs, this node is its parent. */
+  GraphNode withPartitions(long newKey, int newCount, String newLogicJson) {
+    List<Long> keys = new ArrayList<>(formerKeys);
+    if (newKey != nodeKey) {
+      keys.addFirst(nodeKey);
+    }
+    if (keys.size() > MAX_FORMER_KEY_COUNT) {
+      keys.remove(keys.size() - 2);
+    }
+    return new GraphNode(
+        nodeId,
+        newKey,
+        kind,
+        definitionJson,
+        newLogicJson,
+        inputs,
+        server,
+        newCount,
+        maxBacklogBytes,
+        ownsLog,
+        inputSchema,
+        outputSchema,
+        routeNames,
+        keyFields,
+        depth,
+        state,
+        sink,
+        expressionVersion,
+        idSuffixes,
+        List.copyOf(keys));
   }
 }

@@ -115,7 +115,7 @@ final class NodeResolver {
         resolveLogic(definition, kept),
         definition.getEdges(),
         definition.server(),
-        definition.partitionCount(),
+        kept != null && kept.state() != null ? kept.partitionCount() : definition.partitionCount(),
         definition.maxBacklogBytes(),
         ownsLog,
         inputSchema,
@@ -134,7 +134,8 @@ final class NodeResolver {
                 kept),
         definition.kind() == NodeKind.EMITTER ? resolveSink(definition, inputSchema, kept) : null,
         resolveExpressionVersion(definition, inputSchema, old),
-        retainSuffixes(definition, kept));
+        retainSuffixes(definition, kept),
+        kept == null ? List.of() : kept.formerKeys());
   }
 
   /** {@link SuffixAssigner} updates the result once the node's flows are known. */
@@ -309,13 +310,6 @@ final class NodeResolver {
           "Cannot change the type of the key from %s to %s%s"
               .formatted(oldKey.getTypeName(), key.getTypeName(), advice));
     }
-    if (definition.partitionCount() != old.partitionCount()) {
-      addProblem(
-          definition,
-          "partitions",
-          "Cannot change 'partitions' from %d to %d%s"
-              .formatted(old.partitionCount(), definition.partitionCount(), advice));
-    }
   }
 
   private static List<Field> collectKeyFields(NodeDefinition definition, List<GraphNode> inputs) {
@@ -363,7 +357,7 @@ final class NodeResolver {
         : sink.asObject().deepCopy().set(SinkConnection.Headers.FORMER_PROPERTY, headers);
   }
 
-  private long allocateNodeKey(String nodeId) {
+  long allocateNodeKey(String nodeId) {
     for (int attempt = 0; ; attempt++) {
       long hash = new Hasher().add(identitySeed).add(nodeId).add(attempt).finishLong();
       long nodeKey = FlowNode.getNodeKey(hash >>> 1);

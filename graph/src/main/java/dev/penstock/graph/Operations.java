@@ -110,8 +110,7 @@ public final class Operations {
     if (from == null || to == null || from.key() == null || to.key() == null) {
       return false;
     }
-    return from.partitionCount() != to.partitionCount()
-        || !from.key().name().equals(to.key().name())
+    return !from.key().name().equals(to.key().name())
         || (from.partitionCount() > 1 && from.key().type() != to.key().type());
   }
 }

@@ -5,6 +5,7 @@ import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -143,15 +144,18 @@ public final class Planner {
             restorations,
             problems);
 
-    GraphDelta resolved = new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
-    checkRenamedSources(resolved, renames, problems);
+    GraphDelta submitted =
+        new GraphResolver(graph, edits, renames, nodes, problems).resolveChange();
+    checkRenamedSources(submitted, renames, problems);
     if (!problems.isEmpty()) {
       problems.sort(Comparator.comparing(NodeProblem::node));
       return new PlanResult.Invalid(List.copyOf(problems));
     }
-    if (rebased != null && rebased.delta().equals(resolved)) {
+    if (rebased != null && rebased.delta().equals(submitted)) {
       return rebased;
     }
+    Repartitioning repartitioning = new Repartitioning(graph, nodes::allocateNodeKey);
+    GraphDelta resolved = repartitioning.deferCounts(submitted);
     try {
       Graph.Transition transition =
           new GraphUpdate(graph, GraphLimits.MAX_FLOW_COUNT).apply(resolved);
@@ -193,17 +197,19 @@ public final class Planner {
         delta = delta.withUpserts(splits.getAmendedNodes());
         transition = graph.apply(delta);
       }
-      StreamEffects streams = new StreamEffects(graph, transition, splits);
+      List<PlanSummary.Discard> discards = effects.findDiscards(delta);
+      List<PlanSummary.KeyMove> keyMoves =
+          new KeyMoves(graph, transition.graph()).findMoves(transition.flowChanges());
+      Set<Long> receivingKeys =
+          new RecordMoves(graph, transition.graph()).findReceivingKeys(transition.flowChanges());
+      Collection<GraphNode> repartitioned = repartitioning.applyCounts(transition);
+      if (!repartitioned.isEmpty()) {
+        delta = delta.withUpserts(repartitioned);
+        transition = graph.apply(delta);
+      }
+      StreamEffects streams = new StreamEffects(graph, transition, splits, receivingKeys);
       return new PlanResult.Plan(
-          delta,
-          summarize(
-              graph,
-              delta,
-              effects.findDiscards(delta),
-              streams,
-              new KeyMoves(graph, transition.graph()).findMoves(transition.flowChanges()),
-              renames),
-          transition);
+          delta, summarize(graph, delta, discards, streams, keyMoves, renames), transition);
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
     }
@@ -337,7 +343,7 @@ public final class Planner {
                 node.nodeId(), PlanSummary.Action.ADD, null, node.definitionJson(), false));
         continue;
       }
-      boolean replaced = old.nodeKey() != node.nodeKey();
+      boolean replaced = old.getIdentityKey() != node.getIdentityKey();
       boolean resetState = discardingIds.contains(node.nodeId());
       if (replaced || resetState || !old.definitionJson().equals(node.definitionJson())) {
         diff.add(

@@ -32,11 +32,12 @@ final class StreamEffects {
   private final Set<Long> drainedKeys = new HashSet<>();
   private final Map<String, Set<String>> ingestorIdsByGate = new TreeMap<>();
 
-  StreamEffects(Graph oldGraph, Graph.Transition transition, WindowSplits splits) {
+  StreamEffects(
+      Graph oldGraph, Graph.Transition transition, WindowSplits splits, Set<Long> receivingKeys) {
     this.oldGraph = oldGraph;
     this.splits = splits;
     graph = transition.graph();
-    receivingKeys = new RecordMoves(oldGraph, graph).findReceivingKeys(transition.flowChanges());
+    this.receivingKeys = receivingKeys;
     Map<Long, Set<Long>> ingestorKeysByNode = new HashMap<>();
     for (FlowChange change : transition.flowChanges()) {
       addGate(change.nodeId(), change.ingestorKey(), change.ingestorId());

@@ -258,7 +258,7 @@ final class WindowSplits {
   /** Sinks in which ids must be distinct have equal hashes. */
   private static long hashDestination(GraphNode node) {
     return node.sink() == null
-        ? node.nodeKey()
+        ? node.getIdentityKey()
         : new Hasher().add(IdSuffixes.getScope(node.sink().destination())).finishLong();
   }
 }

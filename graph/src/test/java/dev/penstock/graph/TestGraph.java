@@ -120,7 +120,8 @@ final class TestGraph {
             node.state(),
             node.sink(),
             node.expressionVersion(),
-            node.idSuffixes());
+            node.idSuffixes(),
+            List.of());
     graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
   }
 

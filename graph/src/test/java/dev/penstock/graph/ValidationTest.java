@@ -117,7 +117,7 @@ class ValidationTest {
   }
 
   @Test
-  void refusesRepartitioningUnlessTheIngestorIsReplaced() {
+  void refusesAnotherKeyUnlessTheIngestorIsReplaced() {
     String original = "{'kind':'ingestor','key':'a','schema':{'a':'int','b':'int'}}";
     Operation edit =
         put(
@@ -126,9 +126,7 @@ class ValidationTest {
     graph.commit(put("p.in", original));
     GraphNode old = graph.getNode("p.in");
 
-    assertThat(graph.findProblems(edit))
-        .hasSize(2)
-        .allMatch(line -> line.contains("Cannot change"));
+    assertThat(graph.findProblems(edit)).singleElement().asString().contains("Cannot change 'key'");
     graph.commit(Operation.delete("p.in"), edit);
     GraphNode replaced = graph.getNode("p.in");
     assertThat(replaced.nodeKey()).isNotEqualTo(old.nodeKey());

@@ -182,7 +182,17 @@ public sealed interface SliceItem {
 
   /** A segment to wait for, and the node key of one log owner that stores its cursors. */
   record Predecessor(
-      long nodeKey, long openRevision, long logKey, long ingestorKey, int partitionCount) {}
+      long nodeKey,
+      long openRevision,
+      long logKey,
+      long ingestorKey,
+      int partitionCount,
+      int logCount) {
+    /** Returns the id of the log that has the segment's cursor on {@code partitionId}. */
+    public long getLogId(long partitionId) {
+      return FlowNode.getLogId(logKey, logCount, partitionId);
+    }
+  }
 
   /**
    * A node version that a segment or a preparation on this server names, or that lies upstream of

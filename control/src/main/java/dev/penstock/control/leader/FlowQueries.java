@@ -68,7 +68,7 @@ final class FlowQueries {
     boolean mergesSegments =
         flows.stream().mapToLong(flow -> flow.segments().size()).sum() > MAX_UNMERGED_SEGMENT_COUNT;
     for (FlowRecord flow : flows) {
-      inputLogIds.addAll(state.getFlows().getInputLogIds(flow));
+      inputLogIds.addAll(state.getInputLogIds(flow));
       int start = 0;
       for (int end :
           mergesSegments

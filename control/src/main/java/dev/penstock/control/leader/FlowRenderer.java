@@ -66,7 +66,7 @@ final class FlowRenderer {
   /** Returns the other items that a server needs to run {@code flow}. */
   Set<SliceKey> findRequiredKeys(FlowRecord flow) {
     Set<SliceKey> keys = new LinkedHashSet<>();
-    state.getFlows().getInputLogIds(flow).forEach(id -> keys.add(new SliceKey.Location(id)));
+    state.getInputLogIds(flow).forEach(id -> keys.add(new SliceKey.Location(id)));
     // A shared sink reports its rows to the partitions, and a stateful junction reads their clocks.
     if (!listSharedDestinations(flow.id()).isEmpty() || hasStatefulVersion(flow)) {
       for (int index = 0; index < flow.partitionCount(); index++) {
@@ -95,8 +95,8 @@ final class FlowRenderer {
     Set<SliceKey> keys = new LinkedHashSet<>();
     for (SliceItem.Predecessor predecessor : item.segments()) {
       long logKey = predecessor.logKey();
-      if (keys.add(new SliceKey.Location(logKey)) && logKey == predecessor.ingestorKey()) {
-        for (int index = 1; index < predecessor.partitionCount(); index++) {
+      if (keys.add(new SliceKey.Location(logKey))) {
+        for (int index = 1; index < predecessor.logCount(); index++) {
           keys.add(new SliceKey.Location(logKey + index));
         }
       }
@@ -195,7 +195,8 @@ final class FlowRenderer {
                   segment.openRevision(),
                   logKey,
                   flow.id().ingestorKey(),
-                  flow.partitionCount()));
+                  flow.partitionCount(),
+                  state.getNode(logKey).instanceCount()));
         }
       }
       window

@@ -1,5 +1,7 @@
 package dev.penstock.control.leader;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.GraphEdit;
@@ -53,29 +55,64 @@ final class Placer {
     this.costs = costs;
   }
 
-  /** Returns the instances of the new nodes of {@code edit}; null if no server is available. */
+  /** Returns the instances that {@code edit} adds; null if no server is available. */
   @Nullable List<Assignment> placeNewNodes(GraphEdit edit) {
     Draft draft = new Draft(state.getAssignments(), costs);
-    Map<Long, Integer> newInstanceCounts = new HashMap<>();
-    for (GraphEdit.NodeEdit nodeEdit : edit.nodes()) {
+    Map<Long, Integer> instanceCounts = new HashMap<>();
+    for (GraphEdit.NodeEdit nodeEdit : edit.listPlacedNodes()) {
       GraphNode node = nodeEdit.node();
-      if (state.findNode(node.nodeKey()) != null) {
-        continue;
-      }
-      newInstanceCounts.put(node.nodeKey(), nodeEdit.instanceCount());
+      int existingCount = countInstances(node.nodeKey());
+      instanceCounts.put(node.nodeKey(), Math.max(existingCount, nodeEdit.instanceCount()));
       long inputKey = nodeEdit.firstInputKey();
-      NodeRecord input = state.findNode(inputKey);
-      int inputInstanceCount =
-          input != null ? input.instanceCount() : newInstanceCounts.getOrDefault(inputKey, 1);
-      for (int index = 0; index < nodeEdit.instanceCount(); index++) {
-        long anchorId = NodeRecord.getAnchorId(inputKey, inputInstanceCount, index);
-        if (!placeInstance(
-            draft, node.nodeKey() + index, node.ownsLog(), node.server(), anchorId)) {
+      int inputCount = Math.max(1, instanceCounts.getOrDefault(inputKey, countInstances(inputKey)));
+      if (existingCount == 0
+          && inputKey == 0
+          && node.getParentKey() != 0
+          && node.server() == null) {
+        spreadPartitions(draft, node);
+      }
+      for (int index = existingCount; index < nodeEdit.instanceCount(); index++) {
+        long id = node.nodeKey() + index;
+        long anchorId = NodeRecord.getAnchorId(inputKey, inputCount, index);
+        if (!draft.isUpdated(id)
+            && !placeInstance(draft, id, node.ownsLog(), node.server(), anchorId)) {
           return null;
         }
       }
     }
     return draft.getUpdates();
+  }
+
+  private int countInstances(long nodeKey) {
+    NodeRecord node = state.findNode(nodeKey);
+    return node == null ? 0 : node.instanceCount();
+  }
+
+  /**
+   * Places the partitions of an ingestor that has had another count. Partition i stays on the
+   * server of its consumers' task i, and the others go to the servers that have the fewest of them.
+   */
+  private void spreadPartitions(Draft draft, GraphNode ingestor) {
+    Multiset<String> primaries = HashMultiset.create();
+    for (int index = 0; index < ingestor.partitionCount(); index++) {
+      Assignment parent = state.getAssignments().find(ingestor.getParentKey() + index);
+      int minCount =
+          state.getServers().stream()
+              .map(ServerRecord::getName)
+              .filter(health::isAvailable)
+              .mapToInt(primaries::count)
+              .min()
+              .orElse(0);
+      Predicate<String> isCandidate =
+          server -> health.isAvailable(server) && primaries.count(server) == minCount;
+      String primary =
+          parent != null && health.isAvailable(parent.primary())
+              ? parent.primary()
+              : findLeastLoaded(draft, isCandidate);
+      if (primary != null && placeInstance(draft, ingestor.nodeKey() + index, true, primary, 0)) {
+        primaries.add(primary);
+      }
+    }
   }
 
   /** Names the reason why new nodes cannot be placed. */

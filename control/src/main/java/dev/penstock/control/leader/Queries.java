@@ -263,7 +263,7 @@ final class Queries {
     }
     Set<Long> inputLogIds = new TreeSet<>();
     for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {
-      inputLogIds.addAll(state.getFlows().getInputLogIds(state.getFlows().get(id)));
+      inputLogIds.addAll(state.getInputLogIds(state.getFlows().get(id)));
     }
     GraphNode definition = node.definition();
     Assignment deadLetterLog =

@@ -83,6 +83,10 @@ public record Assignment(
     return new Assignment(id, version, generation, primary, members, server, anchorId);
   }
 
+  Assignment withGeneration(long newGeneration) {
+    return new Assignment(id, version, newGeneration, primary, members, preferred, anchorId);
+  }
+
   Assignment withAnchorId(long newAnchorId) {
     return new Assignment(id, version, generation, primary, members, preferred, newAnchorId);
   }

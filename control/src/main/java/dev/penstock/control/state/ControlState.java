@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -198,6 +199,13 @@ public final class ControlState {
         .filter(flow -> flows.getUsedNodeKeys(flow).contains(nodeKey))
         .map(FlowRecord::id)
         .toList();
+  }
+
+  /** Returns the ids of the logs that the flow's segments read. */
+  public Set<Long> getInputLogIds(FlowRecord flow) {
+    Set<Long> logIds = new LinkedHashSet<>();
+    flows.getInputLogKeys(flow).forEach(key -> logIds.addAll(getNode(key).getInstanceIds()));
+    return logIds;
   }
 
   public NodeRecord getNode(long nodeKey) {

@@ -156,13 +156,6 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
         && Objects.equals(segment.version().destination(), next.version().destination());
   }
 
-  /**
-   * Returns the id of the log in which {@code logKey}'s node keeps one of this flow's partitions.
-   */
-  public long getInputLogId(long logKey, int partitionIndex) {
-    return logKey == id.ingestorKey() ? logKey + partitionIndex : logKey;
-  }
-
   public FlowRecord withSegments(List<Segment> newSegments) {
     return new FlowRecord(id, ingestorId, partitionCount, List.copyOf(newSegments));
   }

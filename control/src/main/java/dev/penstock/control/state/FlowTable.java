@@ -267,17 +267,6 @@ public final class FlowTable {
     return logKeys;
   }
 
-  /** Returns the ids of the logs that the flow's segments read. */
-  public Set<Long> getInputLogIds(FlowRecord flow) {
-    Set<Long> logIds = new LinkedHashSet<>();
-    for (long logKey : getInputLogKeys(flow)) {
-      for (int index = 0; index < flow.partitionCount(); index++) {
-        logIds.add(flow.getInputLogId(logKey, index));
-      }
-    }
-    return logIds;
-  }
-
   /**
    * Returns the outputs of the nearest junctions and log owners upstream. Segments with equal
    * selections receive the same records.

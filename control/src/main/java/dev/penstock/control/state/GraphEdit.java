@@ -18,12 +18,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one change does, in the control plane's terms. A pure function of the graph and the delta.
  *
  * @param nodes the added and changed nodes, upstream before downstream
+ * @param followers the other nodes that gain a flow or whose first input gets another key
  * @param ingestorKeys the ingestors that get a barrier
  * @param flows the flows in scope, by stream
  * @param programs the node versions that the new segments use, by signature
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record GraphEdit(
     List<NodeEdit> nodes,
+    List<NodeEdit> followers,
     List<Long> removedNodeKeys,
     List<Long> ingestorKeys,
     List<FlowEdit> flows,
@@ -40,13 +43,20 @@ public record GraphEdit(
   /**
    * A node that is added or changed.
    *
-   * @param instanceCount used only if the node is new
+   * @param instanceCount the least number of instances that the node needs
    * @param firstInputKey the node key of its first input; 0 for an ingestor
    */
   public record NodeEdit(GraphNode node, int instanceCount, long firstInputKey) {}
 
   /** A flow's new version, which is null if the flow is removed. */
   public record FlowEdit(FlowId id, FlowRecord.@Nullable Version version) {}
+
+  /** Returns {@link #nodes} and {@link #followers}, upstream before downstream. */
+  public List<NodeEdit> listPlacedNodes() {
+    return Stream.concat(nodes.stream(), followers.stream())
+        .sorted(Comparator.comparingInt(edit -> edit.node().depth()))
+        .toList();
+  }
 
   public FlowNode getProgram(String signature) {
     return Objects.requireNonNull(programs.get(signature));
@@ -106,6 +116,7 @@ public record GraphEdit(
     }
     return new GraphEdit(
         nodes,
+        findFollowers(before, delta, after, changes),
         removedNodeKeys,
         List.copyOf(ingestorKeys),
         flows,
@@ -137,7 +148,13 @@ public record GraphEdit(
 
   private GraphEdit withScope(Set<Long> keys, Set<String> lockedIds) {
     return new GraphEdit(
-        nodes, removedNodeKeys, List.copyOf(keys), flows, programs, List.copyOf(lockedIds));
+        nodes,
+        followers,
+        removedNodeKeys,
+        List.copyOf(keys),
+        flows,
+        programs,
+        List.copyOf(lockedIds));
   }
 
   /** Returns {@link FlowRecord.Version#upstreamIngestorIds} for the flows from a stream. */
@@ -160,15 +177,30 @@ public record GraphEdit(
         : Objects.requireNonNull(graph.getFlows(change.nodeId()).get(change.ingestorKey()));
   }
 
+  private static List<NodeEdit> findFollowers(
+      Graph before, GraphDelta delta, Graph after, List<FlowChange> changes) {
+    Set<String> nodeIds = new TreeSet<>();
+    changes.stream()
+        .filter(change -> change.oldNode() == null)
+        .forEach(change -> nodeIds.add(change.nodeId()));
+    delta.upserts().stream()
+        .filter(node -> before.findNodeByKey(node.nodeKey()) == null)
+        .forEach(node -> nodeIds.addAll(after.getConsumerIds(node.nodeId())));
+    delta.upserts().forEach(node -> nodeIds.remove(node.nodeId()));
+    return nodeIds.stream()
+        .map(id -> createNodeEdit(after, Objects.requireNonNull(after.findNode(id))))
+        .toList();
+  }
+
   private static NodeEdit createNodeEdit(Graph graph, GraphNode node) {
     if (node.kind() == NodeKind.INGESTOR) {
       return new NodeEdit(node, node.partitionCount(), 0);
     }
-    int instanceCount = 1;
+    int instanceCount = node.partitionCount();
     if (!node.ownsLog()) {
-      for (long ingestorKey : graph.getFlows(node.nodeId()).keySet()) {
-        GraphNode ingestor = Objects.requireNonNull(graph.findNodeByKey(ingestorKey));
-        instanceCount = Math.max(instanceCount, ingestor.partitionCount());
+      for (long streamKey : graph.getStreamFlows(node.nodeId()).keySet()) {
+        GraphNode root = Objects.requireNonNull(graph.findNodeByKey(streamKey));
+        instanceCount = Math.max(instanceCount, root.partitionCount());
       }
     }
     GraphNode input = Objects.requireNonNull(graph.findNode(node.inputs().getFirst().nodeId()));

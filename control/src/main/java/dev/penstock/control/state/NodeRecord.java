@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param sinkJsonByDestination an emitter's newest sink settings for each retained destination
  * @param activeRevision the highest barrier of the node's own stream whose activation is committed
  * @param forcedBarriers an ingestor's active barriers that a partition may still lack
+ * @param removedGeneration the highest generation of a task that a lower count has removed
+ * @param importingKey the key of the junction's child while that copies its state; otherwise 0
  */
 public record NodeRecord(
     GraphNode definition,
@@ -27,7 +29,14 @@ public record NodeRecord(
     boolean removed,
     long activeRevision,
     List<Barrier> forcedBarriers,
-    EmitterRepair repair) {
+    EmitterRepair repair,
+    long removedGeneration,
+    long importingKey) {
+
+  static NodeRecord create(GraphNode definition, int instanceCount) {
+    return new NodeRecord(
+        definition, instanceCount, Map.of(), false, 0, List.of(), EmitterRepair.NONE, 0, 0);
+  }
 
   public long getKey() {
     return definition.nodeKey();
@@ -64,12 +73,28 @@ public record NodeRecord(
       sinks.put(newDefinition.sink().destination(), newDefinition.sink().sinkJson());
     }
     return new NodeRecord(
-        newDefinition, instanceCount, sinks, removed, activeRevision, forcedBarriers, repair);
+        newDefinition,
+        instanceCount,
+        sinks,
+        removed,
+        activeRevision,
+        forcedBarriers,
+        repair,
+        removedGeneration,
+        importingKey);
   }
 
   NodeRecord withSinks(Map<String, String> sinks) {
     return new NodeRecord(
-        definition, instanceCount, sinks, removed, activeRevision, forcedBarriers, repair);
+        definition,
+        instanceCount,
+        sinks,
+        removed,
+        activeRevision,
+        forcedBarriers,
+        repair,
+        removedGeneration,
+        importingKey);
   }
 
   NodeRecord withRemoval() {
@@ -80,7 +105,9 @@ public record NodeRecord(
         true,
         activeRevision,
         forcedBarriers,
-        repair);
+        repair,
+        removedGeneration,
+        importingKey);
   }
 
   /** A barrier that is not forced is in every partition, and so are all before it. */
@@ -94,7 +121,22 @@ public record NodeRecord(
         removed,
         barrier.revision(),
         barriers,
-        repair);
+        repair,
+        removedGeneration,
+        importingKey);
+  }
+
+  NodeRecord withInstanceCount(int count, long newRemovedGeneration) {
+    return new NodeRecord(
+        definition,
+        count,
+        sinkJsonByDestination,
+        removed,
+        activeRevision,
+        forcedBarriers,
+        repair,
+        newRemovedGeneration,
+        importingKey);
   }
 
   NodeRecord withRepair(EmitterRepair newRepair) {
@@ -105,6 +147,8 @@ public record NodeRecord(
         removed,
         activeRevision,
         forcedBarriers,
-        newRepair);
+        newRepair,
+        removedGeneration,
+        importingKey);
   }
 }

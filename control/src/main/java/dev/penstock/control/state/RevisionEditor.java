@@ -5,7 +5,6 @@ import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.slice.Barrier;
-import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,9 +65,14 @@ final class RevisionEditor {
     }
     state.history.add(commit.change());
     state.editGraph(planned);
-    commit.assignments().forEach(assignments::addAssignment);
+    commit.assignments().stream()
+        .filter(assignment -> state.assignments.find(assignment.id()) == null)
+        .forEach(assignments::addAssignment);
     edit.nodes().forEach(node -> editNode(node, commit.sharesSettings()));
-    edit.nodes().forEach(this::updateAnchors);
+    for (GraphEdit.NodeEdit node : edit.listPlacedNodes()) {
+      addTasks(node);
+      updateAnchors(node);
+    }
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     if (commit.sharesSettings()) {
       SharedSettings.findEditedNodes(state, edit, Objects.requireNonNull(view.plan()).renames())
@@ -187,7 +191,25 @@ final class RevisionEditor {
     }
     state.sinkUses.pruneUses();
 
+    nodeKeys.forEach(this::removeIdleTasks);
     nodeKeys.forEach(this::releaseNode);
+  }
+
+  private void addTasks(GraphEdit.NodeEdit edit) {
+    NodeRecord node = state.getNode(edit.node().nodeKey());
+    if (edit.instanceCount() > node.instanceCount()) {
+      putNode(new TaskScaler(state, assignments).addTasks(node, edit.instanceCount()));
+    }
+  }
+
+  private void removeIdleTasks(long nodeKey) {
+    NodeRecord node = state.findNode(nodeKey);
+    if (node != null) {
+      NodeRecord scaled = new TaskScaler(state, assignments).removeIdleTasks(node);
+      if (scaled.instanceCount() < node.instanceCount()) {
+        putNode(scaled);
+      }
+    }
   }
 
   private boolean isOldest(FlowRecord flow, FlowRecord.Segment segment) {
@@ -286,9 +308,7 @@ final class RevisionEditor {
   private void editNode(GraphEdit.NodeEdit edit, boolean retainsHeaders) {
     NodeRecord node = state.findNode(edit.node().nodeKey());
     if (node == null) {
-      node =
-          new NodeRecord(
-              edit.node(), edit.instanceCount(), Map.of(), false, 0, List.of(), EmitterRepair.NONE);
+      node = NodeRecord.create(edit.node(), edit.instanceCount());
     } else if (!Objects.equals(node.definition().server(), edit.node().server())) {
       for (long id : node.getInstanceIds()) {
         assignments.updateAssignment(state.assignments.get(id).withPreferred(edit.node().server()));

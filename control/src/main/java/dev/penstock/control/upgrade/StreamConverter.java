@@ -114,6 +114,7 @@ final class StreamConverter {
     return new GraphEdit(
         List.of(),
         List.of(),
+        List.of(),
         List.copyOf(ingestorKeys),
         edits,
         programs,

@@ -90,9 +90,11 @@ class FirstReleaseReplayTest {
             null,
             new GraphNode.Sink("{}", "url", List.of()),
             0,
-            null);
+            null,
+            List.of());
     state.putNode(
-        new NodeRecord(emitter, 1, Map.of("url", "{}"), false, 0, List.of(), EmitterRepair.NONE));
+        new NodeRecord(
+            emitter, 1, Map.of("url", "{}"), false, 0, List.of(), EmitterRepair.NONE, 0, 0));
     state.assignments.put(EMITTER_KEY, Assignment.create(EMITTER_KEY, "d1", List.of(), null, 0));
     return state;
   }

@@ -76,6 +76,7 @@ class PredecessorFinderTest {
         false,
         0,
         destination,
-        null);
+        null,
+        1);
   }
 }

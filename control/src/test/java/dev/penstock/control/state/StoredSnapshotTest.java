@@ -46,7 +46,8 @@ class StoredSnapshotTest {
                   true,
                   0,
                   null,
-                  null)));
+                  null,
+                  1)));
       List<FlowRecord.Segment> segments = new ArrayList<>();
       for (long revision = 1; revision <= 10; revision++) {
         String signature = ingestorKey + "/" + revision;
@@ -66,7 +67,8 @@ class StoredSnapshotTest {
                     false,
                     0,
                     "url",
-                    null)));
+                    null,
+                    1)));
         FlowRecord.Version version =
             new FlowRecord.Version(
                 signature, "url", List.of(signature, source), List.of(ingestorKey));

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +49,7 @@ public final class Program {
   private final @Nullable Junction junction;
   private final List<Edge> edges;
   private final List<Long> inputLogKeys;
+  private final Map<Long, FlowNode> inputLogOwnersByKey = new TreeMap<>();
 
   /** The junctions with lookup tables among this node and the stateless ones upstream. */
   private final Set<Junction> lookupJunctions = new HashSet<>();
@@ -70,11 +71,12 @@ public final class Program {
     hasSort = holdingStep != null && holdingStep.isSort();
     stateLogic =
         Suppliers.memoize(() -> node.stateId() + " " + StatefulSteps.selectLogic(node.logicJson()));
-    Set<Long> keys = new TreeSet<>();
     edges.forEach(edge ->
-        keys.addAll(
-            edge.source() == null ? List.of(edge.node().nodeKey()) : edge.source().inputLogKeys));
-    inputLogKeys = List.copyOf(keys);
+        inputLogOwnersByKey.putAll(
+            edge.source() == null
+                ? Map.of(edge.node().nodeKey(), edge.node())
+                : edge.source().inputLogOwnersByKey));
+    inputLogKeys = List.copyOf(inputLogOwnersByKey.keySet());
     edges.stream()
         .map(Edge::source)
         .filter(Objects::nonNull)
@@ -223,5 +225,12 @@ public final class Program {
   /** Returns the node keys of the nearest log owners upstream, in ascending order. */
   public List<Long> getInputLogKeys() {
     return inputLogKeys;
+  }
+
+  /**
+   * Returns the id of the log that has {@code partitionId}, for each of {@link #getInputLogKeys}.
+   */
+  public List<Long> listInputLogIds(long partitionId) {
+    return inputLogOwnersByKey.values().stream().map(owner -> owner.getLogId(partitionId)).toList();
   }
 }

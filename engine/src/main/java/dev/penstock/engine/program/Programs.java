@@ -74,26 +74,26 @@ public final class Programs {
   }
 
   /**
-   * Returns {@link Program#getInputLogKeys} as far as the slice has the nodes, without compiling.
+   * Returns {@link Program#listInputLogIds} as far as the slice has the nodes, without compiling.
    */
-  public Collection<Long> getInputLogKeys(String signature) {
+  public Collection<Long> listInputLogIds(String signature, long partitionId) {
     Slot start = slots.get(signature);
     if (start != null && start.program != null) {
-      return start.program.getInputLogKeys();
+      return start.program.listInputLogIds(partitionId);
     }
-    Set<Long> keys = new TreeSet<>();
+    Set<Long> logIds = new TreeSet<>();
     Set<String> visited = new HashSet<>();
     ArrayDeque<FlowNode.Input> unvisited =
         new ArrayDeque<>(start == null ? List.of() : start.node.inputs());
     while (!unvisited.isEmpty()) {
       Slot slot = slots.get(unvisited.remove().signature());
       if (slot != null && slot.node.ownsLog()) {
-        keys.add(slot.node.nodeKey());
+        logIds.add(slot.node.getLogId(partitionId));
       } else if (slot != null && visited.add(slot.node.signature())) {
         unvisited.addAll(slot.node.inputs());
       }
     }
-    return keys;
+    return logIds;
   }
 
   public Map<String, Long> getTableBytesByPipeline() {

@@ -6,8 +6,8 @@ import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.feed.FeedReader;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.RemoteCursor;
+import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.ArrayList;
@@ -35,6 +35,7 @@ final class InputMerger {
   private final Runnable wakeLane;
 
   private List<Long> logKeys = List.of();
+  private List<Long> logIds = List.of();
   private List<@Nullable FeedReader> readers = List.of();
 
   /**
@@ -55,15 +56,16 @@ final class InputMerger {
   }
 
   /** Switches to a segment's logs. A log that the previous segment read needs no round trip. */
-  SegmentCursors openSegment(CursorKey key, long generation, List<Long> newLogKeys) {
+  SegmentCursors openSegment(CursorKey key, long generation, Program program) {
+    List<Long> newLogIds = program.listInputLogIds(partitionId);
     List<@Nullable FeedReader> newReaders = new ArrayList<>();
     List<RemoteCursor> cursors = new ArrayList<>();
     // After a declared loss, a barrier has different positions in different logs.
     passed = Mark.START;
-    for (long logKey : newLogKeys) {
-      int index = logKeys.indexOf(logKey);
+    for (long logId : newLogIds) {
+      int index = logIds.indexOf(logId);
       FeedReader reader = index < 0 ? null : readers.set(index, null);
-      LogLink link = context.links().getLink(getLogId(logKey));
+      LogLink link = context.links().getLink(logId);
       newReaders.add(reader);
       if (reader != null && reader.getMark().position() > passed.position()) {
         passed = reader.getMark();
@@ -74,7 +76,8 @@ final class InputMerger {
               : RemoteCursor.adopt(link, key, generation, wakeLane));
     }
     close();
-    logKeys = newLogKeys;
+    logKeys = program.getInputLogKeys();
+    logIds = newLogIds;
     readers = newReaders;
     hasSkipped = true;
     return new SegmentCursors(key, cursors);
@@ -86,10 +89,7 @@ final class InputMerger {
       Mark mark = cursors.getCursor(i).getMark();
       if (readers.get(i) == null && mark != null) {
         readers.set(
-            i,
-            context
-                .feeds()
-                .openReader(getLogId(logKeys.get(i)), partitionId, mark, borrower, wakeLane));
+            i, context.feeds().openReader(logIds.get(i), partitionId, mark, borrower, wakeLane));
         if (mark.position() > passed.position()) {
           passed = mark;
         }
@@ -226,7 +226,7 @@ final class InputMerger {
     int requestCount =
         releasesHeldRows ? idleIndexes.length : idleIndexes.length == readers.size() ? 1 : 0;
     for (int i = 0; i < requestCount; i++) {
-      long logId = getLogId(logKeys.get(idleIndexes[i]));
+      long logId = logIds.get(idleIndexes[i]);
       context
           .links()
           .getLink(logId)
@@ -236,7 +236,7 @@ final class InputMerger {
   }
 
   void requestPacing(long intervalNanos) {
-    LogLink link = context.links().getLink(getLogId(logKeys.getFirst()));
+    LogLink link = context.links().getLink(logIds.getFirst());
     link.send(new LogRequest.PaceEntries(link.getLogId(), partitionId, intervalNanos));
   }
 
@@ -263,15 +263,6 @@ final class InputMerger {
       }
     }
     return false;
-  }
-
-  private long getLogId(long logKey) {
-    return getLogId(logKey, partitionId);
-  }
-
-  /** Returns the log of the node {@code logKey} that has the stream {@code partitionId}. */
-  static long getLogId(long logKey, long partitionId) {
-    return logKey == FlowNode.getNodeKey(partitionId) ? partitionId : logKey;
   }
 
   void close() {

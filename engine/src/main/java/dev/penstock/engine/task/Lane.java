@@ -231,9 +231,7 @@ final class Lane implements Scheduler.Pollable {
 
   void collectInputLogIds(Set<Long> logIds) {
     for (SliceItem.Segment segment : segments.all()) {
-      for (long logKey : server.programs().getInputLogKeys(segment.signature())) {
-        logIds.add(InputMerger.getLogId(logKey, getPartitionId()));
-      }
+      logIds.addAll(server.programs().listInputLogIds(segment.signature(), getPartitionId()));
     }
   }
 

@@ -70,7 +70,7 @@ final class PredecessorWatches {
         for (long id = firstId; id < endId; id++) {
           CursorKey cursor = new CursorKey(segment.nodeKey(), id, segment.openRevision());
           if (!unlistedCursors.remove(cursor) && !finishedCursors.contains(cursor)) {
-            long logId = segment.logKey() == ingestorKey ? id : segment.logKey();
+            long logId = segment.getLogId(id);
             pendingCursors.put(
                 cursor,
                 RemoteCursor.watch(links.getLink(logId), cursor, () -> finishCursor(cursor)));

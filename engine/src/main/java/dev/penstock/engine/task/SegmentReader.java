@@ -167,7 +167,7 @@ final class SegmentReader {
       program = context.server().programs().find(signature, context.wake());
       if (program != null
           && Objects.equals(program.getNode().destination(), context.destination())) {
-        cursors = inputs.openSegment(key, context.task().generation(), program.getInputLogKeys());
+        cursors = inputs.openSegment(key, context.task().generation(), program);
         state = State.OPENING_CURSORS;
       } else if (program != null) {
         stopReading(State.OTHER_DESTINATION);

@@ -33,7 +33,8 @@ class StandbyWarmerTest {
           false,
           0,
           null,
-          null);
+          null,
+          1);
 
   @Test
   void sendsEachJunctionOnceToEachProcessOfAReplica() {

@@ -318,7 +318,8 @@ class RepairEndpointsTest {
             true,
             0,
             null,
-            null);
+            null,
+            1);
     GraphNode emitter =
         new GraphNode(
             "north.out",
@@ -339,7 +340,8 @@ class RepairEndpointsTest {
             null,
             null,
             0,
-            null);
+            null,
+            List.of());
     FlowGraph flow =
         new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
     return new NodeFlows(

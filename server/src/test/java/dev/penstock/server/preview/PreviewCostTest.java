@@ -44,7 +44,8 @@ class PreviewCostTest {
                   true,
                   0,
                   null,
-                  null)),
+                  null,
+                  1)),
           List.of(new SliceItem.Location(1024, 1, "s1")));
 
   /** Its servers have no logs, so the rate is that of the sample. */
