@@ -37,6 +37,9 @@ load:
   format: json             # json, csv or binary
   httpShare: 0             # of the sites; the others use the native protocol
   bursts: []               # {at, duration, factor}: the rate is multiplied
+  # {at, duration, factor, pipeline, pipelineCount}, in order: a burst beyond capacity, of all pipelines or of pipelineCount
+  # (default 1) from the index pipeline on; 0 is the busiest. Sites discard what they have not sent by its end.
+  overloads: []
   outages: []              # {at, duration, share}: sites disconnect, then reconnect and backfill
 sinks:
   formats: [json]

@@ -46,7 +46,7 @@ final class AdmissionWindow {
 
   private final LongSupplier clock;
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
-  private long windowBytes = INITIAL_WINDOW_BYTES;
+  private long windowBytes;
   private long admittedBytes;
 
   /** The predicted charge for each byte as sent. It rises at once, and halves with each request. */
@@ -61,7 +61,13 @@ final class AdmissionWindow {
   private long previousPeriodLatencyNanos = Long.MAX_VALUE;
 
   AdmissionWindow(LongSupplier clock) {
+    this(clock, INITIAL_WINDOW_BYTES);
+  }
+
+  /** The window keeps {@code initialBytes} for as long as no durable request is released. */
+  AdmissionWindow(LongSupplier clock, long initialBytes) {
     this.clock = clock;
+    windowBytes = initialBytes;
     intervalStartNanos = clock.getAsLong();
     periodStartNanos = intervalStartNanos;
   }

@@ -69,6 +69,7 @@ final class NativeSession extends FrameHandler {
   private @Nullable Future<?> timeout;
   private long authorizedNanos;
   private int frameReservationBytes;
+  private @Nullable ReceiveTicket receiveTicket;
   private boolean locating;
   private boolean isDenied;
   private final List<Frame.Accepted> heldReceipts = new ArrayList<>(0);
@@ -86,6 +87,20 @@ final class NativeSession extends FrameHandler {
   public void handlerAdded(ChannelHandlerContext handlerContext) {
     super.handlerAdded(handlerContext);
     startTimeout(HANDSHAKE_TIMEOUT_SECONDS);
+  }
+
+  @Override
+  protected boolean mayReadFrame(int length) {
+    if (length <= LARGE_FRAME_BYTES) {
+      return true;
+    }
+    receiveTicket =
+        new ReceiveTicket(
+            getProducer().account.receiveWindow(),
+            length,
+            getChannel().eventLoop(),
+            this::resumeReading);
+    return receiveTicket.tryAcquire();
   }
 
   @Override
@@ -129,14 +144,18 @@ final class NativeSession extends FrameHandler {
       refuseAppend(append, Status.BACKPRESSURE, BUFFERS_FULL);
     } else if (System.nanoTime() - authorizedNanos < AUTHORIZATION_LIFETIME_NANOS
         || authorize(hello)) {
-      queueAppend(append);
+      ReceiveTicket ticket = receiveTicket;
+      receiveTicket = null;
+      queueAppend(append, ticket);
     }
+    releaseReceiveTicket();
   }
 
   @Override
   protected void handleClose(String cause) {
     LOGGER.debug("Producer disconnected: producerId={}, cause={}", producerId, cause);
     releaseFrame();
+    releaseReceiveTicket();
     if (producer != null) {
       producer.queue.close();
     }
@@ -164,7 +183,17 @@ final class NativeSession extends FrameHandler {
                 TimeUnit.SECONDS);
   }
 
+  private void releaseReceiveTicket() {
+    if (receiveTicket != null) {
+      receiveTicket.release();
+      receiveTicket = null;
+    }
+  }
+
   private void releaseFrame() {
+    if (receiveTicket != null) {
+      receiveTicket.markReceived();
+    }
     if (frameReservationBytes > 0) {
       getProducer().account.memory().release(frameReservationBytes);
       frameReservationBytes = 0;
@@ -291,8 +320,8 @@ final class NativeSession extends FrameHandler {
     }
   }
 
-  private void queueAppend(Frame.Append append) {
-    if (!getProducer().queue.tryAdd(append)) {
+  private void queueAppend(Frame.Append append, @Nullable ReceiveTicket ticket) {
+    if (!getProducer().queue.tryAdd(append, ticket)) {
       refuseAppend(append, Status.BACKPRESSURE, BUFFERS_FULL);
     }
   }
@@ -434,7 +463,7 @@ final class NativeSession extends FrameHandler {
       case AppendOutcome.StaleSchema current -> {
         IngestorRoute known = Objects.requireNonNull(route);
         route = known.hasPartition(append.partitionId()) ? known.withSchema(current) : known;
-        queueAppend(append);
+        queueAppend(append, null);
         if (!current.schema().equals(known.schema())) {
           locateIngestor(getProducer().ingestorId);
         }

@@ -12,9 +12,14 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class PipelineAccounts {
   private static final long MEMORY_BUDGET_BYTES = 128L << 20;
+  private static final long RECEIVE_WINDOW_BYTES = 2 << 20;
 
   /** One pipeline's limits. */
-  record Account(String pipeline, MemoryBudget memory, AdmissionWindow window) {}
+  record Account(
+      String pipeline,
+      MemoryBudget memory,
+      AdmissionWindow window,
+      AdmissionWindow receiveWindow) {}
 
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -31,7 +36,8 @@ final class PipelineAccounts {
           new Account(
               pipeline,
               new MemoryBudget(MEMORY_BUDGET_BYTES, usedBytes),
-              new AdmissionWindow(System::nanoTime));
+              new AdmissionWindow(System::nanoTime),
+              new AdmissionWindow(System::nanoTime, RECEIVE_WINDOW_BYTES));
       accounts.remove(pipeline);
       accounts.put(pipeline, new WeakReference<>(account));
     }
@@ -47,7 +53,10 @@ final class PipelineAccounts {
     Map<String, Integer> counts = new TreeMap<>();
     for (WeakReference<Account> reference : accounts.values()) {
       Account account = reference.get();
-      int count = account == null ? 0 : account.window.getWaitingCount();
+      int count =
+          account == null
+              ? 0
+              : account.window.getWaitingCount() + account.receiveWindow.getWaitingCount();
       if (account != null && count > 0) {
         counts.put(account.pipeline, count);
       }

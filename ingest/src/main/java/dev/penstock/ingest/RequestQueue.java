@@ -7,6 +7,7 @@ import dev.penstock.ingest.PipelineAccounts.Account;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that one native connection has received and not decoded. They are decoded in order,
@@ -21,11 +22,13 @@ final class RequestQueue {
   /** One attempt to append. It holds memory and its part of the window until it is finished. */
   final class Request extends AdmissionWindow.Ticket {
     final Frame.Append append;
+    private final @Nullable ReceiveTicket receiveTicket;
     private long reservedBytes;
 
-    private Request(Frame.Append append) {
+    private Request(Frame.Append append, @Nullable ReceiveTicket receiveTicket) {
       super(getSizeBytes(append));
       this.append = append;
+      this.receiveTicket = receiveTicket;
     }
 
     @Override
@@ -47,6 +50,13 @@ final class RequestQueue {
       account.memory().release(reservedBytes);
       reservedBytes = 0;
       account.window().release(this, isDurable);
+      releaseReceiveTicket();
+    }
+
+    private void releaseReceiveTicket() {
+      if (receiveTicket != null) {
+        receiveTicket.release();
+      }
     }
   }
 
@@ -70,9 +80,10 @@ final class RequestQueue {
   }
 
   /** Returns false if the pipeline's memory is exhausted. */
-  boolean tryAdd(Frame.Append append) {
-    Request request = new Request(append);
+  boolean tryAdd(Frame.Append append, @Nullable ReceiveTicket receiveTicket) {
+    Request request = new Request(append, receiveTicket);
     if (!request.tryReserve(getSizeBytes(append))) {
+      request.releaseReceiveTicket();
       return false;
     }
     requests.add(request);
@@ -125,6 +136,7 @@ final class RequestQueue {
     if (isClosed) {
       requests.remove().finish(false);
     } else {
+      requests.getFirst().releaseReceiveTicket();
       decoder.accept(requests.getFirst());
     }
   }

@@ -13,12 +13,19 @@ import dev.penstock.client.ProducerOptions;
 import dev.penstock.client.Receipt;
 import dev.penstock.client.Receipts;
 import dev.penstock.client.protocol.Frame;
+import dev.penstock.client.protocol.FrameCodec;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -497,6 +504,43 @@ class NativeIngestTest {
 
   private Producer openProducer(ProducerOptions options) {
     return client.openProducer(TestCluster.INGESTOR, options).join();
+  }
+
+  @Test
+  void acceptsLargeRequestsWhileOtherProducersStopInTheMiddleOfTheirs() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (InetSocketAddress server : cluster.getClientOptions().servers()) {
+        for (int i = 0; i < 3; i++) {
+          sockets.add(startLargeFrame(server));
+        }
+      }
+      List<List<Object>> rows = new ArrayList<>();
+      for (; nextValue < 40; nextValue++) {
+        rows.add(List.of(nextValue + "m".repeat(16 << 10), nextValue));
+      }
+      outcomes.add(
+          openProducer(ProducerOptions.DEFAULT)
+              .sendBatch(Batch.fromRows(TestCluster.SCHEMA, rows)));
+      assertAppendedOnceInOrder();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Sends the length of a frame that fills the receive window, and none of its bytes. */
+  private static Socket startLargeFrame(InetSocketAddress server) throws IOException {
+    Socket socket = new Socket(server.getHostString(), server.getPort());
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    ByteBuf hello =
+        FrameCodec.encodeFrame(
+            ByteBufAllocator.DEFAULT,
+            new Frame.Hello(Frame.VERSION, TestCluster.TOKEN, TestCluster.INGESTOR, "stalled"));
+    hello.readBytes(output, hello.readableBytes()).release();
+    output.writeInt(4 << 20);
+    return socket;
   }
 
   private void sendBatches(Producer producer, int batchCount) {

@@ -31,6 +31,9 @@ public final class HistoryChecker {
     Verdict.Changes changes = timing.checkStalls();
     Verdict.Isolation isolation = timing.checkIsolation();
     List<Verdict.Containment> containment = timing.checkContainment();
+    List<Verdict.Overload> overloads =
+        timing.checkOverloads(
+            includesTime -> measureLatency(history.sinks(), timeline, includesTime));
     long readingCount =
         history.sources().stream().mapToLong(SourceHistory::acknowledgedCount).sum();
     List<SinkHistory> sinks = history.sinks();
@@ -49,6 +52,7 @@ public final class HistoryChecker {
         isolation,
         timing.measureFaults(),
         containment,
+        overloads,
         usage,
         usage == null || usage.cpuSeconds() == 0 ? 0 : usage.readingCount() / usage.cpuSeconds(),
         (sinks.stream().mapToLong(SinkHistory::clockErrorNanos).max().orElse(0)

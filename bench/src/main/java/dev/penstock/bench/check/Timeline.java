@@ -43,6 +43,13 @@ final class Timeline {
       Window window = getWindow(episode);
       quiet.clear(window.start, window.end);
     }
+    for (ControlHistory.Overload overload : control.overloads()) {
+      Window window =
+          getWindow(
+              overload.startNanos() - FAULT_LEAD_NANOS,
+              overload.endNanos() + ControlHistory.Overload.TAIL_NANOS);
+      quiet.clear(window.start, window.end);
+    }
   }
 
   int getSlotCount() {
@@ -74,7 +81,7 @@ final class Timeline {
     return slot >= 0 && slot < window.end;
   }
 
-  /** Returns whether the slot has no change, fault or costly pipeline. */
+  /** Returns whether the slot has no change, fault, overload or costly pipeline. */
   boolean isQuiet(int slot) {
     return quiet.get(slot);
   }

@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** Measures stalls and isolation from the latency maxima of each flow and slot: P9, P11, P12. */
@@ -181,13 +183,23 @@ final class TimingCheck {
   }
 
   List<Verdict.Containment> checkContainment() {
+    return new ContainmentCheck(control, timeline, mergeOutsideScope(), violations).checkEpisodes();
+  }
+
+  List<Verdict.Overload> checkOverloads(Function<LongPredicate, Distribution> latencyMeter) {
+    return new OverloadCheck(history, control, timeline, mergeOutsideScope(), violations)
+        .checkOverloads(latencyMeter);
+  }
+
+  /** Returns the largest latency in each slot of the flows that are in the scope of no change. */
+  private int[] mergeOutsideScope() {
     int[] outsideMicros = new int[timeline.getSlotCount()];
     for (CommittedChange.SinkFlow flow : flows.keySet()) {
       int[] maxMicros = mergeFlows(List.of(flow));
       inScope.getOrDefault(flow, new BitSet()).stream().forEach(slot -> maxMicros[slot] = 0);
       Arrays.setAll(outsideMicros, slot -> Math.max(outsideMicros[slot], maxMicros[slot]));
     }
-    return new ContainmentCheck(control, timeline, outsideMicros, violations).checkEpisodes();
+    return outsideMicros;
   }
 
   /** Only a fault, or a change of the ingestor itself, may reject or disconnect a source. */

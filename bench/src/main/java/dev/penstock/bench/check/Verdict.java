@@ -27,6 +27,7 @@ public record Verdict(
     Isolation isolation,
     List<FaultStall> faults,
     List<Containment> containment,
+    List<Overload> overloads,
     ControlHistory.@Nullable Usage usage,
     double readingsPerCpuSecond,
     double clockError,
@@ -86,6 +87,27 @@ public record Verdict(
       @Nullable Double undoTime,
       @Nullable Double releaseTime,
       List<String> faultedServers) {}
+
+  /**
+   * The figures of one overload. Rates are those of the overloaded pipelines, in readings a second.
+   *
+   * @param goodput the acknowledged readings, over the whole overload
+   * @param minGoodput the same, in its worst second
+   * @param otherP99 the p99 latency of the other pipelines; null if there are none
+   * @param delay the largest latency of the other pipelines, minus their largest before the first
+   *     overload; null if all pipelines were overloaded
+   * @param recoveryTime from its end until no latency exceeds that baseline by more than P12 allows
+   */
+  public record Overload(
+      String pipeline,
+      double atSeconds,
+      double offeredRate,
+      double goodput,
+      double minGoodput,
+      @Nullable Double otherP99,
+      @Nullable Double delay,
+      double recoveryTime,
+      List<String> downServers) {}
 
   /**
    * Returns whether there is no safety violation and, if {@code enforceTiming}, no other either.

@@ -20,6 +20,7 @@ public final class VerdictTable {
     table.appendPromises(verdict);
     table.appendDistributions(verdict);
     table.appendContainment(verdict.containment());
+    table.appendOverloads(verdict.overloads());
     table.appendTotals(verdict);
     table.appendTrends(verdict.trends());
     table.appendLine("");
@@ -95,6 +96,38 @@ public final class VerdictTable {
               formatMillis(kind.undoTime()),
               formatMillis(kind.releaseTime()),
               kind.faultedServers().isEmpty() ? "-" : String.join(" ", kind.faultedServers())));
+    }
+    appendLine("");
+  }
+
+  private void appendOverloads(List<Verdict.Overload> overloads) {
+    if (overloads.isEmpty()) {
+      return;
+    }
+    String format = "%-12s %6s %12s %12s %12s %7s %9s %12s  %s";
+    appendLine(
+        format.formatted(
+            "Overload",
+            "at s",
+            "offered/s",
+            "goodput/s",
+            "worst second",
+            "p99 ms",
+            "delay ms",
+            "recovery ms",
+            "declared down"));
+    for (Verdict.Overload overload : overloads) {
+      appendLine(
+          format.formatted(
+              overload.pipeline(),
+              "%.0f".formatted(overload.atSeconds()),
+              "%,.0f".formatted(overload.offeredRate()),
+              "%,.0f".formatted(overload.goodput()),
+              "%,.0f".formatted(overload.minGoodput()),
+              overload.otherP99() == null ? "-" : formatMillis(overload.otherP99()),
+              overload.delay() == null ? "-" : formatMillis(overload.delay()),
+              formatMillis(overload.recoveryTime()),
+              overload.downServers().isEmpty() ? "-" : String.join(" ", overload.downServers())));
     }
     appendLine("");
   }

@@ -30,10 +30,12 @@ public record ControlHistory(
     @Nullable Map<String, JsonNode> finalGraph,
     @Nullable Usage usage,
     List<ResourceSample> resources,
-    List<Episode> episodes) {
+    List<Episode> episodes,
+    List<Overload> overloads) {
   public ControlHistory {
     resources = Objects.requireNonNullElse(resources, List.of());
     episodes = Objects.requireNonNullElse(episodes, List.of());
+    overloads = Objects.requireNonNullElse(overloads, List.of());
   }
 
   /** Returns the latency that P9, P11 and P12 allow a change or a pipeline to add. */
@@ -70,6 +72,22 @@ public record ControlHistory(
       @Nullable List<AffectedFlows.Flow> plannedScope,
       List<AffectedFlows.Flow> scope,
       String detail) {}
+
+  /**
+   * A period in which more was offered than the cluster can accept.
+   *
+   * @param pipeline the overloaded pipeline, or null for all
+   * @param downServers the servers that were declared down during it or in the following 10 s
+   */
+  public record Overload(
+      @Nullable String pipeline,
+      long startNanos,
+      long endNanos,
+      long offeredCount,
+      List<String> downServers) {
+    /** How long an overload's effects are attributed to it after its end. */
+    public static final long TAIL_NANOS = 10_000_000_000L;
+  }
 
   /** A period in which a server was faulted or still recovering. */
   public record Fault(String kind, String server, long startNanos, long endNanos) {

@@ -1,12 +1,16 @@
 package dev.penstock.bench.history;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * What some sources sent and were told. Times are on the coordinator's clock.
  *
  * @param clockErrorNanos the bound on the error of those times
  * @param expected the outputs of the acknowledged records, by the reference evaluator
+ * @param goodputBySecond the readings of overloaded sites that were acknowledged in each second
+ *     since the start of the load
  */
 public record SourceHistory(
     long scheduledCount,
@@ -16,7 +20,12 @@ public record SourceHistory(
     List<RevisionUse> revisions,
     List<IdRange> ids,
     List<Retry> retries,
+    Map<Long, Long> goodputBySecond,
     List<Violations.Group> violations) {
+  public SourceHistory {
+    goodputBySecond = Objects.requireNonNullElse(goodputBySecond, Map.of());
+  }
+
   /** The last record that an ingestor acknowledged under a revision, by the time of first send. */
   public record RevisionUse(String ingestor, long revision, long lastSendNanos, long record) {}
 

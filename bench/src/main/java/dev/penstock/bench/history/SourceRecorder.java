@@ -34,6 +34,7 @@ public final class SourceRecorder {
   private final Map<SourceHistory.IdRange.Block, SourceHistory.IdRange> idRanges =
       new LinkedHashMap<>();
   private final Set<SourceHistory.Retry> retries = new LinkedHashSet<>();
+  private final Map<Long, Long> goodputBySecond = new TreeMap<>();
   private final Violations violations = new Violations();
   private long acknowledgedCount;
   private long expectedDeliveryCount;
@@ -104,6 +105,11 @@ public final class SourceRecorder {
     retries.add(new SourceHistory.Retry(readings.getIngestor(site), startNanos));
   }
 
+  /** Records an acknowledgement during an overload, at a time since the start of the load. */
+  public void recordGoodput(long elapsedNanos, long readingCount) {
+    goodputBySecond.merge(elapsedNanos / SECOND_NANOS, readingCount, Long::sum);
+  }
+
   /** Records that a request of {@code site} was refused for good. */
   public void recordFailure(int site, long firstSequence, String cause) {
     violations.addViolation(
@@ -131,6 +137,7 @@ public final class SourceRecorder {
         List.copyOf(revisionUses.values()),
         List.copyOf(idRanges.values()),
         List.copyOf(retries),
+        new TreeMap<>(goodputBySecond),
         violations.listGroups());
   }
 

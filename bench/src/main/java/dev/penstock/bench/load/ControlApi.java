@@ -102,13 +102,13 @@ final class ControlApi {
     return definitions;
   }
 
-  /** Returns the names of the servers that are down or recovering. */
-  List<String> listFaultedServers() throws IOException {
-    return getDocument("/v1/cluster")
-        .path("servers")
-        .valueStream()
-        .filter(server -> !server.path("state").asString("").equals("up"))
-        .map(server -> server.path("name").asString())
-        .toList();
+  /** Returns the state of each server that is down or recovering. */
+  Map<String, String> readFaultedStates() throws IOException {
+    Map<String, String> states = new TreeMap<>();
+    for (JsonNode server : getDocument("/v1/cluster").path("servers")) {
+      states.put(server.path("name").asString(), server.path("state").asString(""));
+    }
+    states.values().removeIf("up"::equals);
+    return states;
   }
 }

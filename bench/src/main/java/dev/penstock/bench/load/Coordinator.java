@@ -239,7 +239,8 @@ public final class Coordinator implements AutoCloseable {
             finalGraph,
             usage,
             faults.listResourceSamples(),
-            hostile.listEpisodes());
+            hostile.listEpisodes(),
+            faults.listOverloads(startNanos));
     History.of(List.of(control), List.of(), List.of(deadLetters.buildHistory(0)))
         .writeFile(historyDirectory, "coordinator");
   }

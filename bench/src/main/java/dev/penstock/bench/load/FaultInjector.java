@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -39,6 +42,7 @@ final class FaultInjector {
       Collections.synchronizedList(new ArrayList<>());
   private final List<ControlHistory.Fault> observed =
       Collections.synchronizedList(new ArrayList<>());
+  private final Queue<Map.Entry<Long, String>> downSamples = new ConcurrentLinkedQueue<>();
 
   FaultInjector(
       ClusterAccess cluster, ControlApi api, RunClock clock, LoadPlan plan, Consumer<String> log)
@@ -72,6 +76,30 @@ final class FaultInjector {
     return faults;
   }
 
+  /** Returns the workload's overloads, with the servers that were declared down. */
+  List<ControlHistory.Overload> listOverloads(long startNanos) {
+    Workload workload = plan.getWorkload();
+    List<ControlHistory.Overload> overloads = new ArrayList<>();
+    for (Workload.Overload overload : workload.load().overloads()) {
+      long fromNanos = startNanos + workload.toElapsedNanos(overload.at());
+      long toNanos = startNanos + workload.toElapsedNanos(overload.getEnd());
+      Integer index = overload.pipeline();
+      overloads.add(
+          new ControlHistory.Overload(
+              index == null ? null : plan.getPipelines().get(index).name(),
+              fromNanos,
+              toNanos,
+              plan.countOfferedReadings(overload),
+              downSamples.stream()
+                  .filter(sample -> sample.getKey() >= fromNanos)
+                  .filter(sample -> sample.getKey() < toNanos + ControlHistory.Overload.TAIL_NANOS)
+                  .map(Map.Entry::getValue)
+                  .distinct()
+                  .toList()));
+    }
+    return overloads;
+  }
+
   /** Returns the samples of the action {@code collect}, once the schedule has ended. */
   List<ControlHistory.ResourceSample> listResourceSamples() {
     return resources.listSamples();
@@ -83,7 +111,13 @@ final class FaultInjector {
   void monitorServers() throws IOException, InterruptedException {
     while (true) {
       long requestNanos = clock.getNanos();
-      List<String> faulted = api.listFaultedServers();
+      Map<String, String> states = api.readFaultedStates();
+      Set<String> faulted = states.keySet();
+      states.forEach((server, state) -> {
+        if (state.equals("down")) {
+          downSamples.add(Map.entry(requestNanos, server));
+        }
+      });
       if (!faulted.isEmpty()) {
         var fault =
             new ControlHistory.Fault(
@@ -100,8 +134,11 @@ final class FaultInjector {
         observed.add(fault);
       }
       // Under P12 even a short period in which a server is declared down is a violation.
+      Workload workload = plan.getWorkload();
       Thread.sleep(
-          plan.getWorkload().hostile().kinds().isEmpty() ? MONITOR_INTERVAL : POLL_INTERVAL);
+          workload.hostile().kinds().isEmpty() && workload.load().overloads().isEmpty()
+              ? MONITOR_INTERVAL
+              : POLL_INTERVAL);
     }
   }
 
@@ -241,9 +278,9 @@ final class FaultInjector {
 
   private void waitForRecovery(String name) throws IOException, InterruptedException {
     long deadlineNanos = clock.getNanos() + RECOVERY_TIMEOUT_NANOS;
-    for (List<String> faulted = List.of(name);
+    for (Set<String> faulted = Set.of(name);
         !faulted.isEmpty();
-        faulted = api.listFaultedServers()) {
+        faulted = api.readFaultedStates().keySet()) {
       if (clock.getNanos() > deadlineNanos) {
         throw new IOException(
             "Servers did not recover from a fault: faulted=%s, target=%s".formatted(faulted, name));

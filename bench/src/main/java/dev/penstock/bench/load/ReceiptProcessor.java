@@ -19,6 +19,8 @@ final class ReceiptProcessor {
 
   /**
    * The outcome of one send: receipts or an error. {@code retryNanos} is 0 if it needed no retry.
+   * {@code overloadNanos} is its time since the start of the load if the site was then in an
+   * overload, and otherwise negative.
    */
   record Outcome(
       int site,
@@ -26,6 +28,7 @@ final class ReceiptProcessor {
       long[] scheduledNanos,
       long sendNanos,
       long retryNanos,
+      long overloadNanos,
       @Nullable Receipts receipts,
       @Nullable Throwable error) {}
 
@@ -90,6 +93,9 @@ final class ReceiptProcessor {
             outcome.scheduledNanos,
             outcome.sendNanos,
             outcome.receipts);
+        if (outcome.overloadNanos >= 0) {
+          recorder.recordGoodput(outcome.overloadNanos, outcome.scheduledNanos.length);
+        }
       }
       if (outcome.retryNanos != 0) {
         recorder.recordRetry(outcome.site, outcome.retryNanos);

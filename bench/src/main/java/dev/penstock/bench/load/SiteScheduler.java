@@ -8,22 +8,40 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the readings of some sites on schedule, on one thread that never waits for the cluster. A
- * site that cannot send keeps its readings' scheduled times, so backpressure counts as latency.
+ * site that cannot send keeps its readings' scheduled times, so backpressure counts as latency. It
+ * creates a reading only when it sends it, so the readings that wait take no memory.
  */
 final class SiteScheduler {
   private static final int MAX_BATCH_ROW_COUNT = 4096;
-  private static final long MAX_PENDING_ROW_COUNT = 16_000_000;
+
+  /** The unacknowledged rows of all sites. Each site has an equal share, or the minimum. */
+  private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1_000_000;
+
+  private static final int MIN_SITE_WINDOW_ROW_COUNT = 256;
+
+  /** The rows that are sent and not yet recorded. Late sites leave half of them to the others. */
+  private static final long MAX_PENDING_ROW_COUNT = 8_000_000;
+
+  /** A site that is further behind its schedule is late. */
+  private static final long MAX_LAG_NANOS = 1_000_000_000;
+
   private static final long MIN_DEFERRAL_NANOS = 1_000_000;
   private static final long MAX_DEFERRAL_NANOS = 20_000_000;
 
   private static final class SiteState {
     final LoadPlan.Site site;
-    final long totalCount;
+    final AtomicInteger unacknowledgedCount = new AtomicInteger();
+
+    /** The scheduled readings, without the discarded ones. */
+    long totalCount;
+
+    long discardedCount;
     @Nullable CompletableFuture<SiteConnection> connection;
 
     /** Completes when every send so far has been passed to the receipt processor. */
@@ -45,6 +63,10 @@ final class SiteScheduler {
       tickNanos = site.phaseNanos();
       wakeNanos = tickNanos;
     }
+
+    boolean isLate(long elapsedNanos) {
+      return elapsedNanos - tickNanos > MAX_LAG_NANOS;
+    }
   }
 
   private final LoadPlan plan;
@@ -53,6 +75,7 @@ final class SiteScheduler {
   private final RunClock clock;
   private final List<SiteState> sites = new ArrayList<>();
   private final long[] scratchNanos = new long[MAX_BATCH_ROW_COUNT];
+  private final int siteWindowRowCount;
   private volatile boolean isSent;
 
   SiteScheduler(
@@ -65,6 +88,9 @@ final class SiteScheduler {
     this.connector = connector;
     this.receipts = receipts;
     this.clock = clock;
+    siteWindowRowCount =
+        Math.max(
+            MIN_SITE_WINDOW_ROW_COUNT, MAX_UNACKNOWLEDGED_ROW_COUNT / Math.max(1, assigned.size()));
     assigned.forEach(
         site -> sites.add(new SiteState(site, plan.countDueReadings(site, Long.MAX_VALUE))));
   }
@@ -86,14 +112,20 @@ final class SiteScheduler {
 
   /** Returns when every reading has been sent. */
   void sendReadings(long startNanos) throws InterruptedException {
-    PriorityQueue<SiteState> queue =
-        new PriorityQueue<>(Comparator.comparingLong(state -> state.wakeNanos));
-    queue.addAll(sites);
-    while (!queue.isEmpty()) {
+    Comparator<SiteState> order = Comparator.comparingLong(state -> state.wakeNanos);
+    PriorityQueue<SiteState> timelySites = new PriorityQueue<>(order);
+    PriorityQueue<SiteState> lateSites = new PriorityQueue<>(order);
+    timelySites.addAll(sites);
+    while (!timelySites.isEmpty() || !lateSites.isEmpty()) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
       long elapsedNanos = clock.getNanos() - startNanos;
+      // A late site never delays one that keeps its schedule.
+      PriorityQueue<SiteState> queue =
+          getWakeNanos(timelySites) <= Math.max(elapsedNanos, getWakeNanos(lateSites))
+              ? timelySites
+              : lateSites;
       if (queue.element().wakeNanos > elapsedNanos) {
         LockSupport.parkNanos(queue.element().wakeNanos - elapsedNanos);
         continue;
@@ -101,14 +133,19 @@ final class SiteScheduler {
       SiteState state = queue.remove();
       state.wakeNanos = serveSite(state, startNanos, elapsedNanos);
       if (state.nextSequence < state.totalCount) {
-        queue.add(state);
+        (state.isLate(elapsedNanos) ? lateSites : timelySites).add(state);
       }
     }
     isSent = true;
   }
 
+  private static long getWakeNanos(PriorityQueue<SiteState> queue) {
+    return queue.isEmpty() ? Long.MAX_VALUE : queue.element().wakeNanos;
+  }
+
   /** Sends what is due if the site can, and returns when to serve it next. */
   private long serveSite(SiteState state, long startNanos, long elapsedNanos) {
+    discardEndedOverload(state, elapsedNanos);
     long outageEndNanos = plan.getOutageEnd(state.site.index(), elapsedNanos);
     long deferredNanos =
         elapsedNanos
@@ -123,17 +160,20 @@ final class SiteScheduler {
       return outageEndNanos;
     }
     CompletableFuture<SiteConnection> connection = getConnection(state);
-    if (!connection.isDone()
+    int maxRowCount =
+        Math.min(MAX_BATCH_ROW_COUNT, siteWindowRowCount - state.unacknowledgedCount.get());
+    if (maxRowCount <= 0
+        || !connection.isDone()
         || !connection.join().isWritable()
-        || receipts.getPendingRowCount() > MAX_PENDING_ROW_COUNT) {
+        || receipts.getPendingRowCount()
+            > MAX_PENDING_ROW_COUNT / (state.isLate(elapsedNanos) ? 2 : 1)) {
       return deferredNanos;
     }
     int rowCount = 0;
-    while (state.tickNanos <= elapsedNanos && rowCount < MAX_BATCH_ROW_COUNT) {
+    while (state.tickNanos <= elapsedNanos && rowCount < maxRowCount) {
       long dueCount =
-          Math.min(state.totalCount, plan.countDueReadings(state.site, state.tickNanos))
-              - state.nextSequence;
-      int endRow = Math.clamp(dueCount, rowCount, MAX_BATCH_ROW_COUNT);
+          Math.min(state.totalCount, countDueReadings(state, state.tickNanos)) - state.nextSequence;
+      int endRow = Math.clamp(dueCount, rowCount, maxRowCount);
       Arrays.fill(scratchNanos, rowCount, endRow, startNanos + state.tickNanos);
       rowCount = endRow;
       if (dueCount <= rowCount) {
@@ -141,23 +181,43 @@ final class SiteScheduler {
       }
     }
     if (rowCount > 0) {
-      sendBatch(state, connection.join(), Arrays.copyOf(scratchNanos, rowCount));
+      sendBatch(state, connection.join(), Arrays.copyOf(scratchNanos, rowCount), startNanos);
     }
     // A backfilling site goes behind the sites that are due now.
     return Math.max(state.tickNanos, elapsedNanos);
   }
 
-  private void sendBatch(SiteState state, SiteConnection connection, long[] scheduledNanos) {
+  private long countDueReadings(SiteState state, long elapsedNanos) {
+    return plan.countDueReadings(state.site, elapsedNanos) - state.discardedCount;
+  }
+
+  /** Discards the unsent readings of an overload that ended at least one send interval ago. */
+  private void discardEndedOverload(SiteState state, long elapsedNanos) {
+    long endNanos = plan.getOverloadEnd(state.site, state.tickNanos);
+    long intervalNanos = state.site.intervalNanos();
+    if (endNanos > state.tickNanos && elapsedNanos >= endNanos + intervalNanos) {
+      long unsentCount = countDueReadings(state, endNanos) - state.nextSequence;
+      state.discardedCount += unsentCount;
+      state.totalCount -= unsentCount;
+      state.tickNanos += Math.ceilDiv(endNanos - state.tickNanos, intervalNanos) * intervalNanos;
+    }
+  }
+
+  private void sendBatch(
+      SiteState state, SiteConnection connection, long[] scheduledNanos, long startNanos) {
     int site = state.site.index();
     long firstSequence = state.nextSequence;
     state.nextSequence += scheduledNanos.length;
     Batch batch = plan.getReadings().createBatch(site, firstSequence, scheduledNanos);
     receipts.reserveRows(scheduledNanos.length);
+    state.unacknowledgedCount.addAndGet(scheduledNanos.length);
     long sendNanos = clock.getNanos();
     var result = connection.sendBatch(batch);
     state.lastOutcome =
         state.lastOutcome.thenCompose(_ ->
             result.handle((acknowledged, error) -> {
+              state.unacknowledgedCount.addAndGet(-scheduledNanos.length);
+              long elapsedNanos = clock.getNanos() - startNanos;
               long retryCount = connection.getRetryCount();
               long retryNanos = retryCount > state.seenRetryCount ? clock.getNanos() : 0;
               state.seenRetryCount = retryCount;
@@ -168,6 +228,7 @@ final class SiteScheduler {
                       scheduledNanos,
                       sendNanos,
                       retryNanos,
+                      plan.isOverloaded(state.site, elapsedNanos) ? elapsedNanos : -1,
                       acknowledged,
                       error));
               return true;

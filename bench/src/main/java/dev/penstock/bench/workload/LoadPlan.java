@@ -1,6 +1,7 @@
 package dev.penstock.bench.workload;
 
 import dev.penstock.bench.reference.Readings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +21,12 @@ public final class LoadPlan {
 
   /** A generated pipeline. {@code rate} is in readings a second. */
   public record Pipeline(
-      String name, Workload.Shape shape, boolean isHub, double rate, int partitionCount) {
+      int index,
+      String name,
+      Workload.Shape shape,
+      boolean isHub,
+      double rate,
+      int partitionCount) {
     public String getNodeId(String node) {
       return name + "." + node;
     }
@@ -100,9 +106,12 @@ public final class LoadPlan {
     double rampNanos = workload.warmup().toNanos() / 2.0;
     double area = nanos < rampNanos ? nanos / rampNanos * nanos / 2 : nanos - rampNanos / 2;
     for (Workload.Burst burst : workload.load().bursts()) {
-      long overlapNanos =
-          Math.clamp(nanos - workload.toElapsedNanos(burst.at()), 0, burst.duration().toNanos());
-      area += (burst.factor() - 1) * overlapNanos;
+      area += (burst.factor() - 1) * measureOverlap(burst.at(), burst.duration(), nanos);
+    }
+    for (Workload.Overload overload : workload.load().overloads()) {
+      if (includesSite(overload, site)) {
+        area += (overload.factor() - 1) * measureOverlap(overload.at(), overload.duration(), nanos);
+      }
     }
     return (long) (site.rate * area / 1e9 + (double) site.phaseNanos / site.intervalNanos);
   }
@@ -110,6 +119,33 @@ public final class LoadPlan {
   /** Returns how many readings of all sites are due by {@code elapsedNanos}. */
   public long countDueReadings(long elapsedNanos) {
     return sites.stream().mapToLong(site -> countDueReadings(site, elapsedNanos)).sum();
+  }
+
+  /** Returns how many readings the sites of {@code overload} are offered during it. */
+  public long countOfferedReadings(Workload.Overload overload) {
+    return sites.stream()
+        .filter(site -> includesSite(overload, site))
+        .mapToLong(site ->
+            countDueReadings(site, workload.toElapsedNanos(overload.getEnd()))
+                - countDueReadings(site, workload.toElapsedNanos(overload.at())))
+        .sum();
+  }
+
+  /** Returns the end of the overload that {@code site} is in, or {@code elapsedNanos} if none. */
+  public long getOverloadEnd(Site site, long elapsedNanos) {
+    for (Workload.Overload overload : workload.load().overloads()) {
+      long endNanos = workload.toElapsedNanos(overload.getEnd());
+      if (elapsedNanos >= workload.toElapsedNanos(overload.at())
+          && elapsedNanos < endNanos
+          && includesSite(overload, site)) {
+        return endNanos;
+      }
+    }
+    return elapsedNanos;
+  }
+
+  public boolean isOverloaded(Site site, long elapsedNanos) {
+    return getOverloadEnd(site, elapsedNanos) > elapsedNanos;
   }
 
   /** Returns the end of the outage that {@code site} is in, or {@code elapsedNanos} if none. */
@@ -130,15 +166,28 @@ public final class LoadPlan {
   }
 
   /**
-   * Returns whether the workload delays an output on purpose: in a window, at a slow sink, or by an
-   * outage or a stall, whose backlog may take as long again to clear.
+   * Returns whether the workload delays an output on purpose: in a window, at a slow sink, by an
+   * overload of its pipeline, or by an outage or a stall, whose backlog may take as long again to
+   * clear.
    */
   public boolean isDelayed(String destination, int site, long scheduledElapsedNanos) {
     return sites.get(site).pipeline.shape.hasWindow()
         || isSlow(destination)
+        || isOverloaded(sites.get(site), scheduledElapsedNanos)
         || isRecovering(workload.load().outages(), "outage", site, scheduledElapsedNanos)
         || isRecovering(
             workload.sinks().stalls(), "stall", destination.hashCode(), scheduledElapsedNanos);
+  }
+
+  private boolean includesSite(Workload.Overload overload, Site site) {
+    Integer index = overload.pipeline();
+    return index == null
+        || (site.pipeline.index >= index
+            && site.pipeline.index < index + overload.getPipelineCount());
+  }
+
+  private long measureOverlap(Duration at, Duration duration, long elapsedNanos) {
+    return Math.clamp(elapsedNanos - workload.toElapsedNanos(at), 0, duration.toNanos());
   }
 
   private boolean isSlow(String destination) {
@@ -175,7 +224,8 @@ public final class LoadPlan {
 
   private void addPipeline(String name, Workload.Shape shape, boolean isHub, double rate) {
     int partitionCount = (int) Math.ceil(rate / workload.graph().partitionRate());
-    pipelines.add(new Pipeline(name, shape, isHub, rate, Math.max(1, partitionCount)));
+    pipelines.add(
+        new Pipeline(pipelines.size(), name, shape, isHub, rate, Math.max(1, partitionCount)));
   }
 
   /** Gives each pipeline one site and a share of the others by rate, and spreads the fast sites. */

@@ -33,6 +33,23 @@ public record Workload(
   public Workload {
     requireRange("duration in seconds", duration.toMillis() / 1e3, 0.1, 36_000);
     requireRange("load.sites", load.sites, graph.pipelines, 1_000_000);
+    Duration previousEnd = Duration.ZERO;
+    for (Overload overload : load.overloads) {
+      requireRange(
+          "load.overloads.at in seconds",
+          overload.at.toMillis() / 1e3,
+          previousEnd.toMillis() / 1e3,
+          duration.minus(overload.duration).toMillis() / 1e3);
+      if (overload.pipeline != null) {
+        requireRange("load.overloads.pipeline", overload.pipeline, 0, graph.pipelines - 1);
+        requireRange(
+            "load.overloads.pipelineCount",
+            overload.getPipelineCount(),
+            1,
+            graph.pipelines - overload.pipeline);
+      }
+      previousEnd = overload.getEnd();
+    }
   }
 
   /** The local cluster that is started if none is given. */
@@ -107,6 +124,7 @@ public record Workload(
       String format,
       double httpShare,
       List<Burst> bursts,
+      List<Overload> overloads,
       List<Interruption> outages) {
     public Load {
       requireRange("load.rate", rate, 1, 1e9);
@@ -124,6 +142,38 @@ public record Workload(
   public record Burst(Duration at, Duration duration, double factor) {
     public Burst {
       requireRange("load.bursts.factor", factor, 0, 1000);
+    }
+  }
+
+  /**
+   * A burst that exceeds the cluster's capacity. A site discards the readings of the period that it
+   * has not sent by its end.
+   *
+   * @param pipeline the index of the first pipeline whose rate is multiplied, or null for all
+   * @param pipelineCount how many pipelines from {@code pipeline} on are included; null for 1
+   */
+  public record Overload(
+      Duration at,
+      Duration duration,
+      double factor,
+      @Nullable Integer pipeline,
+      @Nullable Integer pipelineCount) {
+    public Overload {
+      Objects.requireNonNull(at, "load.overloads.at is missing");
+      Objects.requireNonNull(duration, "load.overloads.duration is missing");
+      requireRange("load.overloads.duration in seconds", duration.toMillis() / 1e3, 1, 36_000);
+      requireRange("load.overloads.factor", factor, 1, 1e6);
+      if (pipelineCount != null) {
+        Objects.requireNonNull(pipeline, "load.overloads.pipelineCount requires pipeline");
+      }
+    }
+
+    public int getPipelineCount() {
+      return Objects.requireNonNullElse(pipelineCount, 1);
+    }
+
+    public Duration getEnd() {
+      return at.plus(duration);
     }
   }
 

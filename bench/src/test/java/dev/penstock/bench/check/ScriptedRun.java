@@ -68,6 +68,8 @@ final class ScriptedRun {
   final List<Output> outputs = new ArrayList<>();
   final List<ControlHistory.Fault> faults = new ArrayList<>();
   final List<Episode> episodes = new ArrayList<>();
+  final List<ControlHistory.Overload> overloads = new ArrayList<>();
+  final Map<Long, Long> goodputBySecond = new LinkedHashMap<>();
   final List<ControlHistory.Change> otherChanges = new ArrayList<>();
   final List<AffectedFlows.Flow> scope = new ArrayList<>();
   final List<Long> revisions = new ArrayList<>(List.of(2L));
@@ -209,6 +211,8 @@ final class ScriptedRun {
             plannedScope,
             scope,
             ""));
+    goodputBySecond.forEach(
+        (second, count) -> source.recordGoodput(second * 1000 * MILLISECOND, count));
     var control =
         new ControlHistory(
             "scripted",
@@ -224,7 +228,8 @@ final class ScriptedRun {
             editFinalGraph.apply(graphs.listDefinitions(2)),
             null,
             List.of(),
-            episodes);
+            episodes,
+            overloads);
     return History.of(
         List.of(control),
         List.of(source.buildHistory(3 * COUNT, 0)),

@@ -21,7 +21,8 @@ class TrendTest {
     }
     ControlHistory control =
         new ControlHistory(
-            "soak", 1, 0, 0, 60, true, 1, 1, List.of(), List.of(), null, null, samples, List.of());
+            "soak", 1, 0, 0, 60, true, 1, 1, List.of(), List.of(), null, null, samples, List.of(),
+            List.of());
 
     assertThat(Trend.listTrends(control, _ -> Distribution.of(List.of())))
         .extracting(Trend::resource, Trend::server, Trend::flat)

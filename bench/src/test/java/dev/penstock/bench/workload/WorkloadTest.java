@@ -24,6 +24,8 @@ class WorkloadTest {
         "redwater",
         "redwater-local",
         "eighth",
+        "overload-pipeline",
+        "overload-cluster",
         "acceptance",
         "soak",
         "keyed-state",

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
   private boolean flushScheduled;
   private boolean closed;
 
+  /** What has arrived since {@link #mayReadFrame} returned false; null while frames are read. */
+  private @Nullable ArrayDeque<ByteBuf> heldInput;
+
   /**
    * Handles a frame.
    *
@@ -42,6 +46,23 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
   /** Decides whether the frame that starts now may occupy {@code length} bytes. */
   protected boolean admitFrame(int length) {
     return true;
+  }
+
+  /** Returns false to read no more of the frame that starts now until {@link #resumeReading}. */
+  protected boolean mayReadFrame(int length) {
+    return true;
+  }
+
+  protected final void resumeReading() {
+    ArrayDeque<ByteBuf> buffers = heldInput;
+    if (buffers != null) {
+      heldInput = null;
+      startBody();
+      buffers.forEach(this::readInput);
+      if (heldInput == null) {
+        getChannel().config().setAutoRead(getChannel().isWritable());
+      }
+    }
   }
 
   protected final void setMaxFrameBytes(int limit) {
@@ -103,6 +124,10 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     }
     closed = true;
     body = null;
+    if (heldInput != null) {
+      heldInput.forEach(ByteBuf::release);
+      heldInput = null;
+    }
     if (channel != null) {
       var _ = channel.close();
     }
@@ -119,20 +144,7 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf input = (ByteBuf) message;
-    try {
-      while (!closed && input.isReadable()) {
-        if (body == null) {
-          readLength(input);
-        } else {
-          readBody(input, body);
-        }
-      }
-    } catch (IllegalArgumentException e) {
-      failConnection(Frame.Status.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
-    } finally {
-      input.release();
-    }
+    readInput((ByteBuf) message);
   }
 
   @Override
@@ -145,6 +157,26 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     closeConnection(Transport.describeCauses(cause));
   }
 
+  private void readInput(ByteBuf input) {
+    try {
+      while (!closed && heldInput == null && input.isReadable()) {
+        if (body == null) {
+          readLength(input);
+        } else {
+          readBody(input, body);
+        }
+      }
+      if (heldInput != null) {
+        heldInput.add(input.retain());
+        getChannel().config().setAutoRead(false);
+      }
+    } catch (IllegalArgumentException e) {
+      failConnection(Frame.Status.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
+    } finally {
+      input.release();
+    }
+  }
+
   private void readLength(ByteBuf input) {
     frameLength = frameLength << Byte.SIZE | input.readUnsignedByte();
     if (++lengthByteCount < Integer.BYTES) {
@@ -154,6 +186,14 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
       throw new IllegalArgumentException(
           "Invalid frame: length=%d, maxFrameBytes=%d".formatted(frameLength, maxFrameBytes));
     }
+    if (mayReadFrame(frameLength)) {
+      startBody();
+    } else {
+      heldInput = new ArrayDeque<>(2);
+    }
+  }
+
+  private void startBody() {
     admitted = admitFrame(frameLength);
     body = new byte[admitted ? frameLength : Math.min(frameLength, RETAINED_PREFIX_BYTES)];
   }
