@@ -50,7 +50,6 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.84</version>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,7 @@
 package dev.penstock.connectors;
 
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
 import dev.penstock.core.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,22 +25,24 @@ public final class PropertyReader {
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of("", 1L, "B", 1L, "KiB", 1L << 10, "MiB", 1L << 20);
 
-  private final JsonNode object;
+  private record SecretCheck(String property, Consumer<SecretResolver> action) {}
+
+private final JsonNode object;
   private final String path;
   private final List<Problem> problems;
-  private final Map<String, Secret> secrets;
+  private final List<SecretCheck> secretChecks;
   private final Set<String> readNames = new TreeSet<>();
 
   public PropertyReader(JsonNode object, String path, List<Problem> problems) {
-    this(object, path, problems, new TreeMap<>());
+    this(object, path, problems, new ArrayList<>());
   }
 
   private PropertyReader(
-      JsonNode object, String path, List<Problem> problems, Map<String, Secret> secrets) {
+      JsonNode object, String path, List<Problem> problems, List<SecretCheck> secretChecks) {
     this.object = object;
     this.path = path;
     this.problems = problems;
-    this.secrets = secrets;
+    this.secretChecks = secretChecks;
   }
 
   /** Returns a reader for an object that has already been validated. */
@@ -65,7 +69,7 @@ public final class PropertyReader {
     if (!value.isMissingNode() && !value.isObject()) {
       addProblem(name, "Expected an object");
     }
-    return new PropertyReader(value, path + name + ".", problems, secrets);
+    return new PropertyReader(value, path + name + ".", problems, secretChecks);
   }
 
   public @Nullable String readString(String name) {
@@ -181,13 +185,24 @@ public final class PropertyReader {
     }
     Secret secret =
         new Secret(file ? Secret.Store.FILE : Secret.Store.ENVIRONMENT, reference.asString());
-    secrets.put(path + name, secret);
+    addSecretCheck(name, secrets -> secrets.resolveSecret(secret));
     return secret;
   }
 
-  /** Returns the references that have been read, by property path. */
-  public Map<String, Secret> getSecrets() {
-    return secrets;
+  /** Adds a step to {@link #checkSecrets}, which fails with IllegalArgumentException. */
+public void addSecretCheck(String name, Consumer<SecretResolver> action) {
+secretChecks.add(new SecretCheck(path + name, action));
+}
+
+/** Returns the problems of the secrets that have been read, each once. May block on the disk. */
+public List<Problem> checkSecrets(SecretResolver secrets) {
+Map<String, Problem> problemsByCause = new LinkedHashMap<>();
+for (SecretCheck check : secretChecks) {
+try { check.action.accept(secrets); } catch (IllegalArgumentException e) {
+String cause = String.valueOf(e.getMessage());
+problemsByCause.putIfAbsent(cause, new Problem(check.property, cause));
+}}
+return List.copyOf(problemsByCause.values());
   }
 
   public void refuseUnreadProperties() {

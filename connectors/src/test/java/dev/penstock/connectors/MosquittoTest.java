@@ -1,5 +1,7 @@
 package dev.penstock.connectors;
 
+import dev.penstock.connectors.tls.TlsCredentials;
+import dev.penstock.connectors.session.AccessSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
@@ -917,7 +919,7 @@ class MosquittoTest {
 
   private List<Problem> checkSource(String version) throws Exception {
     return MqttSource.read(PropertyReader.of(createIngestor(version).path("source")), "north.in")
-        .checkAccess("");
+        .checkAccess(new AccessSettings.Credentials("", new TlsCredentials(null, null, null, null)));
   }
 
   /** Returns the queue that receives the field {@code value} of each submitted record. */

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.delivery;
 
+import dev.penstock.connectors.tls.TlsSettings;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.Secret;
@@ -12,12 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings that the HTTP and native sinks share. They change without a gate.
  *
- * @param trustedCertificates PEM text, or null for the JVM's trust store
  * @param secrets the references to resolve, by the name under which the sink uses the value
  */
 public record StreamSettings(
-    boolean tls,
-    @Nullable String trustedCertificates,
+    TlsSettings tls,
     Duration timeout,
     int maxRequestBytes,
     Map<String, Secret> secrets) {
@@ -35,8 +34,7 @@ public record StreamSettings(
       secrets.put(TOKEN, token);
     }
     return new StreamSettings(
-        tls,
-        sink.readString("trustedCertificates"),
+        TlsSettings.read(sink, tls),
         sink.readDuration(
             "timeout", Duration.ofMillis(100), Duration.ofHours(1), Duration.ofSeconds(60)),
         sink.readBytes("maxRequestBytes", 1024, 16 << 20, 1_000_000),
@@ -45,22 +43,8 @@ public record StreamSettings(
 
   /** Adds the problems that are too costly to look for on each read. */
   public void validateCertificates(PropertyReader sink) {
-    validateCertificates(sink, tls, trustedCertificates);
-  }
-
-  /** Adds the problems of the property {@code trustedCertificates}. */
-  public static void validateCertificates(
-      PropertyReader sink, boolean tls, @Nullable String trustedCertificates) {
-    if (trustedCertificates != null && !tls) {
-      sink.addProblem("trustedCertificates", "The connection does not use TLS");
-    } else if (trustedCertificates != null) {
-      try {
-        Transport.createClientTls(trustedCertificates);
-      } catch (IllegalArgumentException _) {
-        sink.addProblem("trustedCertificates", "Expected certificates in PEM format");
-      }
-    }
-  }
+tls.validateTrust(sink);
+}
 
   /**
    * Returns whether a request that has been unanswered for {@code waitedMillis} should be aborted.

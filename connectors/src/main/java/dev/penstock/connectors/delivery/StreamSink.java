@@ -1,5 +1,6 @@
 package dev.penstock.connectors.delivery;
 
+import dev.penstock.connectors.tls.TlsCredentials;
 import dev.penstock.client.protocol.FairExecutor;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.Secret;
@@ -60,6 +61,9 @@ public abstract class StreamSink implements SinkStream {
   private @Nullable StreamSettings settings;
   private @Nullable Credentials credentials;
   private long credentialNanos;
+
+/** The values from which the TLS context of {@link #credentials} was created. */
+private @Nullable TlsCredentials tlsCredentials;
   private int settingsVersion;
   private boolean loading;
   private boolean isDispatchQueued;
@@ -194,14 +198,13 @@ public abstract class StreamSink implements SinkStream {
       return;
     }
     StreamSettings current = getSettings();
-    if (credentials == null && !current.tls() && current.secrets().isEmpty()) {
+    if (credentials == null && !current.tls().enabled() && current.secrets().isEmpty()) {
       credentials = new Credentials(null, Map.of());
       credentialError = null;
     }
     if (!loading
         && (credentials == null
-            || (!current.secrets().isEmpty()
-                && System.nanoTime() - credentialNanos > CREDENTIAL_LIFETIME_NANOS))) {
+            || ((!current.secrets().isEmpty() || current.tls().clientCertificate() != null) && System.nanoTime() - credentialNanos > CREDENTIAL_LIFETIME_NANOS))) {
       loadCredentials(current);
     }
     Credentials resolved = credentials;
@@ -249,18 +252,17 @@ public abstract class StreamSink implements SinkStream {
     loading = true;
     int version = settingsVersion;
     SslContext knownTls = credentials == null ? null : credentials.tls;
+TlsCredentials knownTlsCredentials = tlsCredentials;
     Thread.startVirtualThread(() -> {
       try {
         Map<String, String> values = new TreeMap<>();
         source.secrets().forEach((name, secret) -> values.put(name, resolveSingleLine(secret)));
-        SslContext tls =
-            source.tls() && knownTls == null
-                ? Transport.createClientTls(source.trustedCertificates())
-                : knownTls;
+        TlsCredentials resolved = source.tls().resolveCredentials(secrets);
+SslContext tls = source.tls().enabled() && (knownTls == null || !resolved.equals(knownTlsCredentials)) ? resolved.createNettyContext() : knownTls;
         Transport.tryExecute(
-            loop, () -> finishLoading(version, new Credentials(tls, values), null));
+            loop, () -> finishLoading(version, new Credentials(tls, values), resolved, null));
       } catch (IllegalArgumentException e) {
-        Transport.tryExecute(loop, () -> finishLoading(version, null, e.getMessage()));
+        Transport.tryExecute(loop, () -> finishLoading(version, null, null, e.getMessage()));
       }
     });
   }
@@ -274,11 +276,12 @@ public abstract class StreamSink implements SinkStream {
     return value;
   }
 
-  private void finishLoading(int version, @Nullable Credentials loaded, @Nullable String error) {
+  private void finishLoading(int version, @Nullable Credentials loaded, @Nullable TlsCredentials loadedTls, @Nullable String error) {
     if (version != settingsVersion) {
       return;
     }
     credentials = loaded;
+tlsCredentials = loadedTls;
     credentialError = error;
     credentialNanos = System.nanoTime();
     var _ =

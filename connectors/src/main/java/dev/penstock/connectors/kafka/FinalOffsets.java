@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import static dev.penstock.connectors.kafka.KafkaReader.FINAL_SUFFIX;
 
 import dev.penstock.connectors.session.SessionThread.Session;
@@ -36,7 +37,7 @@ final class FinalOffsets {
     Set<String> unmarkedNames = new HashSet<>(stored.keySet());
     unmarkedNames.removeIf(name -> !name.startsWith(KafkaPositions.PREFIX));
     unmarkedNames.removeAll(
-        commitOffsets(settings, settings.topics(), session.getPassword(), stored, session));
+        commitOffsets(settings, settings.topics(), session.getCredentials(), stored, session));
     IOException retriedFailure = null;
     for (FormerClusters.Former former : FormerClusters.listSources(settings, stored)) {
       KafkaSource source = former.source();
@@ -45,7 +46,7 @@ final class FinalOffsets {
             commitOffsets(
                 source,
                 List.of(),
-                session.resolvePassword(source.cluster().access()),
+                session.resolveCredentials(source.cluster().access()),
                 stored,
                 session));
       } catch (ExecutionException | TimeoutException | RuntimeException e) {
@@ -69,11 +70,11 @@ final class FinalOffsets {
   private static Set<String> commitOffsets(
       KafkaSource settings,
       List<String> topicNames,
-      String password,
+      Credentials credentials,
       Map<String, Long> stored,
       Session session)
       throws ExecutionException, InterruptedException, TimeoutException {
-    Admin admin = Admin.create(KafkaReader.createConfig(settings, password, session));
+    Admin admin = Admin.create(KafkaReader.createConfig(settings, credentials, session));
     try {
       // Kafka deletes a group's offsets with their topic.
       Map<String, TopicDescription> topics =

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceMemory;
@@ -98,7 +99,7 @@ final class KafkaReader implements SessionThread.Body {
       session.startWait("connecting");
       hasDiscardedFetch = false;
     }
-    Properties config = createConfig(settings, session.getPassword(), session);
+    Properties config = createConfig(settings, session.getCredentials(), session);
     if (!nextBrokers.isEmpty()) {
       config.put("bootstrap.servers", nextBrokers);
       nextBrokers = List.of();
@@ -111,7 +112,7 @@ final class KafkaReader implements SessionThread.Body {
           ExecutorService poller = session.createHelper();
           StaleLeaderDetector detector =
               new StaleLeaderDetector(
-                  createConfig(settings, session.getPassword(), session),
+                  createConfig(settings, session.getCredentials(), session),
                   session,
                   brokers -> nextBrokers = brokers)) {
         DecompressionLimit.installLimit(consumer, memory::reserveMessage);
@@ -134,8 +135,8 @@ final class KafkaReader implements SessionThread.Body {
         .isAfter(new EpochPosition(second.offset(), second.leaderEpoch().orElse(-1)));
   }
 
-  static Properties createConfig(KafkaSource settings, String password, Session session) {
-    Properties config = settings.cluster().createClientConfig(session, password);
+  static Properties createConfig(KafkaSource settings, Credentials credentials, Session session) {
+    Properties config = settings.cluster().createClientConfig(session, credentials);
     config.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     config.put("default.api.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     return config;

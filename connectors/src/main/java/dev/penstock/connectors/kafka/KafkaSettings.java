@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings;
@@ -34,12 +35,12 @@ record KafkaSettings(List<String> brokers, String saslMechanism, AccessSettings 
 
   /** Returns the configuration for the clients of {@code session}. */
   Properties createClientConfig(Session session) {
-    return createClientConfig(session, session.getPassword());
+    return createClientConfig(session, session.getCredentials());
   }
 
-  Properties createClientConfig(Session session, String password) {
+  Properties createClientConfig(Session session, Credentials credentials) {
     return createClientConfig(
-        password, refusal -> session.reportWarning(refusal, Duration.ofSeconds(30)));
+        credentials, refusal -> session.reportWarning(refusal, Duration.ofSeconds(30)));
   }
 
   /**
@@ -47,17 +48,17 @@ record KafkaSettings(List<String> brokers, String saslMechanism, AccessSettings 
    *
    * @param refusalListener learns of oversized responses to the clients that this thread creates
    */
-  Properties createClientConfig(String password, Consumer<String> refusalListener) {
+  Properties createClientConfig(Credentials credentials, Consumer<String> refusalListener) {
     ResponseSizeLimit.installLimit(refusalListener);
     Properties config = new Properties();
     config.put("bootstrap.servers", String.join(",", brokers));
     config.put("enable.metrics.push", "false");
     config.put("metric.reporters", "");
-    String transport = access.tls() ? "SSL" : "PLAINTEXT";
+    String transport = access.tls().enabled() ? "SSL" : "PLAINTEXT";
     config.put("security.protocol", saslMechanism.isEmpty() ? transport : "SASL_" + transport);
-    if (access.trustedCertificates() != null) {
-      config.put("ssl.truststore.type", "PEM");
-      config.put("ssl.truststore.certificates", access.trustedCertificates());
+    if (access.tls().enabled()) {
+config.put("ssl.engine.factory.class", KafkaEngineFactory.class);
+config.put(KafkaEngineFactory.CONTEXT_PROPERTY, credentials.tls().createSslContext());
     }
     if (!saslMechanism.isEmpty()) {
       config.put("sasl.mechanism", saslMechanism);
@@ -69,7 +70,7 @@ record KafkaSettings(List<String> brokers, String saslMechanism, AccessSettings 
                       ? "plain.PlainLoginModule"
                       : "scram.ScramLoginModule",
                   quoteJaasValue(access.username()),
-                  quoteJaasValue(password)));
+                  quoteJaasValue(credentials.password())));
     }
     return config;
   }

@@ -44,7 +44,7 @@ public final class KafkaSinkType implements SinkType {
     Settings settings = Settings.read(PropertyReader.of(sink));
     return "kafka%s://%s/%s"
         .formatted(
-            settings.cluster.access().tls() ? "+tls" : "",
+            settings.cluster.access().tls().enabled() ? "+tls" : "",
             String.join(",", new TreeSet<>(settings.cluster.brokers())),
             settings.topic);
   }

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.SessionThread;
@@ -27,8 +28,8 @@ public record KafkaSource(
   }
 
   @Override
-  public List<Problem> checkAccess(String password) throws Exception {
-    return TopicChecks.checkSource(this, password);
+  public List<Problem> checkAccess(Credentials credentials) throws Exception {
+    return TopicChecks.checkSource(this, credentials);
   }
 
   @Override

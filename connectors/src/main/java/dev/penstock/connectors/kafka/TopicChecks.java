@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
@@ -28,8 +29,8 @@ final class TopicChecks {
   private TopicChecks() {}
 
   /** Returns the topics that are missing, or why access to them is denied. */
-  static List<Problem> checkSource(KafkaSource settings, String password) throws Exception {
-    Properties config = settings.cluster().createClientConfig(password, _ -> {});
+  static List<Problem> checkSource(KafkaSource settings, Credentials credentials) throws Exception {
+    Properties config = settings.cluster().createClientConfig(credentials, _ -> {});
     config.put("request.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());
     config.put("default.api.timeout.ms", (int) ExternalChecker.MAX_DURATION.toMillis());
     List<Problem> problems = new ArrayList<>();
@@ -40,7 +41,7 @@ final class TopicChecks {
         try {
           topic.getValue().get();
         } catch (ExecutionException e) {
-          String cause = SessionThread.describeFailure(e, password);
+          String cause = SessionThread.describeFailure(e, credentials.password());
           if (e.getCause() instanceof AuthenticationException) {
             return List.of(new Problem("source", cause));
           } else if (e.getCause() instanceof UnknownTopicOrPartitionException) {

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.mqtt;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttClientExecutorConfig;
@@ -52,8 +53,7 @@ abstract class MqttLink implements Closeable {
   private final CompletableFuture<Channel> channel = new CompletableFuture<>();
   private CompletableFuture<Boolean> connection = new CompletableFuture<>();
 
-  static MqttLink create(MqttSettings settings, String clientId, String passwordText)
-      throws GeneralSecurityException, IOException {
+  static MqttLink create(MqttSettings settings, String clientId, Credentials credentials) throws IOException {
     InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
     // The library keeps one event loop per executor, and a lambda without captures is a singleton.
     Executor threadFactory =
@@ -68,16 +68,16 @@ abstract class MqttLink implements Closeable {
                     .nettyThreads(1)
                     .applicationScheduler(Schedulers.from(Runnable::run))
                     .build());
-    if (settings.access().tls()) {
+    if (settings.access().tls().enabled()) {
       builder =
           builder.sslConfig(
               MqttClientSslConfig.builder()
                   .trustManagerFactory(
-                      AccessSettings.createTrust(settings.access().trustedCertificates()))
+                      credentials.tls().createTrustManagers()).keyManagerFactory(credentials.tls().createKeyManagers())
                   .build());
     }
     String username = settings.access().username();
-    byte[] password = passwordText.getBytes(StandardCharsets.UTF_8);
+    byte[] password = credentials.password().getBytes(StandardCharsets.UTF_8);
     MqttLink link =
         settings.isVersion5()
             ? new Mqtt5Link(builder, username, password)

@@ -40,7 +40,7 @@ record MqttSettings(InetSocketAddress address, boolean isVersion5, AccessSetting
   }
 
   String formatUrl() {
-    return (access.tls() ? "mqtts://" : "mqtt://")
+    return (access.tls().enabled() ? "mqtts://" : "mqtt://")
         + address.getHostString()
         + ":"
         + address.getPort();

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.mqtt;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
@@ -119,10 +120,10 @@ public record MqttSource(
    * broker may bind the credentials to one id, so a refusal is confirmed under the source's own.
    */
   @Override
-  public List<Problem> checkAccess(String password) throws Exception {
-    return checkClientId(CHECK_CLIENT_ID, password).isEmpty()
+  public List<Problem> checkAccess(Credentials credentials) throws Exception {
+    return checkClientId(CHECK_CLIENT_ID, credentials).isEmpty()
         ? List.of()
-        : checkClientId(clientId, password);
+        : checkClientId(clientId, credentials);
   }
 
   @Override
@@ -143,7 +144,7 @@ public record MqttSource(
     AtomicLong matchCount = new AtomicLong();
     AtomicLong newCount = new AtomicLong();
     CompletableFuture<Boolean> startsWithNewMessage = new CompletableFuture<>();
-    try (MqttLink link = MqttLink.create(broker, clientId, session.getPassword())) {
+    try (MqttLink link = MqttLink.create(broker, clientId, session.getCredentials())) {
       boolean isSessionPresent =
           session.waitFor(
               link.connect(message -> {
@@ -221,9 +222,9 @@ public record MqttSource(
    * A broker may replace {@code checkedId} with the username, and the source may start before a
    * slow check ends. So this never uses a clean start, and acknowledges no message.
    */
-  private List<Problem> checkClientId(String checkedId, String password) throws Exception {
+  private List<Problem> checkClientId(String checkedId, Credentials credentials) throws Exception {
     long timeoutMillis = ExternalChecker.MAX_DURATION.toMillis();
-    try (MqttLink link = MqttLink.create(broker, checkedId, password)) {
+    try (MqttLink link = MqttLink.create(broker, checkedId, credentials)) {
       try {
         if (!link.connect(_ -> {}).get(timeoutMillis, TimeUnit.MILLISECONDS)) {
           link.tryEndSession().get(timeoutMillis, TimeUnit.MILLISECONDS);
@@ -233,7 +234,7 @@ public record MqttSource(
         if (link.isAccessDenied(e.getCause())
             || (e.getCause() instanceof ConnectionFailedException failed
                 && failed.getCause() instanceof SSLHandshakeException)) {
-          return List.of(new Problem("source", SessionThread.describeFailure(e, password)));
+          return List.of(new Problem("source", SessionThread.describeFailure(e, credentials.password())));
         }
         throw e;
       }

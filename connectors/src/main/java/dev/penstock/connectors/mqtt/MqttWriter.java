@@ -42,7 +42,7 @@ final class MqttWriter implements SessionSink.Writer {
         MqttLink.create(
             MqttSettings.read(session.getProperties()),
             MqttLink.generateClientId(),
-            session.getPassword());
+            session.getCredentials());
     try {
       session.waitFor(link.startTransientConnection());
     } catch (Exception e) {

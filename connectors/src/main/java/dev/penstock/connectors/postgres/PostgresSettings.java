@@ -1,5 +1,6 @@
 package dev.penstock.connectors.postgres;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings;
@@ -53,20 +54,18 @@ record PostgresSettings(
         AccessSettings.read(sink));
   }
 
-  Connection connect(String password, Duration timeout) throws SQLException {
+  Connection connect(Credentials credentials, Duration timeout) throws SQLException {
     Properties properties = new Properties();
     properties.put("user", access.username());
-    properties.put("password", password); // Even if empty: otherwise the driver reads ~/.pgpass.
+    // Even if empty: otherwise the driver reads ~/.pgpass.
+properties.put("password", credentials.password());
     properties.put("ApplicationName", "penstock");
     properties.put("socketTimeout", Long.toString(timeout.toSeconds()));
     properties.put("connectTimeout", Long.toString(Math.min(10, timeout.toSeconds())));
     properties.put("tcpKeepAlive", "true");
     properties.put("socketFactory", FailoverSocketFactory.class.getName());
-    properties.put("sslmode", access.tls() ? "verify-full" : "disable");
-    properties.put("sslfactory", TrustedSocketFactory.class.getName());
-    if (access.trustedCertificates() != null) {
-      properties.put(TrustedSocketFactory.CERTIFICATES_PROPERTY, access.trustedCertificates());
-    }
+    properties.put("sslmode", access.tls().enabled() ? "verify-full" : "disable");
+    properties.put("sslfactory", TlsSocketFactory.class.getName());
     String host = address.getHostString();
     String url =
         "jdbc:postgresql://%s:%d/%s"
@@ -74,7 +73,8 @@ record PostgresSettings(
                 host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host,
                 address.getPort(),
                 URLEncoder.encode(database, StandardCharsets.UTF_8));
-    return Objects.requireNonNull(new Driver().connect(url, properties));
+    ScopedValue.CallableOp<Connection, SQLException> connector = () -> Objects.requireNonNull(new Driver().connect(url, properties));
+return access.tls().enabled() ? ScopedValue.where(TlsSocketFactory.CONTEXT, credentials.tls().createSslContext()).call(connector) : connector.call();
   }
 
   static String quoteIdentifier(String name) {

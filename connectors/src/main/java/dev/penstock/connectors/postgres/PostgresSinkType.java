@@ -1,5 +1,6 @@
 package dev.penstock.connectors.postgres;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
@@ -36,7 +37,7 @@ public final class PostgresSinkType implements SinkType {
     PostgresSettings settings = PostgresSettings.read(PropertyReader.of(sink));
     return "postgres%s://%s/%s/%s"
         .formatted(
-            settings.access().tls() ? "+tls" : "",
+            settings.access().tls().enabled() ? "+tls" : "",
             sink.path("address").asString(),
             settings.database(),
             settings.quoteTable());
@@ -62,13 +63,13 @@ public final class PostgresSinkType implements SinkType {
 
   private static List<Problem> checkTable(
       PostgresSettings settings, Schema schema, SecretResolver secrets) {
-    String password;
+    Credentials credentials;
     try {
-      password = settings.access().resolvePassword(secrets);
+      credentials = settings.access().resolveCredentials(secrets);
     } catch (IllegalArgumentException _) {
       return List.of(); // The registry reports unreadable secrets.
     }
-    try (Connection connection = settings.connect(password, ExternalChecker.MAX_DURATION)) {
+    try (Connection connection = settings.connect(credentials, ExternalChecker.MAX_DURATION)) {
       TargetTable table = TargetTable.read(connection, settings.quoteTable());
       List<Problem> problems = new ArrayList<>();
       table.listMismatches(schema).forEach(text -> problems.add(new Problem("sink.table", text)));
@@ -84,7 +85,7 @@ public final class PostgresSinkType implements SinkType {
     } catch (SQLException e) {
       // Invalid authorization, database, schema or access. Other classes may be transient.
       return String.valueOf(e.getSQLState()).matches("(28|3D|3F|42)...")
-          ? List.of(new Problem("sink", SessionThread.describeFailure(e, password)))
+          ? List.of(new Problem("sink", SessionThread.describeFailure(e, credentials.password())))
           : List.of();
     }
   }

@@ -139,7 +139,7 @@ final class PostgresWriter implements SessionSink.Writer {
     InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
     Connection connection;
     try {
-      connection = settings.connect(session.getPassword(), settings.access().timeout());
+      connection = settings.connect(session.getCredentials(), settings.access().timeout());
     } catch (SQLException e) {
       recycler.recordFailure(e);
       reportServerFailure(address, e);

@@ -167,16 +167,12 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
 
   @Override
   public List<Problem> checkSource(String nodeId, JsonNode source) {
-    String password;
-    try {
-      password = AccessSettings.read(PropertyReader.of(source)).resolvePassword(context.secrets());
-    } catch (IllegalArgumentException e) {
-      return List.of(new Problem("source.password", String.valueOf(e.getMessage())));
-    }
-
-    return context
-        .checker()
-        .runCheck(source, () -> readSource(nodeId, source).checkAccess(password));
+    PropertyReader properties = new PropertyReader(source, "source.", new ArrayList<>());
+ExternalSource parsed = getSourceType(source).read(properties, nodeId);
+List<Problem> problems = properties.checkSecrets(context.secrets());
+if (!problems.isEmpty()) { return problems; }
+AccessSettings access = AccessSettings.read(properties);
+return context.checker().runCheck(source, () -> parsed.checkAccess(access.resolveCredentials(context.secrets())));
   }
 
   @Override
@@ -190,15 +186,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     List<Problem> problems = new ArrayList<>(getSinkType(sink).checkSink(sink, schema, context));
     PropertyReader properties = new PropertyReader(sink, "sink.", new ArrayList<>());
     getSinkType(sink).validateSink(properties, emitter.path("format").asString("json"), schema);
-    properties
-        .getSecrets()
-        .forEach((property, secret) -> {
-          try {
-            context.secrets().resolveSecret(secret);
-          } catch (IllegalArgumentException e) {
-            problems.add(new Problem(property, String.valueOf(e.getMessage())));
-          }
-        });
+    problems.addAll(properties.checkSecrets(context.secrets()));
     return problems;
   }
 
@@ -231,9 +219,11 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   private ExternalSource readSource(String nodeId, JsonNode source) {
-    ExternalSource.Type type = sourceTypes.get(source.path("type").asString(""));
-    return Objects.requireNonNull(type, "Unknown source.type")
-        .read(PropertyReader.of(source), nodeId);
+    return getSourceType(source).read(PropertyReader.of(source), nodeId);
+}
+
+private ExternalSource.Type getSourceType(JsonNode source) {
+return Objects.requireNonNull(sourceTypes.get(source.path("type").asString("")), "Unknown source.type");
   }
 
   private @Nullable SinkType findSinkType(String name) {

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
@@ -39,7 +40,7 @@ public interface ExternalSource {
   String getSubscription();
 
   /** Checks this source against the external system. It may block until that answers. */
-  List<Problem> checkAccess(String password) throws Exception;
+  List<Problem> checkAccess(Credentials credentials) throws Exception;
 
   SessionThread.Body createReader(SourceConnection.Context context);
 

@@ -1,5 +1,7 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.connectors.tls.TlsCredentials;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
@@ -18,14 +20,14 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The thread of one connection whose client library blocks. It runs one session after another: a
- * session ends when it fails, or when its settings or its password have changed. A platform thread
+ * session ends when it fails, or when its settings or its secrets have changed. A platform thread
  * exists only during a session.
  */
 public final class SessionThread {
   /** The longest that a session should block between calls of {@link Session#checkCurrent}. */
   public static final long POLL_MILLIS = 200;
 
-  private static final long PASSWORD_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long CREDENTIAL_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Connects, works until an exception is thrown, and releases the connection. */
   public interface Body {
@@ -167,8 +169,8 @@ public final class SessionThread {
   public final class Session {
     private final JsonNode sessionSettings;
     private final AccessSettings access;
-    private String password = "";
-    private volatile long passwordNanos = System.nanoTime();
+    private Credentials credentials = new Credentials("", new TlsCredentials(null, null, null, null));
+    private volatile long credentialNanos = System.nanoTime();
 
     private volatile @Nullable Long deadlineNanos;
 
@@ -185,14 +187,14 @@ public final class SessionThread {
 
     private void run() {
       try {
-        password = access.resolvePassword(secrets);
+        credentials = access.resolveCredentials(secrets);
         startWait("connecting");
         body.runSession(this);
         hasFailed = false;
       } catch (ObsoleteSessionException _) {
         hasFailed = false;
       } catch (Exception | LinkageError | OutOfMemoryError e) {
-        error = describeFailure(e, password);
+        error = describeFailure(e, getPassword());
       }
     }
 
@@ -206,12 +208,12 @@ public final class SessionThread {
 
     /** Returns the password's value, or an empty string. */
     public String getPassword() {
-      return password;
-    }
+      return credentials.password(); }
 
-    /** Returns the password of other settings than this session's. May block on the disk. */
-    public String resolvePassword(AccessSettings other) {
-      return other.resolvePassword(secrets);
+public Credentials getCredentials() { return credentials; }
+
+    /** Returns the credentials of other settings than this session's. May block on the disk. */
+    public Credentials resolveCredentials(AccessSettings other) { return other.resolveCredentials(secrets);
     }
 
     /**
@@ -223,8 +225,7 @@ public final class SessionThread {
     }
 
     /**
-     * Throws if the connection is closed, is past its deadline, or has other settings or another
-     * password by now.
+     * Throws if the connection is closed, is past its deadline, or has other settings or other secrets by now.
      */
     @SuppressWarnings("ReferenceEquality") // Each update is a new object.
     public void checkCurrent() {
@@ -235,9 +236,9 @@ public final class SessionThread {
           || (error != null && body.isTurnOver())) {
         throw new ObsoleteSessionException();
       }
-      if (System.nanoTime() - passwordNanos > PASSWORD_LIFETIME_NANOS) {
-        passwordNanos = System.nanoTime();
-        if (!password.equals(access.resolvePassword(secrets))) {
+      if (System.nanoTime() - credentialNanos > CREDENTIAL_LIFETIME_NANOS) {
+        credentialNanos = System.nanoTime();
+        if (!credentials.equals(access.resolveCredentials(secrets))) {
           throw new ObsoleteSessionException();
         }
       }
@@ -296,7 +297,7 @@ public final class SessionThread {
 
     /** Shows {@code failure} in the status, and sleeps for the backoff. */
     public void reportFailure(Throwable failure) {
-      error = describeFailure(failure, password);
+      error = describeFailure(failure, getPassword());
       waitForBackoff();
     }
   }

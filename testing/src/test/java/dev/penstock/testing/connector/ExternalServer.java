@@ -35,7 +35,10 @@ abstract class ExternalServer implements AutoCloseable {
       Duration.ofSeconds(Long.getLong("penstock.test.timeoutSeconds", 120));
   static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
 
-  final Path directory;
+  /** The certificate that every TLS listener requires. */
+static final X509Bundle CLIENT = createClientBundle();
+
+final Path directory;
   final String trustedCertificates;
   final int tlsPort = LoopbackPorts.reservePort();
   private Process process;
@@ -53,13 +56,21 @@ abstract class ExternalServer implements AutoCloseable {
             .addSanIpAddress(HOST)
             .buildIssuedBy(authority);
     trustedCertificates = authority.getCertificatePEM();
+Files.writeString(directory.resolve("clients.crt"), CLIENT.getRootCertificatePEM());
     Files.writeString(directory.resolve("server.crt"), server.getCertificatePEM());
     Files.writeString(directory.resolve("server.key"), server.getPrivateKeyPEM());
     Files.writeString(
         directory.resolve("server.pem"), server.getPrivateKeyPEM() + server.getCertificatePEM());
   }
 
-  abstract List<String> createCommand();
+  private static X509Bundle createClientBundle() {
+try {
+X509Bundle authority = new CertificateBuilder().subject("CN=clients").setIsCertificateAuthority(true).buildSelfSigned();
+return new CertificateBuilder().subject("CN=" + USERNAME).buildIssuedBy(authority);
+} catch (Exception e) { throw new AssertionError(e); }
+}
+
+abstract List<String> createCommand();
 
   /** Changes the password of {@link #USERNAME}, at the latest with the next restart. */
   abstract void changePassword(String password) throws Exception;
@@ -97,14 +108,16 @@ abstract class ExternalServer implements AutoCloseable {
     assertThat(launch(command).waitFor()).as(this::readLog).isZero();
   }
 
-  /** Returns the properties by which a connector reaches this server over TLS, with a password. */
+  /** Returns the properties by which a connector reaches this server over mutual TLS, with a password. */
   final Map<String, Object> createAccess(String type, String secretFile) {
     return new LinkedHashMap<>(
         Map.of(
             "type", type,
             "tls", true,
             "trustedCertificates", trustedCertificates,
-            "username", USERNAME,
+            "clientCertificate", Map.of("file", "client.crt"),
+"clientKey", Map.of("file", "client.key"),
+"username", USERNAME,
             "password", Map.of("file", secretFile)));
   }
 

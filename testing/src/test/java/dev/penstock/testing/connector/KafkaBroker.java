@@ -23,7 +23,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** A Kafka broker with a plain listener for the test, and one with TLS and SASL for connectors. */
+/** A Kafka broker with a plain listener for the test, and one with mutual TLS and SASL for connectors. */
 final class KafkaBroker extends ExternalServer {
   static final String PLAIN_PASSWORD = "plain-password";
 
@@ -47,6 +47,10 @@ final class KafkaBroker extends ExternalServer {
       log.cleaner.dedupe.buffer.size=2097152
       broker.heartbeat.interval.ms=250
       broker.session.timeout.ms=3000
+      ssl.client.auth=required
+      listener.name.sasl_ssl.ssl.client.auth=required
+      ssl.truststore.type=PEM
+      ssl.truststore.location=clients.crt
       ssl.keystore.type=PEM
       ssl.keystore.location=server.pem
       sasl.enabled.mechanisms=SCRAM-SHA-256,PLAIN

@@ -33,6 +33,8 @@ final class MosquittoBroker extends ExternalServer {
       listener %d 127.0.0.1
       certfile server.crt
       keyfile server.key
+      cafile clients.crt
+      require_certificate true
       """;
 
   final int plainPort = LoopbackPorts.reservePort();

@@ -27,7 +27,7 @@ final class PostgresServer extends ExternalServer {
     runProgram(createUserCommand("initdb", "-Ddata", "-Upostgres", "-EUTF8", "--no-locale", "-N"));
     Files.writeString(
         directory.resolve("data/pg_hba.conf"),
-        "host all postgres,+trusted 127.0.0.1/32 trust\nhostssl all all 127.0.0.1/32 scram-sha-256\n");
+        "host all postgres,+trusted 127.0.0.1/32 trust\nhostssl all all 127.0.0.1/32 scram-sha-256 clientcert=verify-full\n");
     start();
     execute("CREATE ROLE trusted; CREATE ROLE " + USERNAME + " LOGIN");
     changePassword(FIRST_PASSWORD);
@@ -42,6 +42,7 @@ final class PostgresServer extends ExternalServer {
         "--listen_addresses=" + HOST,
         "--unix_socket_directories=",
         "--ssl=on",
+"--ssl_ca_file=../clients.crt",
         "--ssl_cert_file=../server.crt",
         "--ssl_key_file=../server.key");
   }
