@@ -1,16 +1,15 @@
 package dev.penstock.connectors;
 
-import java.util.LinkedHashMap;
-import java.util.function.Consumer;
 import dev.penstock.core.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +26,7 @@ public final class PropertyReader {
 
   private record SecretCheck(String property, Consumer<SecretResolver> action) {}
 
-private final JsonNode object;
+  private final JsonNode object;
   private final String path;
   private final List<Problem> problems;
   private final List<SecretCheck> secretChecks;
@@ -190,19 +189,22 @@ private final JsonNode object;
   }
 
   /** Adds a step to {@link #checkSecrets}, which fails with IllegalArgumentException. */
-public void addSecretCheck(String name, Consumer<SecretResolver> action) {
-secretChecks.add(new SecretCheck(path + name, action));
-}
+  public void addSecretCheck(String name, Consumer<SecretResolver> action) {
+    secretChecks.add(new SecretCheck(path + name, action));
+  }
 
-/** Returns the problems of the secrets that have been read, each once. May block on the disk. */
-public List<Problem> checkSecrets(SecretResolver secrets) {
-Map<String, Problem> problemsByCause = new LinkedHashMap<>();
-for (SecretCheck check : secretChecks) {
-try { check.action.accept(secrets); } catch (IllegalArgumentException e) {
-String cause = String.valueOf(e.getMessage());
-problemsByCause.putIfAbsent(cause, new Problem(check.property, cause));
-}}
-return List.copyOf(problemsByCause.values());
+  /** Returns the problems of the secrets that have been read, each once. May block on the disk. */
+  public List<Problem> checkSecrets(SecretResolver secrets) {
+    Map<String, Problem> problemsByCause = new LinkedHashMap<>();
+    for (SecretCheck check : secretChecks) {
+      try {
+        check.action.accept(secrets);
+      } catch (IllegalArgumentException e) {
+        String cause = String.valueOf(e.getMessage());
+        problemsByCause.putIfAbsent(cause, new Problem(check.property, cause));
+      }
+    }
+    return List.copyOf(problemsByCause.values());
   }
 
   public void refuseUnreadProperties() {

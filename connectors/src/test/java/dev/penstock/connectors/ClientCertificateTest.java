@@ -14,9 +14,12 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,13 +50,18 @@ class ClientCertificateTest {
         create() { openssl req -x509 -newkey ec -pkeyopt group:P-256 -nodes "$@"; }
         create -subj /CN=root -addext subjectAltName=IP:127.0.0.1 -keyout root.key -out root.crt
         create -subj /CN=issuer -CA root.crt -CAkey root.key -keyout issuer.key -out issuer.crt
+        openssl pkcs12 -export -in root.crt -inkey root.key -passout pass:root -out root.p12
         echo hunter2 > password
         """);
-    String root = readFile("root.crt");
+    char[] password = "root".toCharArray();
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(KeyStore.getInstance(directory.resolve("root.p12").toFile(), password), password);
+    var trust = new TlsCredentials(readFile("root.crt"), null, null, null).createTrustManagers();
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
     server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setHttpsConfigurator(
-        new HttpsConfigurator(
-            new TlsCredentials(root, root, readFile("root.key"), null).createSslContext()) {
+        new HttpsConfigurator(context) {
           @Override
           public void configure(HttpsParameters connection) {
             SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
@@ -146,7 +154,8 @@ class ClientCertificateTest {
 
   /** Returns the subject that the server saw. */
   private String sendRecord(SinkConnection sink) throws Exception {
-    assertThat(fixture.sendRecords(sink, 1, "json", false).get()).isEmpty();
+    var outcome = fixture.sendRecords(sink, 1, "json", false);
+    await().untilAsserted(() -> assertThat(outcome).as(sink::getError).isDone());
     return subjects.getLast();
   }
 

@@ -1,7 +1,5 @@
 package dev.penstock.connectors;
 
-import dev.penstock.connectors.tls.TlsCredentials;
-import dev.penstock.connectors.session.AccessSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
@@ -12,7 +10,9 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.sun.management.ThreadMXBean;
 import dev.penstock.connectors.mqtt.MqttSource;
+import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.SourceMemory;
+import dev.penstock.connectors.tls.TlsCredentials;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
@@ -919,7 +919,8 @@ class MosquittoTest {
 
   private List<Problem> checkSource(String version) throws Exception {
     return MqttSource.read(PropertyReader.of(createIngestor(version).path("source")), "north.in")
-        .checkAccess(new AccessSettings.Credentials("", new TlsCredentials(null, null, null, null)));
+        .checkAccess(
+            new AccessSettings.Credentials("", new TlsCredentials(null, null, null, null)));
   }
 
   /** Returns the queue that receives the field {@code value} of each submitted record. */

@@ -1,14 +1,12 @@
 package dev.penstock.connectors.delivery;
 
-import dev.penstock.connectors.tls.TlsSettings;
-import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.Secret;
 import dev.penstock.connectors.budget.ConnectionQuota;
+import dev.penstock.connectors.tls.TlsSettings;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that the HTTP and native sinks share. They change without a gate.
@@ -16,10 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param secrets the references to resolve, by the name under which the sink uses the value
  */
 public record StreamSettings(
-    TlsSettings tls,
-    Duration timeout,
-    int maxRequestBytes,
-    Map<String, Secret> secrets) {
+    TlsSettings tls, Duration timeout, int maxRequestBytes, Map<String, Secret> secrets) {
   /** The name in {@link #secrets} of the property {@code token}, which no HTTP header can have. */
   public static final String TOKEN = ":token";
 
@@ -43,8 +38,8 @@ public record StreamSettings(
 
   /** Adds the problems that are too costly to look for on each read. */
   public void validateCertificates(PropertyReader sink) {
-tls.validateTrust(sink);
-}
+    tls.validateTrust(sink);
+  }
 
   /**
    * Returns whether a request that has been unanswered for {@code waitedMillis} should be aborted.

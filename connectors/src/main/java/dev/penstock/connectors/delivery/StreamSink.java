@@ -1,6 +1,5 @@
 package dev.penstock.connectors.delivery;
 
-import dev.penstock.connectors.tls.TlsCredentials;
 import dev.penstock.client.protocol.FairExecutor;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.Secret;
@@ -10,6 +9,7 @@ import dev.penstock.connectors.SinkType;
 import dev.penstock.connectors.budget.ConnectionQuota;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.budget.RetryScheduler;
+import dev.penstock.connectors.tls.TlsCredentials;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
@@ -62,8 +62,9 @@ public abstract class StreamSink implements SinkStream {
   private @Nullable Credentials credentials;
   private long credentialNanos;
 
-/** The values from which the TLS context of {@link #credentials} was created. */
-private @Nullable TlsCredentials tlsCredentials;
+  /** The values from which the TLS context of {@link #credentials} was created. */
+  private @Nullable TlsCredentials tlsCredentials;
+
   private int settingsVersion;
   private boolean loading;
   private boolean isDispatchQueued;
@@ -204,7 +205,8 @@ private @Nullable TlsCredentials tlsCredentials;
     }
     if (!loading
         && (credentials == null
-            || ((!current.secrets().isEmpty() || current.tls().clientCertificate() != null) && System.nanoTime() - credentialNanos > CREDENTIAL_LIFETIME_NANOS))) {
+            || ((!current.secrets().isEmpty() || current.tls().clientCertificate() != null)
+                && System.nanoTime() - credentialNanos > CREDENTIAL_LIFETIME_NANOS))) {
       loadCredentials(current);
     }
     Credentials resolved = credentials;
@@ -252,13 +254,16 @@ private @Nullable TlsCredentials tlsCredentials;
     loading = true;
     int version = settingsVersion;
     SslContext knownTls = credentials == null ? null : credentials.tls;
-TlsCredentials knownTlsCredentials = tlsCredentials;
+    TlsCredentials knownTlsCredentials = tlsCredentials;
     Thread.startVirtualThread(() -> {
       try {
         Map<String, String> values = new TreeMap<>();
         source.secrets().forEach((name, secret) -> values.put(name, resolveSingleLine(secret)));
         TlsCredentials resolved = source.tls().resolveCredentials(secrets);
-SslContext tls = source.tls().enabled() && (knownTls == null || !resolved.equals(knownTlsCredentials)) ? resolved.createNettyContext() : knownTls;
+        SslContext tls =
+            source.tls().enabled() && (knownTls == null || !resolved.equals(knownTlsCredentials))
+                ? resolved.createNettyContext()
+                : knownTls;
         Transport.tryExecute(
             loop, () -> finishLoading(version, new Credentials(tls, values), resolved, null));
       } catch (IllegalArgumentException e) {
@@ -276,12 +281,16 @@ SslContext tls = source.tls().enabled() && (knownTls == null || !resolved.equals
     return value;
   }
 
-  private void finishLoading(int version, @Nullable Credentials loaded, @Nullable TlsCredentials loadedTls, @Nullable String error) {
+  private void finishLoading(
+      int version,
+      @Nullable Credentials loaded,
+      @Nullable TlsCredentials loadedTls,
+      @Nullable String error) {
     if (version != settingsVersion) {
       return;
     }
     credentials = loaded;
-tlsCredentials = loadedTls;
+    tlsCredentials = loadedTls;
     credentialError = error;
     credentialNanos = System.nanoTime();
     var _ =

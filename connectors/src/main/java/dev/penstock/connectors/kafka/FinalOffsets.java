@@ -1,8 +1,8 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import static dev.penstock.connectors.kafka.KafkaReader.FINAL_SUFFIX;
 
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.SessionThread.Session;
 import java.io.IOException;
 import java.time.Duration;

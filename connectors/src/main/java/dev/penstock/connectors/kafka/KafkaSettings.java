@@ -1,9 +1,9 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.SessionThread.Session;
 import java.time.Duration;
 import java.util.List;
@@ -57,8 +57,8 @@ record KafkaSettings(List<String> brokers, String saslMechanism, AccessSettings 
     String transport = access.tls().enabled() ? "SSL" : "PLAINTEXT";
     config.put("security.protocol", saslMechanism.isEmpty() ? transport : "SASL_" + transport);
     if (access.tls().enabled()) {
-config.put("ssl.engine.factory.class", KafkaEngineFactory.class);
-config.put(KafkaEngineFactory.CONTEXT_PROPERTY, credentials.tls().createSslContext());
+      config.put("ssl.engine.factory.class", KafkaEngineFactory.class);
+      config.put(KafkaEngineFactory.CONTEXT_PROPERTY, credentials.tls().createSslContext());
     }
     if (!saslMechanism.isEmpty()) {
       config.put("sasl.mechanism", saslMechanism);

@@ -1,7 +1,7 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;

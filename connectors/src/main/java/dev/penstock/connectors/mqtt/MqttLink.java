@@ -1,6 +1,5 @@
 package dev.penstock.connectors.mqtt;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttClientExecutorConfig;
@@ -8,7 +7,7 @@ import com.hivemq.client.mqtt.MqttClientSslConfig;
 import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
 import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
 import dev.penstock.client.protocol.HostAddresses;
-import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.PacketHeader;
 import io.netty.channel.Channel;
 import io.reactivex.Flowable;
@@ -18,7 +17,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +51,8 @@ abstract class MqttLink implements Closeable {
   private final CompletableFuture<Channel> channel = new CompletableFuture<>();
   private CompletableFuture<Boolean> connection = new CompletableFuture<>();
 
-  static MqttLink create(MqttSettings settings, String clientId, Credentials credentials) throws IOException {
+  static MqttLink create(MqttSettings settings, String clientId, Credentials credentials)
+      throws IOException {
     InetSocketAddress address = HostAddresses.resolveAddress(settings.address());
     // The library keeps one event loop per executor, and a lambda without captures is a singleton.
     Executor threadFactory =
@@ -72,8 +71,8 @@ abstract class MqttLink implements Closeable {
       builder =
           builder.sslConfig(
               MqttClientSslConfig.builder()
-                  .trustManagerFactory(
-                      credentials.tls().createTrustManagers()).keyManagerFactory(credentials.tls().createKeyManagers())
+                  .trustManagerFactory(credentials.tls().createTrustManagers())
+                  .keyManagerFactory(credentials.tls().createKeyManagers())
                   .build());
     }
     String username = settings.access().username();

@@ -126,7 +126,8 @@ final class MqttReader implements SessionThread.Body {
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
     Inbox inbox = new Inbox();
-    MqttLink link = MqttLink.create(settings.broker(), settings.clientId(), session.getCredentials());
+    MqttLink link =
+        MqttLink.create(settings.broker(), settings.clientId(), session.getCredentials());
     try (link) {
       subscribeToTopics(session, link, inbox);
       if (!settings.readsStatistics()) {

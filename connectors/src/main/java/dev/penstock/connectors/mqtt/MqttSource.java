@@ -1,9 +1,9 @@
 package dev.penstock.connectors.mqtt;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.MessageFilter;
 import dev.penstock.connectors.session.PacketHeader;
@@ -234,7 +234,8 @@ public record MqttSource(
         if (link.isAccessDenied(e.getCause())
             || (e.getCause() instanceof ConnectionFailedException failed
                 && failed.getCause() instanceof SSLHandshakeException)) {
-          return List.of(new Problem("source", SessionThread.describeFailure(e, credentials.password())));
+          return List.of(
+              new Problem("source", SessionThread.describeFailure(e, credentials.password())));
         }
         throw e;
       }

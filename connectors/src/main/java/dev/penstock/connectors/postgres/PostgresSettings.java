@@ -1,9 +1,9 @@
 package dev.penstock.connectors.postgres;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -58,7 +58,7 @@ record PostgresSettings(
     Properties properties = new Properties();
     properties.put("user", access.username());
     // Even if empty: otherwise the driver reads ~/.pgpass.
-properties.put("password", credentials.password());
+    properties.put("password", credentials.password());
     properties.put("ApplicationName", "penstock");
     properties.put("socketTimeout", Long.toString(timeout.toSeconds()));
     properties.put("connectTimeout", Long.toString(Math.min(10, timeout.toSeconds())));
@@ -73,8 +73,12 @@ properties.put("password", credentials.password());
                 host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host,
                 address.getPort(),
                 URLEncoder.encode(database, StandardCharsets.UTF_8));
-    ScopedValue.CallableOp<Connection, SQLException> connector = () -> Objects.requireNonNull(new Driver().connect(url, properties));
-return access.tls().enabled() ? ScopedValue.where(TlsSocketFactory.CONTEXT, credentials.tls().createSslContext()).call(connector) : connector.call();
+    ScopedValue.CallableOp<Connection, SQLException> connector =
+        () -> Objects.requireNonNull(new Driver().connect(url, properties));
+    return access.tls().enabled()
+        ? ScopedValue.where(TlsSocketFactory.CONTEXT, credentials.tls().createSslContext())
+            .call(connector)
+        : connector.call();
   }
 
   static String quoteIdentifier(String name) {

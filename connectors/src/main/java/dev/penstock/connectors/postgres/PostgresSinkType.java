@@ -1,11 +1,11 @@
 package dev.penstock.connectors.postgres;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.SinkType;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;

@@ -168,11 +168,15 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   @Override
   public List<Problem> checkSource(String nodeId, JsonNode source) {
     PropertyReader properties = new PropertyReader(source, "source.", new ArrayList<>());
-ExternalSource parsed = getSourceType(source).read(properties, nodeId);
-List<Problem> problems = properties.checkSecrets(context.secrets());
-if (!problems.isEmpty()) { return problems; }
-AccessSettings access = AccessSettings.read(properties);
-return context.checker().runCheck(source, () -> parsed.checkAccess(access.resolveCredentials(context.secrets())));
+    ExternalSource parsed = getSourceType(source).read(properties, nodeId);
+    List<Problem> problems = properties.checkSecrets(context.secrets());
+    if (!problems.isEmpty()) {
+      return problems;
+    }
+    AccessSettings access = AccessSettings.read(properties);
+    return context
+        .checker()
+        .runCheck(source, () -> parsed.checkAccess(access.resolveCredentials(context.secrets())));
   }
 
   @Override
@@ -220,10 +224,11 @@ return context.checker().runCheck(source, () -> parsed.checkAccess(access.resolv
 
   private ExternalSource readSource(String nodeId, JsonNode source) {
     return getSourceType(source).read(PropertyReader.of(source), nodeId);
-}
+  }
 
-private ExternalSource.Type getSourceType(JsonNode source) {
-return Objects.requireNonNull(sourceTypes.get(source.path("type").asString("")), "Unknown source.type");
+  private ExternalSource.Type getSourceType(JsonNode source) {
+    return Objects.requireNonNull(
+        sourceTypes.get(source.path("type").asString("")), "Unknown source.type");
   }
 
   private @Nullable SinkType findSinkType(String name) {

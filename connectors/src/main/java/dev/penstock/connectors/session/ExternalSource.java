@@ -1,7 +1,7 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;

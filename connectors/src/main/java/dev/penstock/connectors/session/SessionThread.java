@@ -1,12 +1,12 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.connectors.tls.TlsCredentials;
-import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.RetryScheduler;
 import dev.penstock.connectors.delivery.StreamSink;
+import dev.penstock.connectors.session.AccessSettings.Credentials;
+import dev.penstock.connectors.tls.TlsCredentials;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -169,7 +169,8 @@ public final class SessionThread {
   public final class Session {
     private final JsonNode sessionSettings;
     private final AccessSettings access;
-    private Credentials credentials = new Credentials("", new TlsCredentials(null, null, null, null));
+    private Credentials credentials =
+        new Credentials("", new TlsCredentials(null, null, null, null));
     private volatile long credentialNanos = System.nanoTime();
 
     private volatile @Nullable Long deadlineNanos;
@@ -208,12 +209,16 @@ public final class SessionThread {
 
     /** Returns the password's value, or an empty string. */
     public String getPassword() {
-      return credentials.password(); }
+      return credentials.password();
+    }
 
-public Credentials getCredentials() { return credentials; }
+    public Credentials getCredentials() {
+      return credentials;
+    }
 
     /** Returns the credentials of other settings than this session's. May block on the disk. */
-    public Credentials resolveCredentials(AccessSettings other) { return other.resolveCredentials(secrets);
+    public Credentials resolveCredentials(AccessSettings other) {
+      return other.resolveCredentials(secrets);
     }
 
     /**
@@ -225,7 +230,8 @@ public Credentials getCredentials() { return credentials; }
     }
 
     /**
-     * Throws if the connection is closed, is past its deadline, or has other settings or other secrets by now.
+     * Throws if the connection is closed, is past its deadline, or has other settings or other
+     * secrets by now.
      */
     @SuppressWarnings("ReferenceEquality") // Each update is a new object.
     public void checkCurrent() {

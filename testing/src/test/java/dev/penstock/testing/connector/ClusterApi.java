@@ -33,8 +33,8 @@ final class ClusterApi implements AutoCloseable {
   ClusterApi(Path directory) throws IOException {
     this.directory = directory;
     cluster = LocalCluster.start(directory, 3, 1);
-writeSecret("client.crt", ExternalServer.CLIENT.getCertificatePEM());
-writeSecret("client.key", ExternalServer.CLIENT.getPrivateKeyPEM());
+    writeSecret("client.crt", ExternalServer.CLIENT.getCertificatePEM());
+    writeSecret("client.key", ExternalServer.CLIENT.getPrivateKeyPEM());
   }
 
   void writeSecret(String name, String value) throws IOException {

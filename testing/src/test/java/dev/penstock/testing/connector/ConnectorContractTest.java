@@ -336,7 +336,16 @@ class ConnectorContractTest {
                 name,
                 "address",
                 ExternalServer.HOST + ":" + mosquitto.plainPort));
-        source.keySet().removeAll(List.of("tls", "trustedCertificates", "clientCertificate", "clientKey", "username", "password"));
+        source
+            .keySet()
+            .removeAll(
+                List.of(
+                    "tls",
+                    "trustedCertificates",
+                    "clientCertificate",
+                    "clientKey",
+                    "username",
+                    "password"));
         Map<String, Object> ingestor = createIngestor(Map.of("meter", "string", "number", "int"));
         ingestor.put("source", source);
         cluster.applyChange(Map.of(name + ".in", ingestor, name + ".out", createEmitter(name)));
@@ -377,9 +386,9 @@ class ConnectorContractTest {
       assertSourceIsRefused(source, "(?i)auth|CONNACK");
       source.put("password", Map.of("file", "absent"));
       assertSourceIsRefused(source, "source.password");
-source.putAll((Map<?, ?>) pipeline.ingestor.get("source"));
-source.keySet().removeAll(List.of("clientCertificate", "clientKey"));
-assertSourceIsRefused(source, "(?i)certificate|handshake");
+      source.putAll((Map<?, ?>) pipeline.ingestor.get("source"));
+      source.keySet().removeAll(List.of("clientCertificate", "clientKey"));
+      assertSourceIsRefused(source, "(?i)certificate|handshake");
     }
     postgres.execute(
         "CREATE UNLOGGED TABLE transient (_id text PRIMARY KEY, meter text); GRANT ALL ON transient TO penstock");

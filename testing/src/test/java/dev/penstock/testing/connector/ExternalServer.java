@@ -36,9 +36,9 @@ abstract class ExternalServer implements AutoCloseable {
   static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
 
   /** The certificate that every TLS listener requires. */
-static final X509Bundle CLIENT = createClientBundle();
+  static final X509Bundle CLIENT = createClientBundle();
 
-final Path directory;
+  final Path directory;
   final String trustedCertificates;
   final int tlsPort = LoopbackPorts.reservePort();
   private Process process;
@@ -56,7 +56,7 @@ final Path directory;
             .addSanIpAddress(HOST)
             .buildIssuedBy(authority);
     trustedCertificates = authority.getCertificatePEM();
-Files.writeString(directory.resolve("clients.crt"), CLIENT.getRootCertificatePEM());
+    Files.writeString(directory.resolve("clients.crt"), CLIENT.getRootCertificatePEM());
     Files.writeString(directory.resolve("server.crt"), server.getCertificatePEM());
     Files.writeString(directory.resolve("server.key"), server.getPrivateKeyPEM());
     Files.writeString(
@@ -64,13 +64,19 @@ Files.writeString(directory.resolve("clients.crt"), CLIENT.getRootCertificatePEM
   }
 
   private static X509Bundle createClientBundle() {
-try {
-X509Bundle authority = new CertificateBuilder().subject("CN=clients").setIsCertificateAuthority(true).buildSelfSigned();
-return new CertificateBuilder().subject("CN=" + USERNAME).buildIssuedBy(authority);
-} catch (Exception e) { throw new AssertionError(e); }
-}
+    try {
+      X509Bundle authority =
+          new CertificateBuilder()
+              .subject("CN=clients")
+              .setIsCertificateAuthority(true)
+              .buildSelfSigned();
+      return new CertificateBuilder().subject("CN=" + USERNAME).buildIssuedBy(authority);
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
 
-abstract List<String> createCommand();
+  abstract List<String> createCommand();
 
   /** Changes the password of {@link #USERNAME}, at the latest with the next restart. */
   abstract void changePassword(String password) throws Exception;
@@ -108,17 +114,27 @@ abstract List<String> createCommand();
     assertThat(launch(command).waitFor()).as(this::readLog).isZero();
   }
 
-  /** Returns the properties by which a connector reaches this server over mutual TLS, with a password. */
+  /**
+   * Returns the properties by which a connector reaches this server over mutual TLS, with a
+   * password.
+   */
   final Map<String, Object> createAccess(String type, String secretFile) {
     return new LinkedHashMap<>(
         Map.of(
-            "type", type,
-            "tls", true,
-            "trustedCertificates", trustedCertificates,
-            "clientCertificate", Map.of("file", "client.crt"),
-"clientKey", Map.of("file", "client.key"),
-"username", USERNAME,
-            "password", Map.of("file", secretFile)));
+            "type",
+            type,
+            "tls",
+            true,
+            "trustedCertificates",
+            trustedCertificates,
+            "clientCertificate",
+            Map.of("file", "client.crt"),
+            "clientKey",
+            Map.of("file", "client.key"),
+            "username",
+            USERNAME,
+            "password",
+            Map.of("file", secretFile)));
   }
 
   @Override

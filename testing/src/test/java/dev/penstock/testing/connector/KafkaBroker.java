@@ -23,7 +23,10 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** A Kafka broker with a plain listener for the test, and one with mutual TLS and SASL for connectors. */
+/**
+ * A Kafka broker with a plain listener for the test, and one with mutual TLS and SASL for
+ * connectors.
+ */
 final class KafkaBroker extends ExternalServer {
   static final String PLAIN_PASSWORD = "plain-password";
 

@@ -42,7 +42,7 @@ final class PostgresServer extends ExternalServer {
         "--listen_addresses=" + HOST,
         "--unix_socket_directories=",
         "--ssl=on",
-"--ssl_ca_file=../clients.crt",
+        "--ssl_ca_file=../clients.crt",
         "--ssl_cert_file=../server.crt",
         "--ssl_key_file=../server.key");
   }
