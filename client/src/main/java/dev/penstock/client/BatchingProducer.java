@@ -1,16 +1,12 @@
 package dev.penstock.client;
 
-import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.SchemaHashCache;
-import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
-import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.Formats;
-import dev.penstock.core.format.OutputBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,14 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchingProducer implements Producer {
   private static final int ROW_BATCH_BYTES = 512 << 10;
-  private static final int REQUEST_OVERHEAD_BYTES = 256;
-  private static final int LAYOUT_TIMEOUT_SECONDS = 5;
 
-  private record Request(int partitionIndex, int[] sourceRows, String format, byte[] payload) {
-    long getBufferedBytes() {
-      return (long) payload.length + REQUEST_OVERHEAD_BYTES;
-    }
-  }
+  private static final int LAYOUT_TIMEOUT_SECONDS = 5;
 
   /** What waits to be sent to one partition. */
   private static final class Partition {
@@ -61,6 +51,14 @@ final class BatchingProducer implements Producer {
 
   private final Map<Long, CompletableFuture<Void>> outstanding = new ConcurrentHashMap<>(4);
   private final Map<Integer, Partition> partitionsByIndex = new HashMap<>(2);
+  private final long initialPartitionId;
+
+  /** Identifies the layout of {@link #partitionsByIndex}. */
+  private long firstPartitionId;
+
+  /** Completes when the queues of earlier layouts are empty. */
+  private CompletableFuture<Void> formerQueues = CompletableFuture.allOf();
+
   private long requestCount;
 
   private boolean isSubmissionScheduled;
@@ -69,6 +67,8 @@ final class BatchingProducer implements Producer {
   BatchingProducer(ProducerSession session, ProducerOptions options) {
     this.session = session;
     this.options = options;
+    initialPartitionId = session.getLayout().firstPartitionId();
+    firstPartitionId = initialPartitionId;
     session.addEndListener(this::submitRows);
   }
 
@@ -103,13 +103,8 @@ final class BatchingProducer implements Producer {
   @Override
   public CompletableFuture<Receipts> sendBatch(Batch batch) {
     try {
-      List<Request> requests = encodeBatch(batch);
-      List<CompletableFuture<Frame.Accepted>> outcomes = submitInOrder(requests);
-      List<int[]> sourceRows = requests.stream().map(Request::sourceRows).toList();
-      return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-          .thenApply(_ ->
-              new BatchReceipts(
-                  outcomes.stream().map(CompletableFuture::join).toList(), sourceRows));
+      return submitInOrder(
+          EncodedRequest.encodeBatch(session.getLayout(), batch, options.format(), 0));
     } catch (PenstockException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -118,12 +113,17 @@ final class BatchingProducer implements Producer {
   @Override
   public CompletableFuture<Receipts> sendEncoded(
       int partitionIndex, String format, byte[] payload) {
-    Objects.checkIndex(partitionIndex, session.getLayout().primaries().size());
+    Frame.Layout layout = session.getLayout();
+    // The caller may still select partitions by an earlier count.
+    boolean isRepartitioned = layout.firstPartitionId() != initialPartitionId;
+    Objects.checkIndex(
+        partitionIndex, isRepartitioned ? Integer.MAX_VALUE : layout.primaries().size());
     Formats.getByName(format);
+    EncodedRequest request =
+        new EncodedRequest(
+            layout.firstPartitionId(), partitionIndex, new int[0], null, format, payload, 0);
     try {
-      return submitInOrder(List.of(new Request(partitionIndex, new int[0], format, payload)))
-          .getFirst()
-          .thenApply(BatchReceipts::new);
+      return submitInOrder(isRepartitioned ? request.divideRecords(layout) : List.of(request));
     } catch (PenstockException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -183,7 +183,8 @@ final class BatchingProducer implements Producer {
       Frame.Layout layout, Map<String, ?> record, List<@Nullable Object> row) {
     long rowBytes = RowBuffer.estimateBytes(row);
     waitForCapacity(rowBytes);
-    Partition partition = getPartition(selectPartition(layout, row));
+    Partition partition =
+        getPartition(selectPartition(layout, row, followLayout().primaries().size()));
     RowBuffer buffer = partition.rows;
     if (buffer == null
         || !buffer.getSchema().equals(layout.schema())
@@ -206,15 +207,44 @@ final class BatchingProducer implements Producer {
     return outcome;
   }
 
-  private static int selectPartition(Frame.Layout layout, List<@Nullable Object> row) {
+  private static int selectPartition(
+      Frame.Layout layout, List<@Nullable Object> row, int partitionCount) {
     int field = layout.schema().indexOf(layout.keyField());
     ColumnBuilder keys = new ColumnBuilder(layout.schema().getField(field).type(), 1);
     keys.appendValue(row.get(field));
-    return Keys.selectPartition(keys.build(), 0, layout.primaries().size());
+    return Keys.selectPartition(keys.build(), 0, partitionCount);
+  }
+
+  /**
+   * Returns the latest layout. The queues of a new partition count start after all earlier ones.
+   */
+  private Frame.Layout followLayout() {
+    Frame.Layout layout = session.getLayout();
+    if (layout.firstPartitionId() != firstPartitionId) {
+      firstPartitionId = layout.firstPartitionId();
+      List<Partition> former = List.copyOf(partitionsByIndex.values());
+      partitionsByIndex.clear();
+      for (Partition partition : former) {
+        CompletableFuture<Void> emptied = new CompletableFuture<>();
+        formerQueues = CompletableFuture.allOf(formerQueues, emptied);
+        closeRows(partition);
+        partition.queue.addSubmission(() -> {
+          emptied.complete(null);
+          return emptied;
+        });
+      }
+    }
+    return layout;
   }
 
   private Partition getPartition(int index) {
-    return partitionsByIndex.computeIfAbsent(index, _ -> new Partition(this));
+    return partitionsByIndex.computeIfAbsent(
+        index,
+        _ -> {
+          Partition partition = new Partition(this);
+          partition.queue.addSubmission(() -> formerQueues);
+          return partition;
+        });
   }
 
   private synchronized void submitRows() {
@@ -252,7 +282,7 @@ final class BatchingProducer implements Producer {
   /** Completes {@code finished} when every row has an outcome. */
   private void sendRows(RowBuffer buffer, CompletableFuture<Void> finished) {
     CompletableFuture<Void> outcome = CompletableFuture.allOf();
-    for (Request request : encodeBatch(buffer.buildBatch())) {
+    for (EncodedRequest request : encodeRows(buffer)) {
       outcome =
           track(
               outcome.thenCompose(_ -> sendRowRequest(buffer, request)),
@@ -263,63 +293,82 @@ final class BatchingProducer implements Producer {
   }
 
   /** The result completes normally when the rows of {@code request} have outcomes. */
-  private CompletableFuture<Void> sendRowRequest(RowBuffer buffer, Request request) {
-    CompletableFuture<Frame.Accepted> answer = new CompletableFuture<>();
-    submitRequest(request, schemaHashes.getHash(buffer.getSchema()), answer);
-    return answer
-        .thenAccept(accepted -> buffer.completeRows(request.sourceRows, accepted, null))
-        .exceptionallyCompose(error -> {
-          if (error.getCause() instanceof SchemaMismatchException mismatch) {
-            return resendRows(buffer.convertRows(request.sourceRows, mismatch.getSchema()));
+  private CompletableFuture<Void> sendRowRequest(RowBuffer buffer, EncodedRequest request) {
+    return session
+        .submitRequest(request)
+        .thenCompose(answers -> {
+          CompletableFuture<Void> outcome = CompletableFuture.allOf();
+          for (EncodedRequest.Answer answer : answers) {
+            if (answer.failure() instanceof SchemaMismatchException mismatch) {
+              outcome =
+                  outcome.thenCompose(_ ->
+                      resendRows(buffer.convertRows(answer.sourceRows(), mismatch.getSchema())));
+            } else {
+              buffer.completeRows(answer.sourceRows(), answer.accepted(), answer.failure());
+            }
           }
-          buffer.completeRows(request.sourceRows, null, error.getCause());
-          return CompletableFuture.allOf();
+          return outcome;
         });
   }
 
   private CompletableFuture<Void> resendRows(RowBuffer buffer) {
     CompletableFuture<Void> outcome = CompletableFuture.allOf();
-    Batch batch = buffer.buildBatch();
-    for (Request request : batch.rowCount() == 0 ? List.<Request>of() : encodeBatch(batch)) {
+    for (EncodedRequest request : encodeRows(buffer)) {
       outcome = outcome.thenCompose(_ -> sendRowRequest(buffer, request));
     }
     return outcome;
   }
 
-  private synchronized List<CompletableFuture<Frame.Accepted>> submitInOrder(
-      List<Request> requests) {
-    long sizeBytes = 0;
-    for (Request request : requests) {
-      sizeBytes += request.payload.length;
-    }
-    waitForCapacity(sizeBytes);
-    List<CompletableFuture<Frame.Accepted>> outcomes = new ArrayList<>(requests.size());
-    for (Request request : requests) {
-      CompletableFuture<Frame.Accepted> outcome = new CompletableFuture<>();
-      outcomes.add(outcome);
-      var _ = track(outcome, request.getBufferedBytes());
-      Partition partition = getPartition(request.partitionIndex);
-      closeRows(partition);
-      partition.queue.addSubmission(() -> {
-        submitRequest(request, 0, outcome);
-        return CompletableFuture.allOf();
-      });
-    }
-    return outcomes;
+  private List<EncodedRequest> encodeRows(RowBuffer buffer) {
+    return EncodedRequest.encodeBatch(
+        session.getLayout(),
+        buffer.buildBatch(),
+        options.format(),
+        schemaHashes.getHash(buffer.getSchema()));
   }
 
-  private void submitRequest(
-      Request request, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
-    if (request.payload.length > Frame.MAX_PAYLOAD_BYTES) {
-      outcome.completeExceptionally(
-          new PenstockException(
-              PenstockException.Code.INVALID_RECORDS,
-              "Payload too large: sizeBytes=%d, maxBytes=%d"
-                  .formatted(request.payload.length, Frame.MAX_PAYLOAD_BYTES)));
-    } else {
-      session.submitRequest(
-          request.partitionIndex, request.format, request.payload, schemaHash, outcome);
+  private synchronized CompletableFuture<Receipts> submitInOrder(List<EncodedRequest> requests) {
+    long sizeBytes = 0;
+    for (EncodedRequest request : requests) {
+      sizeBytes += request.payload().length;
     }
+    waitForCapacity(sizeBytes);
+    Frame.Layout layout = followLayout();
+    List<CompletableFuture<List<EncodedRequest.Answer>>> outcomes =
+        new ArrayList<>(requests.size());
+    for (EncodedRequest request : requests) {
+      if (request.firstPartitionId() == layout.firstPartitionId()) {
+        outcomes.add(queueRequest(request));
+      } else {
+        request.divideRecords(layout).forEach(part -> outcomes.add(queueRequest(part)));
+      }
+    }
+    return EncodedRequest.joinAnswers(outcomes).thenCompose(BatchingProducer::collectReceipts);
+  }
+
+  private CompletableFuture<List<EncodedRequest.Answer>> queueRequest(EncodedRequest request) {
+    CompletableFuture<List<EncodedRequest.Answer>> outcome = new CompletableFuture<>();
+    var _ = track(outcome, request.getBufferedBytes());
+    Partition partition = getPartition(request.partitionIndex());
+    closeRows(partition);
+    partition.queue.addSubmission(() -> {
+      var _ = session.submitRequest(request).thenAccept(outcome::complete);
+      return CompletableFuture.allOf();
+    });
+    return outcome;
+  }
+
+  private static CompletableFuture<Receipts> collectReceipts(List<EncodedRequest.Answer> answers) {
+    List<Frame.Accepted> parts = new ArrayList<>(answers.size());
+    List<int[]> sourceRows = new ArrayList<>(answers.size());
+    for (EncodedRequest.Answer answer : answers) {
+      if (answer.failure() != null) {
+        return CompletableFuture.failedFuture(answer.failure());
+      }
+      parts.add(Objects.requireNonNull(answer.accepted()));
+      sourceRows.add(answer.sourceRows());
+    }
+    return CompletableFuture.completedFuture(new BatchReceipts(parts, sourceRows));
   }
 
   /**
@@ -366,41 +415,5 @@ final class BatchingProducer implements Producer {
     return new PenstockException(
         PenstockException.Code.BUFFER_FULL,
         "The buffer is full: maxBufferedBytes=" + options.maxBufferedBytes());
-  }
-
-  private List<Request> encodeBatch(Batch batch) {
-    Frame.Layout layout = session.getLayout();
-    if (batch.schema().indexOf(layout.keyField()) < 0) {
-      throw new PenstockException(
-          PenstockException.Code.INVALID_RECORDS,
-          "The batch lacks the key: keyField=" + layout.keyField());
-    }
-    Encoder encoder = Codecs.getEncoder(options.format(), batch.schema());
-    List<Request> requests = new ArrayList<>();
-    for (Share share : Share.splitBatch(batch, layout.keyField(), layout.primaries().size())) {
-      encodeShare(encoder, share, requests);
-    }
-    return requests;
-  }
-
-  private void encodeShare(Encoder encoder, Share share, List<Request> requests) {
-    int rowCount = share.batch().rowCount();
-    long sizeBytes = share.batch().getSizeBytes();
-    if (rowCount == 1 || sizeBytes <= Frame.MAX_PAYLOAD_BYTES) {
-      OutputBuffer output =
-          new OutputBuffer((int) Math.min(sizeBytes, Frame.MAX_PAYLOAD_BYTES) + 256);
-      encoder.encodeBatch(share.batch(), output);
-      if (rowCount == 1 || output.size() <= Frame.MAX_PAYLOAD_BYTES) {
-        requests.add(
-            new Request(
-                share.partitionIndex(),
-                share.sourceRows(),
-                options.format(),
-                output.toByteArray()));
-        return;
-      }
-    }
-    encodeShare(encoder, share.slice(0, rowCount / 2), requests);
-    encodeShare(encoder, share.slice(rowCount / 2, rowCount), requests);
   }
 }

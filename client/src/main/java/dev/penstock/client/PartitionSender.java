@@ -1,14 +1,14 @@
 package dev.penstock.client;
 
+import dev.penstock.client.PartitionSenders.Submission;
 import dev.penstock.client.protocol.Frame;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +28,11 @@ final class PartitionSender {
   /** How long a large request or a failure keeps later requests away from the gateway. */
   private static final long DIRECT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Request(
-      long sequence,
-      String format,
-      byte[] payload,
-      long schemaHash,
-      CompletableFuture<Frame.Accepted> outcome) {}
+  private record Request(long sequence, Submission submission) {
+    boolean isAnswered() {
+      return submission.outcome().isDone();
+    }
+  }
 
   private final ProducerSession session;
   private final long partitionId;
@@ -42,6 +41,13 @@ final class PartitionSender {
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>(4);
 
   private final ArrayDeque<Request> unsent = new ArrayDeque<>(4);
+
+  /** What the partition had not accepted when it was closed, in order. */
+  private final List<Submission> returnedSubmissions = new ArrayList<>(0);
+
+  /** The lowest sequence that the closed partition is known to lack. */
+  private long closedSequence = Long.MAX_VALUE;
+
   private InetSocketAddress primary;
   private @Nullable InetSocketAddress gateway;
   private long directUntilNanos = System.nanoTime();
@@ -88,8 +94,12 @@ final class PartitionSender {
         : Math.min(getStallNanos(), System.nanoTime() - attemptStartNanos);
   }
 
-  void enqueue(
-      String format, byte[] payload, long schemaHash, CompletableFuture<Frame.Accepted> outcome) {
+  List<Submission> getReturnedSubmissions() {
+    return returnedSubmissions;
+  }
+
+  void enqueue(Submission submission) {
+    byte[] payload = submission.request().payload();
     long nowNanos = System.nanoTime();
     if (payload.length > MAX_FORWARDED_BYTES) {
       directUntilNanos = nowNanos + DIRECT_NANOS;
@@ -100,7 +110,7 @@ final class PartitionSender {
     } else if (payload.length > MAX_FORWARDED_BYTES && !getTarget().equals(primary)) {
       rewind();
     }
-    unsent.add(new Request(nextSequence++, format, payload, schemaHash, outcome));
+    unsent.add(new Request(nextSequence++, submission));
     sendRequests();
   }
 
@@ -140,26 +150,25 @@ final class PartitionSender {
       // Once its predecessor is answered, a request does not need the partition to remember it.
       long previousSequence = inFlight.isEmpty() ? -1 : request.sequence - 1;
       inFlight.add(request);
+      EncodedRequest encoded = request.submission.request();
       connection.sendFrame(
           new Frame.Append(
               partitionId,
               request.sequence,
               previousSequence,
               attempt,
-              request.format,
-              ByteBuffer.wrap(request.payload),
-              request.schemaHash));
+              encoded.format(),
+              ByteBuffer.wrap(encoded.payload()),
+              encoded.schemaHash()));
     }
   }
 
   void handleAccepted(Frame.Accepted accepted) {
-    completeRequest(accepted.sequence(), outcome -> outcome.complete(accepted));
+    completeRequest(accepted.sequence(), accepted, null);
   }
 
   void handleMismatch(Frame.SchemaMismatch mismatch) {
-    completeRequest(
-        mismatch.sequence(),
-        outcome -> outcome.completeExceptionally(new SchemaMismatchException(mismatch.schema())));
+    completeRequest(mismatch.sequence(), null, new SchemaMismatchException(mismatch.schema()));
   }
 
   void handleRefused(Frame.Refused refused) {
@@ -167,10 +176,12 @@ final class PartitionSender {
       case INVALID_RECORDS ->
           completeRequest(
               refused.sequence(),
-              outcome ->
-                  outcome.completeExceptionally(
-                      new PenstockException(
-                          PenstockException.Code.INVALID_RECORDS, refused.detail())));
+              null,
+              new PenstockException(PenstockException.Code.INVALID_RECORDS, refused.detail()));
+      case PARTITION_CLOSED -> {
+        closedSequence = Math.min(closedSequence, refused.sequence());
+        removeAnsweredRequests();
+      }
       case UNAVAILABLE, NOT_PRIMARY, BACKPRESSURE, MISSING_PREDECESSOR -> {
         if (refused.attempt() == attempt) {
           boolean relocate =
@@ -186,8 +197,8 @@ final class PartitionSender {
         // A late copy of an answered request may find its receipt gone.
         if (refused.attempt() == attempt
             && inFlight.stream()
-                .anyMatch(request ->
-                    request.sequence == refused.sequence() && !request.outcome.isDone())) {
+                .anyMatch(
+                    request -> request.sequence == refused.sequence() && !request.isAnswered())) {
           session.fail(refused.status(), refused.detail());
         }
       }
@@ -225,7 +236,7 @@ final class PartitionSender {
   void failRequests(PenstockException failure) {
     rewind();
     while (!unsent.isEmpty()) {
-      unsent.removeFirst().outcome.completeExceptionally(failure);
+      unsent.removeFirst().submission.complete(null, failure);
     }
   }
 
@@ -244,17 +255,28 @@ final class PartitionSender {
   }
 
   /** Answers to requests that were rewound are ignored: their next attempt gets the same answer. */
-  private void completeRequest(long sequence, Consumer<CompletableFuture<Frame.Accepted>> action) {
+  private void completeRequest(
+      long sequence, Frame.@Nullable Accepted accepted, @Nullable Throwable failure) {
     for (Request request : inFlight) {
       if (request.sequence == sequence) {
-        action.accept(request.outcome);
+        request.submission.complete(accepted, failure);
         break;
       }
     }
-    while (!inFlight.isEmpty() && inFlight.getFirst().outcome.isDone()) {
+    removeAnsweredRequests();
+  }
+
+  private void removeAnsweredRequests() {
+    while (!inFlight.isEmpty() && inFlight.getFirst().isAnswered()) {
       inFlight.removeFirst();
       lastProgressNanos = System.nanoTime();
       recovering = false;
+    }
+    if (!inFlight.isEmpty() && inFlight.getFirst().sequence >= closedSequence) {
+      // A partition accepts no request before its predecessor.
+      rewind();
+      unsent.forEach(request -> returnedSubmissions.add(request.submission));
+      unsent.clear();
     }
     sendRequests();
   }

@@ -30,7 +30,9 @@ public interface Producer extends AutoCloseable {
   /**
    * Sends encoded records at once. The array must not be modified until the future completes.
    *
-   * @param partitionIndex what {@code Keys.selectPartition} returns for every key in the payload
+   * @param partitionIndex what {@code Keys.selectPartition} returns for every key in the payload.
+   *     Once the ingestor's partition count has changed, the producer decodes and divides each
+   *     payload itself
    * @param format {@code json} (one object per line), {@code csv} (with a header) or {@code binary}
    */
   CompletableFuture<Receipts> sendEncoded(int partitionIndex, String format, byte[] payload);

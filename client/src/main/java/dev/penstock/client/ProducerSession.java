@@ -1,5 +1,6 @@
 package dev.penstock.client;
 
+import dev.penstock.client.PartitionSenders.Submission;
 import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.core.Backoff;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +62,7 @@ final class ProducerSession {
   private final Frame.Hello hello;
   private final Map<InetSocketAddress, ServerConnection> connections = new HashMap<>(4);
   private final Gateways gateways = new Gateways(connections);
-  private final List<PartitionSender> senders = new ArrayList<>();
+  private final PartitionSenders senders = new PartitionSenders(this);
   private final List<CompletableFuture<Frame.Layout>> layoutWaiters = new ArrayList<>();
   private final AtomicLong retryCount = new AtomicLong();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -87,7 +89,7 @@ final class ProducerSession {
   CompletableFuture<Frame.Layout> refreshLayout() {
     CompletableFuture<Frame.Layout> received = new CompletableFuture<>();
     executeOrFail(
-        received,
+        received::completeExceptionally,
         () -> {
           layoutWaiters.add(received);
           requestLayout(null);
@@ -96,19 +98,16 @@ final class ProducerSession {
     return received;
   }
 
-  /** Queues a request behind those of earlier calls. Thread-safe. */
-  void submitRequest(
-      int partitionIndex,
-      String format,
-      byte[] payload,
-      long schemaHash,
-      CompletableFuture<Frame.Accepted> outcome) {
+  /** Queues a request behind those of earlier calls. The result completes normally. Thread-safe. */
+  CompletableFuture<List<EncodedRequest.Answer>> submitRequest(EncodedRequest request) {
+    Submission submission = new Submission(request, new CompletableFuture<>());
     executeOrFail(
-        outcome,
+        cause -> submission.complete(null, cause),
         () -> {
-          senders.get(partitionIndex).enqueue(format, payload, schemaHash, outcome);
+          senders.addSubmission(submission);
           scheduleCheck();
         });
+    return submission.outcome();
   }
 
   /** Thread-safe. */
@@ -198,10 +197,12 @@ final class ProducerSession {
 
   void handleFrame(ServerConnection connection, Frame frame) {
     switch (frame) {
-      case Frame.Accepted accepted -> getSender(accepted.partitionId()).handleAccepted(accepted);
-      case Frame.Refused refused -> getSender(refused.partitionId()).handleRefused(refused);
+      case Frame.Accepted accepted ->
+          handleAnswer(accepted.partitionId(), sender -> sender.handleAccepted(accepted));
+      case Frame.Refused refused ->
+          handleAnswer(refused.partitionId(), sender -> sender.handleRefused(refused));
       case Frame.SchemaMismatch mismatch ->
-          getSender(mismatch.partitionId()).handleMismatch(mismatch);
+          handleAnswer(mismatch.partitionId(), sender -> sender.handleMismatch(mismatch));
       case Frame.Layout received -> applyLayout(connection.getAddress(), received);
       case Frame.Failure(var status, var detail) when status == Frame.Status.UNAVAILABLE ->
           connection.closeConnection(detail);
@@ -218,7 +219,7 @@ final class ProducerSession {
     }
     lastError = connection.getAddress() + ": " + cause;
     LOGGER.debug("Connection ended: ingestorId={}, cause={}", hello.nodeId(), lastError);
-    for (PartitionSender sender : senders) {
+    for (PartitionSender sender : senders.getAll()) {
       if (sender.getTarget().equals(connection.getAddress())) {
         sender.retryLater(true, cause);
       }
@@ -240,14 +241,14 @@ final class ProducerSession {
       return;
     }
     failure = cause;
-    senders.forEach(sender -> sender.failRequests(cause));
+    senders.failRequests(cause);
     layoutWaiters.forEach(waiter -> waiter.completeExceptionally(cause));
     layoutWaiters.clear();
     List.copyOf(connections.values()).forEach(connection -> connection.closeConnection("Closed"));
     ended.complete(null);
   }
 
-  private void executeOrFail(CompletableFuture<?> outcome, Runnable task) {
+  private void executeOrFail(Consumer<Throwable> onFailure, Runnable task) {
     boolean queued =
         Transport.tryExecute(
             loop,
@@ -255,11 +256,11 @@ final class ProducerSession {
               if (failure == null) {
                 task.run();
               } else {
-                outcome.completeExceptionally(failure);
+                onFailure.accept(failure);
               }
             });
     if (!queued) {
-      outcome.completeExceptionally(createClosedException());
+      onFailure.accept(createClosedException());
     }
   }
 
@@ -267,12 +268,11 @@ final class ProducerSession {
     return new PenstockException(PenstockException.Code.CLOSED, "The producer is closed");
   }
 
-  private PartitionSender getSender(long partitionId) {
-    long index = layout == null ? -1 : partitionId - layout.firstPartitionId();
-    if (index < 0 || index >= senders.size()) {
-      throw new IllegalArgumentException("Unknown partition: partitionId=" + partitionId);
+  private void handleAnswer(long partitionId, Consumer<PartitionSender> handler) {
+    senders.findSender(partitionId).ifPresent(handler);
+    if (failure == null) {
+      senders.followLayout();
     }
-    return senders.get((int) index);
   }
 
   private InetSocketAddress selectLocator(@Nullable InetSocketAddress suspect) {
@@ -280,7 +280,7 @@ final class ProducerSession {
     for (InetSocketAddress server : options.servers()) {
       candidates.add(InetSocketAddress.createUnresolved(server.getHostString(), server.getPort()));
     }
-    senders.forEach(sender -> candidates.add(sender.getPrimary()));
+    senders.getAll().forEach(sender -> candidates.add(sender.getPrimary()));
     if (candidates.size() > 1) {
       candidates.remove(suspect);
     }
@@ -301,31 +301,33 @@ final class ProducerSession {
       // This server may be cut off from the control plane; the next request goes to another.
       locator = null;
     }
-    if (layout == null) {
-      for (int i = 0; i < primaries.size(); i++) {
-        senders.add(new PartitionSender(this, received.firstPartitionId() + i, primaries.get(i)));
-      }
+    Frame.Layout known = layout;
+    if (known == null) {
       layout = received;
       gateways.setServers(source, primaries, replicas);
       // The first request then waits for no handshake.
       var _ = getConnection(getGateway());
-    } else if (received.firstPartitionId() != layout.firstPartitionId()
-        || primaries.size() != senders.size()) {
-      if (received.current()) {
-        fail(
-            Frame.Status.INGESTOR_NOT_FOUND,
-            "Ingestor %s was deleted and created again; open a new producer"
-                .formatted(hello.nodeId()));
-        return;
-      }
-    } else {
-      layout = received.current() ? received : layout;
+    } else if (received.firstPartitionId() == known.firstPartitionId()
+        || received.formerPartitionIds().contains(known.firstPartitionId())) {
+      layout =
+          received.current() || received.firstPartitionId() != known.firstPartitionId()
+              ? received
+              : known;
       gateways.setServers(source, primaries, replicas);
-      for (int i = 0; i < primaries.size(); i++) {
-        senders.get(i).applyLayout(source, primaries.get(i), primaries);
+      // Any server answers for a closed partition.
+      for (int i = 0; i < senders.getAll().size(); i++) {
+        senders.getAll().get(i).applyLayout(source, primaries.get(i % primaries.size()), primaries);
       }
+    } else if (received.current()
+        && !known.formerPartitionIds().contains(received.firstPartitionId())) {
+      fail(
+          Frame.Status.INGESTOR_NOT_FOUND,
+          "Ingestor %s was deleted and created again; open a new producer"
+              .formatted(hello.nodeId()));
+      return;
     }
-    senders.forEach(PartitionSender::sendRequests);
+    senders.followLayout();
+    senders.getAll().forEach(PartitionSender::sendRequests);
     List<CompletableFuture<Frame.Layout>> waiters = List.copyOf(layoutWaiters);
     layoutWaiters.clear();
     waiters.forEach(waiter -> waiter.complete(received));
@@ -364,7 +366,7 @@ final class ProducerSession {
     if (stalled) {
       requestLayout(null);
     }
-    for (PartitionSender sender : senders) {
+    for (PartitionSender sender : senders.getAll()) {
       if (sender.getSilenceNanos() > silenceTimeoutNanos
           && getConnection(sender.getTarget()).measureWriteIdleNanos(nowNanos)
               > silenceTimeoutNanos) {
@@ -387,18 +389,18 @@ final class ProducerSession {
           && nowNanos - connection.getLastAnswerNanos() > silenceTimeoutNanos) {
         connection.closeConnection("Request for the layout timed out");
       } else if ((!stalled
-              || (connections.size() > senders.size() + MAX_LOCATOR_COUNT
+              || (connections.size() > senders.getAll().size() + MAX_LOCATOR_COUNT
                   && !connection.equals(locator)
                   && nowNanos - connection.getLastAnswerNanos() > LOCATOR_LIFETIME_NANOS))
           && !connection.getAddress().equals(standby)
-          && senders.stream()
+          && senders.getAll().stream()
               .noneMatch(sender ->
                   sender.getPrimary().equals(connection.getAddress())
                       || sender.getTarget().equals(connection.getAddress()))) {
         connection.closeConnection("The server is not a primary");
       }
     }
-    if (!layoutWaiters.isEmpty() || !senders.stream().allMatch(PartitionSender::isIdle)) {
+    if (!layoutWaiters.isEmpty() || !senders.getAll().stream().allMatch(PartitionSender::isIdle)) {
       scheduleCheck();
     } else {
       silenceTimeoutNanos = SILENCE_BACKOFF.minNanos();

@@ -87,7 +87,16 @@ class StandbyConnectionTest {
                   : List.of(primary.formatAddress(), replica.formatAddress());
           sendFrame(
               new Frame.Layout(
-                  true, 0, SCHEMA, "key", 1024, replicas.subList(0, 1), replicas, "", Map.of()));
+                  true,
+                  0,
+                  SCHEMA,
+                  "key",
+                  1024,
+                  replicas.subList(0, 1),
+                  replicas,
+                  "",
+                  Map.of(),
+                  List.of()));
           hasSentLayout = true;
         }
       }

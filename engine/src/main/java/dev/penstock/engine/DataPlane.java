@@ -142,7 +142,7 @@ public final class DataPlane implements SliceConsumer {
     }
     for (SliceItem item : upserts) {
       if (item instanceof SliceItem.PendingChange change) {
-        partitions.getActivation().putChange(change);
+        partitions.putChange(change);
       } else if (item instanceof SliceItem.Preparation preparation) {
         preparations.start(preparation);
       }
@@ -266,8 +266,7 @@ public final class DataPlane implements SliceConsumer {
       case SliceItem.Flow flow -> tasks.removeFlow(flow);
       case SliceItem.Predecessors predecessors -> tasks.removePredecessors(predecessors);
       case SliceItem.RemovedSource source -> sources.getHandover().removeSource(source);
-      case SliceItem.PendingChange change ->
-          partitions.getActivation().removeChange(change.revision());
+      case SliceItem.PendingChange change -> partitions.removeChange(change.revision());
       case SliceItem.Preparation preparation -> preparations.remove(preparation.preparationId());
     }
   }

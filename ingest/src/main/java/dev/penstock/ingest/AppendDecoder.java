@@ -10,6 +10,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.IngestorOptions;
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -50,9 +51,7 @@ final class AppendDecoder {
   /** Returns null if {@code isInline} and the batch would exceed {@link #MAX_INLINE_BYTES}. */
   @Nullable Decoded decodeAppend(Frame.Append append, IngestorRoute target, boolean isInline) {
     ByteBuffer payload = append.payload();
-    long contentHash =
-        Payloads.hashContent(
-            append.format(), payload.array(), payload.arrayOffset(), payload.remaining());
+    long contentHash = hashContent(append);
     Batch batch;
     String error = null;
     try {
@@ -90,6 +89,23 @@ final class AppendDecoder {
                 batch)
             .withOptions(target.options()),
         error);
+  }
+
+  /** Returns the request for the receipt of an append to a former partition of {@code target}. */
+  Decoded createFormerLookup(Frame.Append append, IngestorRoute target) {
+    String formerId = Partitions.getFormerProducerId(append.partitionId(), producerId);
+    long partitionId =
+        target.firstPartitionId()
+            + Partitions.selectVerdictIndex(formerId, target.primaries().size());
+    return new Decoded(
+        new AppendRequest(partitionId, formerId, append.sequence(), -1, hashContent(append), null),
+        null);
+  }
+
+  private static long hashContent(Frame.Append append) {
+    ByteBuffer payload = append.payload();
+    return Payloads.hashContent(
+        append.format(), payload.array(), payload.arrayOffset(), payload.remaining());
   }
 
   private Decoder getDecoder(String format, Schema schema, Map<String, String> options) {

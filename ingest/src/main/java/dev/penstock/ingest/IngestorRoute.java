@@ -1,6 +1,7 @@
 package dev.penstock.ingest;
 
 import dev.penstock.core.data.Schema;
+import dev.penstock.graph.FlowNode;
 import java.util.List;
 import java.util.Map;
 
@@ -9,6 +10,7 @@ import java.util.Map;
  *
  * @param primaries the primary of partition i, whose log id is {@code firstPartitionId + i}
  * @param replicas the servers that are up and hold a replica of any partition
+ * @param formerKeys the first partition id of each earlier partition count
  */
 public record IngestorRoute(
     long firstPartitionId,
@@ -16,12 +18,18 @@ public record IngestorRoute(
     String keyField,
     List<Server> primaries,
     List<Server> replicas,
-    Map<String, String> options) {
+    Map<String, String> options,
+    List<Long> formerKeys) {
   /** A data server and the {@code host:port} of its native listener. */
   public record Server(String name, String nativeAddress) {}
 
   boolean hasPartition(long partitionId) {
     return Long.compareUnsigned(partitionId - firstPartitionId, primaries.size()) < 0;
+  }
+
+  /** Returns whether a change of the partition count has closed the partition. */
+  boolean hasFormerPartition(long partitionId) {
+    return formerKeys.contains(FlowNode.getNodeKey(partitionId));
   }
 
   Server getPrimary(long partitionId) {
@@ -44,6 +52,12 @@ public record IngestorRoute(
 
   IngestorRoute withSchema(AppendOutcome.StaleSchema current) {
     return new IngestorRoute(
-        firstPartitionId, current.schema(), keyField, primaries, replicas, current.options());
+        firstPartitionId,
+        current.schema(),
+        keyField,
+        primaries,
+        replicas,
+        current.options(),
+        formerKeys);
   }
 }

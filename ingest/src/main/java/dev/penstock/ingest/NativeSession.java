@@ -5,6 +5,7 @@ import dev.penstock.client.protocol.Frame.Status;
 import dev.penstock.client.protocol.FrameHandler;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.core.data.Batch;
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
@@ -212,7 +213,7 @@ final class NativeSession extends FrameHandler {
           "producerId must have 1 to %d characters".formatted(Payloads.MAX_PRODUCER_ID_LENGTH));
     } else if (authorize(received)) {
       hello = received;
-      producerId = "n:" + received.producerId();
+      producerId = Partitions.NATIVE_PRODUCER_PREFIX + received.producerId();
       PipelineAccounts.Account account = context.accounts.getAccount(received.nodeId());
       producer =
           new Producer(
@@ -311,7 +312,8 @@ final class NativeSession extends FrameHandler {
                 found.primaries().stream().map(IngestorRoute.Server::nativeAddress).toList(),
                 found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList(),
                 context.clusterId,
-                found.options()));
+                found.options(),
+                found.formerKeys()));
       }
       case Lookup.NotFound _ ->
           failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);
@@ -327,9 +329,46 @@ final class NativeSession extends FrameHandler {
   }
 
   private void decodeRequest(RequestQueue.Request queued) {
+    IngestorRoute known = Objects.requireNonNull(route);
+    long partitionId = queued.append.partitionId();
+    if (known.hasPartition(partitionId)
+        || known.hasFormerPartition(partitionId)
+        || followRepartitioning()) {
+      decodeUnderRoute(queued);
+      return;
+    }
+    // Another server may have told the producer of a new partition count.
+    String ingestorId = getProducer().ingestorId;
+    getProducer()
+        .handOff
+        .addRequest(() ->
+            context.routes.refreshRoute(
+                ingestorId,
+                _ ->
+                    runOnChannel(() -> {
+                      var _ = followRepartitioning();
+                      decodeUnderRoute(queued);
+                    })));
+  }
+
+  /** Sends the layout and returns true if this server knows of a later partition count. */
+  private boolean followRepartitioning() {
+    IngestorRoute latest = context.routes.findRoute(getProducer().ingestorId);
+    if (latest == null
+        || !latest.hasFormerPartition(Objects.requireNonNull(route).firstPartitionId())) {
+      return false;
+    }
+    sendLayout(getProducer().ingestorId, new Lookup.Found(latest, true));
+    return true;
+  }
+
+  private void decodeUnderRoute(RequestQueue.Request queued) {
     Frame.Append append = queued.append;
     IngestorRoute target = Objects.requireNonNull(route);
-    if (!target.hasPartition(append.partitionId())) {
+    if (target.hasFormerPartition(append.partitionId())) {
+      submitRequest(queued, getProducer().decoder.createFormerLookup(append, target));
+      getProducer().queue.advance();
+    } else if (!target.hasPartition(append.partitionId())) {
       queued.finish(false);
       getProducer().queue.advance();
       refuseAppend(
@@ -439,14 +478,16 @@ final class NativeSession extends FrameHandler {
     unansweredCount--;
     AppendRequest request = decoded.request();
     String error = decoded.error();
-    if (outcome.isRefusal(Reason.CONTENT_CONFLICT) && request.batch() != null) {
+    boolean isFormer = request.partitionId() != queued.append.partitionId();
+    if (outcome.isRefusal(Reason.CONTENT_CONFLICT)
+        && (isFormer ? error == null : request.batch() != null)) {
       // An earlier attempt may have had the opposite verdict, under another schema.
       submitRequest(
           queued,
           new Decoded(
               new AppendRequest(
                   request.partitionId(),
-                  producerId,
+                  request.producerId(),
                   request.sequence(),
                   -1,
                   ~request.contentHash(),
@@ -490,18 +531,29 @@ final class NativeSession extends FrameHandler {
       case AppendOutcome.Answered(AppendResult.AcceptedShares _) ->
           throw new IllegalStateException("A native request has no other shares");
       case AppendOutcome.Answered(AppendResult.Refused refused) ->
-          refuseAppend(append, convertReason(refused.reason()), refused.detail());
+          handleRefusal(append, refused, isFormer);
+    }
+  }
+
+  private void handleRefusal(Frame.Append append, AppendResult.Refused refused, boolean isFormer) {
+    var _ = followRepartitioning();
+    if (isFormer && refused.reason() == Reason.NOT_FOUND) {
+      refuseAppend(append, Status.PARTITION_CLOSED, "The ingestor has another partition count");
+    } else if (!isFormer
+        && Objects.requireNonNull(route).hasFormerPartition(append.partitionId())) {
+      queueAppend(append, null);
+    } else {
+      refuseAppend(append, convertReason(refused.reason()), refused.detail());
     }
   }
 
   private static Status convertReason(Reason reason) {
     return switch (reason) {
-      case NOT_PRIMARY, INTERRUPTED -> Status.NOT_PRIMARY;
+      case NOT_PRIMARY, INTERRUPTED, INGESTOR_DELETED -> Status.NOT_PRIMARY;
       case BACKPRESSURE -> Status.BACKPRESSURE;
       case MISSING_PREDECESSOR -> Status.MISSING_PREDECESSOR;
       case SCHEMA_MISMATCH, NOT_FOUND -> Status.UNAVAILABLE;
       case CONTENT_CONFLICT, SEQUENCE_TOO_OLD, RECEIPTS_LOST, REJECTED -> Status.SEQUENCE_CONFLICT;
-      case INGESTOR_DELETED -> Status.INGESTOR_NOT_FOUND;
     };
   }
 

@@ -222,7 +222,8 @@ final class RouteCache {
             base.keyField(),
             primaries,
             base.replicas(),
-            base.options()));
+            base.options(),
+            base.formerKeys()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

@@ -220,7 +220,13 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
               ? new Lookup.NotFound()
               : new Lookup.Found(
                   new IngestorRoute(
-                      firstPartitionId, schema, "meter", addresses, listDataServers(), Map.of()),
+                      firstPartitionId,
+                      schema,
+                      "meter",
+                      addresses,
+                      listDataServers(),
+                      Map.of(),
+                      List.of()),
                   true);
       execute(() -> callback.accept(lookup));
     }

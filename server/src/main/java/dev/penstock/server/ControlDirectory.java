@@ -48,7 +48,8 @@ public final class ControlDirectory implements ClusterDirectory {
                                 location.replicas().stream()
                                     .map(ControlDirectory::convertServer)
                                     .toList(),
-                                location.options()),
+                                location.options(),
+                                location.formerKeys()),
                             control.getLeader() != null));
                   } else if (cause instanceof ControlException known
                       && known.getCode() != ControlException.Code.UNAVAILABLE) {

@@ -36,6 +36,9 @@ public sealed interface Report {
   /** The partition is closed, and has no receipts for a later ingestor of its name. */
   record NoReceipts(long partitionId) implements Report {}
 
+  /** A new log serves, and has copied what it can before the logs that it continues are closed. */
+  record SuccessorReady(long logId) implements Report {}
+
   /** When one gate closed, drained and reopened, in epoch nanoseconds. Informational. */
   record GatePassed(
       long revision,

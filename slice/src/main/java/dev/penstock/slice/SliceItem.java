@@ -276,6 +276,7 @@ public sealed interface SliceItem {
    *     is active.
    * @param isCoordinator whether only this server has the whole change, and so replaces a leader
    *     that is late
+   * @param isPrefetch whether no barrier may be appended yet, while new partitions copy receipts
    */
   record PendingChange(
       long revision,
@@ -284,7 +285,8 @@ public sealed interface SliceItem {
       Map<Long, Long> replacedKeys,
       Map<Long, Long> inheritedKeys,
       boolean partial,
-      boolean isCoordinator)
+      boolean isCoordinator,
+      boolean isPrefetch)
       implements SliceItem {
     @Override
     public String getKey() {

@@ -43,6 +43,7 @@ public sealed interface Frame {
    * @param replicas the {@code host:port} of each server that is up and holds a partition's replica
    * @param clusterId empty from a server before release 0.3.0
    * @param options the decoding options that the ingestor declares
+   * @param formerPartitionIds the {@code firstPartitionId} of each earlier partition count
    */
   record Layout(
       boolean current,
@@ -53,7 +54,8 @@ public sealed interface Frame {
       List<String> primaries,
       List<String> replicas,
       String clusterId,
-      Map<String, String> options)
+      Map<String, String> options,
+      List<Long> formerPartitionIds)
       implements Frame {}
 
   /**
@@ -117,6 +119,7 @@ public sealed interface Frame {
     SEQUENCE_CONFLICT,
     INGESTOR_NOT_FOUND,
     UNAUTHORIZED,
-    PROTOCOL_ERROR
+    PROTOCOL_ERROR,
+    PARTITION_CLOSED
   }
 }

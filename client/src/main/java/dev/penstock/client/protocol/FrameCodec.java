@@ -123,6 +123,8 @@ public final class FrameCodec {
               writeString(output, name);
               writeString(output, value);
             });
+        output.writeInt(layout.formerPartitionIds().size());
+        layout.formerPartitionIds().forEach(output::writeLong);
       }
       case Frame.Append append -> {
         output.writeByte(append.schemaHash() == 0 ? APPEND : APPEND_EXACT);
@@ -178,7 +180,8 @@ public final class FrameCodec {
               readList(input, FrameCodec::readString),
               input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of(),
               input.hasRemaining() ? readString(input) : "",
-              input.hasRemaining() ? readOptions(input) : Map.of());
+              input.hasRemaining() ? readOptions(input) : Map.of(),
+              input.hasRemaining() ? readList(input, ByteBuffer::getLong) : List.of());
       case APPEND -> readAppend(input, 0);
       case APPEND_EXACT -> readAppend(input, input.getLong());
       case SCHEMA_MISMATCH ->

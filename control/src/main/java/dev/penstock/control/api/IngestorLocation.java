@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param primaries the primary of partition i, whose log id is {@code nodeKey + i}
  * @param replicas the servers that are up and hold a replica of any partition
+ * @param formerKeys the keys that the ingestor had with other partition counts
  */
 public record IngestorLocation(
     String nodeId,
@@ -17,4 +18,5 @@ public record IngestorLocation(
     String keyField,
     List<ServerInfo> primaries,
     List<ServerInfo> replicas,
-    Map<String, String> options) {}
+    Map<String, String> options,
+    List<Long> formerKeys) {}

@@ -8,6 +8,7 @@ import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.StateDelta;
 import dev.penstock.graph.SourceLogic;
 import dev.penstock.slice.Barrier;
+import dev.penstock.slice.Report;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,9 +29,14 @@ final class BarrierHolds {
   /** A server that has not answered by then is about to be replaced. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** What remains after this time is copied between the barriers, while records wait. */
+  private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
   /** The servers in scope that receive a change's barriers, in the order of the phases. */
   enum Recipients {
     NONE,
+    /** All servers, which append nothing. New partitions copy their predecessors' receipts. */
+    PREFETCHING,
     COORDINATOR,
     ALL
   }
@@ -38,12 +44,16 @@ final class BarrierHolds {
   /** The servers that have yet to show that they have applied their slices. */
   private record Round(Set<Long> preparationIds, Runnable onAnswered) {}
 
+  /** The new logs that have yet to report {@link Report.SuccessorReady}. */
+  private record Prefetch(long revision, Set<Long> logIds) {}
+
   private final LeaderContext context;
   private final ControlState state;
   private final SliceRenderer renderer;
   private final SlicePublisher slices;
 
   private final Map<Long, Round> roundsByPreparationId = new HashMap<>();
+  private final Map<Long, Prefetch> prefetchesByLogId = new HashMap<>();
 
   BarrierHolds(LeaderContext context, SliceRenderer renderer, SlicePublisher slices) {
     this.context = context;
@@ -91,14 +101,44 @@ final class BarrierHolds {
         }
       }
     }
-    if (!nodeKeys.isEmpty() || renderer.findCoordinator(change) != null) {
+    if (!nodeKeys.isEmpty()
+        || !listSuccessorIds(change).isEmpty()
+        || renderer.findCoordinator(change) != null) {
       slices.setBarrierRecipients(change.revision(), Recipients.NONE);
       slices.runAfterNodes(
           nodeKeys,
           () ->
               awaitSlices(
-                  findAwaitedServers(change, nodeKeys), () -> releaseBarriers(change.revision())));
+                  findAwaitedServers(change, nodeKeys), () -> startPrefetch(change.revision())));
     }
+  }
+
+  void handleReadySuccessor(long logId) {
+    Prefetch prefetch = prefetchesByLogId.remove(logId);
+    if (prefetch != null && prefetch.logIds.remove(logId) && prefetch.logIds.isEmpty()) {
+      releaseBarriers(prefetch.revision);
+    }
+  }
+
+  /** The closing partitions accept records until their successors can take over without a pause. */
+  private void startPrefetch(long revision) {
+    PendingRecord change = state.findPendingChange(revision);
+    List<Long> logIds = change == null ? List.of() : listSuccessorIds(change);
+    if (logIds.isEmpty()) {
+      releaseBarriers(revision);
+      return;
+    }
+    Prefetch prefetch = new Prefetch(revision, new HashSet<>(logIds));
+    logIds.forEach(id -> prefetchesByLogId.put(id, prefetch));
+    slices.setBarrierRecipients(revision, Recipients.PREFETCHING);
+    context.schedule(PREFETCH_TIMEOUT_NANOS, () -> logIds.forEach(this::handleReadySuccessor));
+  }
+
+  /** Returns the partitions of the new ingestors that continue one which the change closes. */
+  private List<Long> listSuccessorIds(PendingRecord change) {
+    return renderer.findReplacedKeys(change).keySet().stream()
+        .flatMap(key -> state.getNode(key).getInstanceIds().stream())
+        .toList();
   }
 
   /** A lane continues from the barrier alone if it keeps its destination and its input logs. */

@@ -120,7 +120,7 @@ final class CallHandler {
       case Call.LocateDeadLetters(String nodeId, boolean allowsUnknownNode) ->
           callback.accept(queries.locateDeadLetters(nodeId, allowsUnknownNode));
       case Call.LocateIngestor(String nodeId) ->
-          callback.accept(Queries.locateIngestor(state, nodeId));
+          callback.accept(queries.locateOpenIngestor(nodeId));
       case Call.GetCluster _ ->
           callback.accept(queries.getCluster(context.environment.localName()));
       case Call.GetAuditRecords(int limit) ->

@@ -59,7 +59,7 @@ final class Leader {
     calls =
         new CallHandler(
             context,
-            new Queries(context.state, health, statuses, progress),
+            new Queries(context.state, health, statuses, progress, renderer),
             changes,
             holds,
             health,
@@ -133,6 +133,7 @@ final class Leader {
       case Report.PartlyDelivered _ -> {}
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
       case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
+      case Report.SuccessorReady(long logId) -> barrierHolds.handleReadySuccessor(logId);
       case Report.GatePassed gate -> progress.handleGate(gate);
       case Report.CostsChanged changed -> costs.recordCosts(changed.costsById());
       case Report.LogEmptied(long logId, long generation) ->

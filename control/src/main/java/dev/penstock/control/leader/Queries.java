@@ -41,12 +41,30 @@ final class Queries {
   private final ServerHealth health;
   private final LogStatuses statuses;
   private final ProgressTracker progress;
+  private final SliceRenderer renderer;
 
-  Queries(ControlState state, ServerHealth health, LogStatuses statuses, ProgressTracker progress) {
+  Queries(
+      ControlState state,
+      ServerHealth health,
+      LogStatuses statuses,
+      ProgressTracker progress,
+      SliceRenderer renderer) {
+    this.renderer = renderer;
     this.state = state;
     this.health = health;
     this.statuses = statuses;
     this.progress = progress;
+  }
+
+  /** While the barriers of a new partition count are withheld, the parents take the records. */
+  Result locateOpenIngestor(String nodeId) {
+    GraphNode node = state.getGraph().findNode(nodeId);
+    NodeRecord parent = node == null ? null : state.findNode(node.getParentKey());
+    return parent != null
+            && parent.isIngestor()
+            && renderer.withholdsBarriers(state.getPendingRevision(parent.getKey()))
+        ? locatePartitions(state, parent.definition())
+        : locateIngestor(state, nodeId);
   }
 
   /** Needs only the replicated state, so a follower can answer too. */
@@ -55,6 +73,10 @@ final class Queries {
     if (node == null || node.kind() != NodeKind.INGESTOR) {
       return createNotFound("Unknown ingestor: id=" + nodeId);
     }
+    return locatePartitions(state, node);
+  }
+
+  private static Result locatePartitions(ControlState state, GraphNode node) {
     List<ServerInfo> primaries =
         state.getInstances(node.nodeKey()).stream()
             .map(partition -> state.getServer(partition.primary()).info())
@@ -69,13 +91,14 @@ final class Queries {
             .toList();
     return new Result.Ingestor(
         new IngestorLocation(
-            nodeId,
+            node.nodeId(),
             node.nodeKey(),
             node.outputSchema(),
             node.getKeyField(),
             primaries,
             replicas,
-            SourceLogic.readOptions(node)));
+            SourceLogic.readOptions(node),
+            node.formerKeys()));
   }
 
   static Result createNotFound(String detail) {

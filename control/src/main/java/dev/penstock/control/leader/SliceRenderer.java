@@ -77,6 +77,14 @@ final class SliceRenderer {
         : null;
   }
 
+  boolean withholdsBarriers(long revision) {
+    return recipientsByRevision.containsKey(revision);
+  }
+
+  private boolean isPrefetching(long revision) {
+    return recipientsByRevision.get(revision) == BarrierHolds.Recipients.PREFETCHING;
+  }
+
   Set<FlowId> updateSharedSinks(long ingestorKey) {
     return flows.updateSharedSinks(ingestorKey);
   }
@@ -182,7 +190,7 @@ final class SliceRenderer {
 
   private void addTaskNeeds(SliceKey.Task key, List<Need> needs) {
     NodeRecord node = state.findNode(FlowNode.getNodeKey(key.taskId()));
-    if (node != null && !node.isIngestor()) {
+    if (node != null && !node.isIngestor() && key.taskId() - node.getKey() < node.instanceCount()) {
       String server = getPrimary(key.taskId());
       long deadLetterLogId = SliceItem.getDeadLetterLogId(node.definition().nodeId());
       needs.add(new Need(server, new SliceKey.Location(deadLetterLogId)));
@@ -322,12 +330,19 @@ final class SliceRenderer {
         change.revision(),
         locateParticipants(participantKeys),
         change.barriers().stream().filter(b -> ingestorKeys.contains(b.ingestorKey())).toList(),
-        omitsPredecessors ? Map.of() : findDeletedKeys(change, id -> renames.getOrDefault(id, id)),
+        omitsPredecessors ? Map.of() : findReplacedKeys(change),
         omitsPredecessors || renames.isEmpty()
             ? Map.of()
             : findDeletedKeys(change, id -> renames.containsKey(id) ? id : ""),
         partial,
-        server.equals(coordinator));
+        server.equals(coordinator),
+        isPrefetching(change.revision()));
+  }
+
+  /** Returns {@link SliceItem.PendingChange#replacedKeys}. */
+  Map<Long, Long> findReplacedKeys(PendingRecord change) {
+    Map<String, String> renames = state.getHistory().findRenames(change.revision());
+    return findDeletedKeys(change, id -> renames.getOrDefault(id, id));
   }
 
   /** Returns the keys of the ingestors in scope that have a partition on {@code server}. */

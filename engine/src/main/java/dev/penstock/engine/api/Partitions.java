@@ -28,6 +28,20 @@ public interface Partitions {
    */
   String REJECTION_PREFIX = "r:";
 
+  /** Precedes the producer id of a native producer. */
+  String NATIVE_PRODUCER_PREFIX = "n:";
+
+  /** Starts the result of {@link #getFormerProducerId}. */
+  String FORMER_PARTITION_PREFIX = "f:";
+
+  /**
+   * Returns the producer id under which the receipts of a native producer outlast a closed
+   * partition. {@link #selectVerdictIndex} selects the partition that has them.
+   */
+  static String getFormerProducerId(long partitionId, String producerId) {
+    return FORMER_PARTITION_PREFIX + partitionId + ":" + producerId;
+  }
+
   /** Returns the index of the partition that gives the verdicts of an HTTP producer. */
   static int selectVerdictIndex(String producerId, int partitionCount) {
     return Math.floorMod(producerId.hashCode(), partitionCount);

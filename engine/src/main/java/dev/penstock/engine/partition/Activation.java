@@ -87,7 +87,8 @@ public final class Activation {
   /** Activates an empty revision 0, so that no gate is closed while the JVM links this code. */
   private void warmUp() {
     SliceItem.PendingChange change =
-        new SliceItem.PendingChange(0, List.of(), List.of(), Map.of(), Map.of(), false, false);
+        new SliceItem.PendingChange(
+            0, List.of(), List.of(), Map.of(), Map.of(), false, false, false);
     announce(change, getProgress(0), false);
     onMessage(localName, new ActivationMessage.ChangeRecord(0, change));
   }
@@ -435,6 +436,7 @@ public final class Activation {
         Map.of(),
         Map.of(),
         true,
+        false,
         false);
   }
 

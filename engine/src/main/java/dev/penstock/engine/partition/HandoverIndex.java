@@ -10,31 +10,28 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** The sorted ids of a deleted partition's receipt windows, by the successor that copies them. */
 final class HandoverIndex {
   private final Map<Integer, List<String>> idsBySuccessorIndex = new HashMap<>();
   private final Set<Integer> sortedIndexes = new HashSet<>();
   private final int successorCount;
-  private final int windowCount;
 
-  /** A {@code successorCount} of 1 gives every successor all windows. */
-  HandoverIndex(List<String> windowIds, int successorCount) {
+  /**
+   * Indexes {@code windowIds}. A {@code successorCount} of 1 gives every successor all of them.
+   *
+   * @param idMapper returns a window's id at its successor
+   */
+  HandoverIndex(List<String> windowIds, int successorCount, UnaryOperator<String> idMapper) {
     this.successorCount = successorCount;
-    windowCount = windowIds.size();
     for (String id : windowIds) {
-      if (ProducerTable.outlivesIngestor(id)) {
-        idsBySuccessorIndex
-            .computeIfAbsent(
-                Partitions.selectVerdictIndex(ProducerTable.getProducerId(id), successorCount),
-                _ -> new ArrayList<>())
-            .add(id);
-      }
+      String producerId = ProducerTable.getProducerId(idMapper.apply(id));
+      idsBySuccessorIndex
+          .computeIfAbsent(
+              Partitions.selectVerdictIndex(producerId, successorCount), _ -> new ArrayList<>())
+          .add(id);
     }
-  }
-
-  boolean isCurrent(ProducerTable producers, int expectedSuccessorCount) {
-    return windowCount == producers.getWindowCount() && successorCount == expectedSuccessorCount;
   }
 
   /** Returns the indexes of the successors that get any windows, as a {@link BitSet}. */

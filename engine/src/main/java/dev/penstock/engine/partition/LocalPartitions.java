@@ -12,6 +12,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.Report;
+import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ public final class LocalPartitions implements Partitions {
   private final ShareExchange exchange;
   private final ProducerBudget budget;
   private final Map<Long, Partition> partitions = new HashMap<>();
+  private final Map<Long, SliceItem.PendingChange> prefetchesByRevision = new HashMap<>();
 
   /** The entry points bound the bytes that they have in flight, and so these lists. */
   private final Map<Long, List<Runnable>> waiting = new HashMap<>();
@@ -67,6 +69,29 @@ public final class LocalPartitions implements Partitions {
               appendBarrier.run();
               releaseWaiting(partition.getLog().getLogId());
             }));
+  }
+
+  public void putChange(SliceItem.PendingChange change) {
+    if (change.isPrefetch()) {
+      prefetchesByRevision.put(change.revision(), change);
+      partitions.values().forEach(partition -> startPrefetch(change, partition));
+    } else {
+      prefetchesByRevision.remove(change.revision());
+      activation.putChange(change);
+    }
+  }
+
+  public void removeChange(long revision) {
+    prefetchesByRevision.remove(revision);
+    activation.removeChange(revision);
+  }
+
+  private void startPrefetch(SliceItem.PendingChange change, Partition partition) {
+    Report report = new Report.SuccessorReady(partition.getLog().getLogId());
+    handover.startPrefetch(
+        change,
+        partition,
+        () -> partition.getLog().getWriter().runAfterCommit(() -> reports.accept(report)));
   }
 
   public Activation getActivation() {
@@ -145,6 +170,7 @@ public final class LocalPartitions implements Partitions {
     partitions.put(log.getLogId(), partition);
     requestRecoveryIfLost(partition, reports);
     handover.startForcedHandovers(partition, activation::findCurrentPrimary);
+    prefetchesByRevision.values().forEach(change -> startPrefetch(change, partition));
     activation.onServing(partition);
     releaseWaiting(log.getLogId());
   }

@@ -230,7 +230,7 @@ final class PartitionReceipts {
     if (context.originId() == ProducerTable.LOST_ORIGIN) {
       return createReceiptsLost(request);
     }
-    if (layout == null) {
+    if (layout == null || windowId.startsWith(Partitions.FORMER_PARTITION_PREFIX)) {
       return toAccepted(receipts.getFirst());
     }
     List<AppendResult.Accepted> shares = receipts.stream().map(this::toAccepted).toList();

@@ -3,24 +3,16 @@ package dev.penstock.engine.partition;
 import dev.penstock.core.Backoff;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
-import dev.penstock.engine.entry.PartitionLayout;
-import dev.penstock.engine.entry.Receipt;
-import dev.penstock.engine.entry.StateUpdate;
-import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.ReceiptMessage;
-import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.protocol.ReceiptMessage.TableVersion;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.SliceItem;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,20 +36,26 @@ import org.jspecify.annotations.Nullable;
  * <p>If both ingestors map keys to partitions alike, partition i copies from partition i. Otherwise
  * the partition of a producer's verdicts copies that producer's receipts from all of them.
  *
+ * <p>The leader first withholds the barriers, and the new partitions prefetch from the open ones.
+ * Only what has changed since is copied while records wait. With another layout, the receipts of
+ * native producers are copied too, so that those learn which requests to divide again.
+ *
  * <p>After a forced activation, a partition serves without them, and copies them once it can.
  */
 final class ReceiptHandover {
   private static final Backoff BACKOFF = Backoff.ofMillis(2, 250);
   private static final long TRANSFER_CACHE_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long INDEX_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long FORCED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final int MAX_PAGE_RECEIPT_COUNT = 4096;
 
   /** The unanswered requests of one server for one new ingestor. */
   private static final int MAX_IN_FLIGHT_COUNT = 64;
 
   /** A new partition or ingestor, and the deleted ingestor from which it copies. */
-  private record CopyKey(long successorId, long deletedKey) {}
+  private record CopyKey(long successorId, long deletedKey, boolean isPrefetch) {}
+
+  /** The new partitions for which a deleted one has changed windows between two versions. */
+  private record Successors(BitSet indexes, TableVersion from, TableVersion to) {}
 
   /** The progress of one new partition. */
   private static final class Handover {
@@ -70,6 +68,12 @@ final class ReceiptHandover {
 
     /** The unanswered request to each deleted partition, by its index. */
     final Map<Integer, ReceiptMessage.Request> requests = new HashMap<>();
+
+    /** By the index of each deleted partition, the version of its first page. */
+    final Map<Integer, TableVersion> versions = new HashMap<>();
+
+    /** By the same index, what a prefetch has copied. */
+    Map<Integer, TableVersion> copiedVersions = Map.of();
 
     boolean asksAll;
     boolean isForced;
@@ -95,10 +99,11 @@ final class ReceiptHandover {
     final LongFunction<@Nullable String> primaryFinder;
 
     /** For each deleted partition that has answered, the new ones for which it has windows. */
-    final Map<Integer, BitSet> successorsByIndex = new HashMap<>();
+    final Map<Integer, Successors> successorsByIndex = new HashMap<>();
 
     final SequencedSet<Handover> queue = new LinkedHashSet<>();
     int inFlightCount;
+    boolean isPrefetch;
 
     Transfer(
         long revision,
@@ -122,7 +127,10 @@ final class ReceiptHandover {
   private final Map<Long, Set<Long>> forcedKeysByPartition = new HashMap<>();
 
   private final Map<CopyKey, Transfer> transfersByIngestor = new HashMap<>();
-  private final Map<ProducerTable, HandoverIndex> indexesByTable = new HashMap<>();
+  private final ReceiptPages pages;
+
+  /** The running or finished prefetch of each partition that lacks its first barrier. */
+  private final Map<Long, Handover> prefetchesByPartition = new HashMap<>();
 
   /** A successor repeats its request sooner than a large page arrives. */
   private final Set<ReceiptMessage.Request> recentLargeRequests = new HashSet<>();
@@ -135,7 +143,40 @@ final class ReceiptHandover {
     this.loop = loop;
     this.partitions = partitions;
     this.primaryFinder = primaryFinder;
+    pages = new ReceiptPages(loop);
     endpoint = network.openEndpoint(ReceiptMessage.class, this::handleMessage);
+  }
+
+  /**
+   * Copies the receipts that the partition's predecessor has so far, and then runs {@code
+   * onCopied}.
+   */
+  void startPrefetch(SliceItem.PendingChange change, Partition partition, Runnable onCopied) {
+    long logId = partition.getLog().getLogId();
+    Long deletedKey = change.replacedKeys().get(FlowNode.getNodeKey(logId));
+    if (deletedKey != null
+        && partition.getRevision() == 0
+        && getHandovers(logId).isEmpty()
+        && !prefetchesByPartition.containsKey(logId)) {
+      Handover handover =
+          addHandover(
+              partition, deletedKey, true, () -> createTransfer(change, deletedKey), onCopied);
+      handover.transfer.isPrefetch = true;
+      prefetchesByPartition.put(logId, handover);
+      sendQueued(handover.transfer);
+    }
+  }
+
+  /** Ends the partition's prefetch from {@code deletedKey}, and returns its complete copies. */
+  private Map<Integer, TableVersion> stopPrefetch(long logId, long deletedKey) {
+    Handover prefetch = prefetchesByPartition.get(logId);
+    if (prefetch == null || prefetch.transfer.deletedKey != deletedKey) {
+      return Map.of();
+    }
+    prefetchesByPartition.remove(logId);
+    prefetch.versions.keySet().removeAll(prefetch.requests.keySet());
+    abortHandover(prefetch);
+    return prefetch.versions;
   }
 
   /** Runs {@code appendBarrier} once a new partition has its predecessors' receipts, if any. */
@@ -151,11 +192,14 @@ final class ReceiptHandover {
     long deletedKey =
         (isInherited ? change.inheritedKeys() : change.replacedKeys())
             .getOrDefault(FlowNode.getNodeKey(logId), 0L);
+    Map<Integer, TableVersion> copiedVersions = stopPrefetch(logId, deletedKey);
     if (deletedKey == 0) {
       onCopied.run();
     } else if (!getHandovers(logId).containsKey(deletedKey)) {
       Handover handover =
-          addHandover(partition, deletedKey, () -> createTransfer(change, deletedKey), onCopied);
+          addHandover(
+              partition, deletedKey, false, () -> createTransfer(change, deletedKey), onCopied);
+      handover.copiedVersions = copiedVersions;
       handover.isInherited = isInherited;
       sendQueued(handover.transfer);
     }
@@ -167,6 +211,7 @@ final class ReceiptHandover {
     for (SliceItem.ForcedDeletion deletion : partition.getLog().getItem().forcedDeletions()) {
       long key = deletion.ingestorKey();
       if (forcedKeysByPartition.computeIfAbsent(logId, _ -> new HashSet<>()).add(key)) {
+        var _ = stopPrefetch(logId, key);
         Handover running = getHandovers(logId).get(key);
         Handover handover =
             running != null
@@ -174,6 +219,7 @@ final class ReceiptHandover {
                 : addHandover(
                     partition,
                     key,
+                    false,
                     () ->
                         new Transfer(
                             deletion.revision(), key, deletion.partitionCount(), currentPrimaries),
@@ -190,13 +236,15 @@ final class ReceiptHandover {
   boolean delaysRequest(AppendRequest request) {
     return !handoversByPartition.isEmpty()
         && !request.isDecided()
-        && ProducerTable.outlivesIngestor(request.producerId())
+        && (ProducerTable.outlivesIngestor(request.producerId())
+            || request.producerId().startsWith(Partitions.FORMER_PARTITION_PREFIX))
         && getHandovers(request.partitionId()).values().stream()
             .anyMatch(handover -> handover.delaysRequests);
   }
 
   void cancelHandover(long logId) {
     forcedKeysByPartition.remove(logId);
+    prefetchesByPartition.remove(logId);
     List.copyOf(getHandovers(logId).values()).forEach(this::abortHandover);
   }
 
@@ -220,12 +268,13 @@ final class ReceiptHandover {
   private Handover addHandover(
       Partition partition,
       long deletedKey,
+      boolean isPrefetch,
       Supplier<Transfer> transferFactory,
       Runnable appendBarrier) {
     long logId = partition.getLog().getLogId();
     Transfer transfer =
         transfersByIngestor.computeIfAbsent(
-            new CopyKey(FlowNode.getNodeKey(logId), deletedKey),
+            new CopyKey(FlowNode.getNodeKey(logId), deletedKey, isPrefetch),
             key -> {
               // The partitions start to serve one by one, so the answers outlast each handover.
               loop.schedule(TRANSFER_CACHE_NANOS, () -> transfersByIngestor.remove(key));
@@ -275,14 +324,22 @@ final class ReceiptHandover {
         continue;
       }
       handover.unasked.clear(index);
-      BitSet successors = transfer.successorsByIndex.get(index);
-      if (successors == null || successors.get(getIndex(handover.partition.getLog().getLogId()))) {
+      Successors successors = transfer.successorsByIndex.get(index);
+      if (successors != null
+          && successors.from.useNanos() <= getCopiedVersion(handover, index).useNanos()
+          && !successors.indexes.get(getIndex(handover.partition.getLog().getLogId()))) {
+        handover.versions.put(index, successors.to);
+      } else {
         transfer.inFlightCount++;
         // Only a partition whose deleting barrier has not committed ignores a request.
         startRequest(
             handover, index, "", successors == null ? BACKOFF.minNanos() : BACKOFF.maxNanos());
       }
     }
+  }
+
+  private static TableVersion getCopiedVersion(Handover handover, int index) {
+    return handover.copiedVersions.getOrDefault(index, TableVersion.INITIAL);
   }
 
   private void startRequest(Handover handover, int index, String afterId, long retryNanos) {
@@ -292,7 +349,9 @@ final class ReceiptHandover {
             handover.partition.getLog().getLogId(),
             handover.partition.getSettings().layout(),
             handover.transfer.revision,
-            afterId);
+            afterId,
+            handover.transfer.isPrefetch,
+            getCopiedVersion(handover, index));
     handover.requests.put(index, request);
     sendRequest(request, retryNanos);
   }
@@ -337,17 +396,17 @@ final class ReceiptHandover {
     }
   }
 
-  /** Answers only after the deleting barrier has committed, since verdicts stop there. */
+  /** Except in a prefetch, answers only after the deleting barrier, since verdicts stop there. */
   private void answerRequest(String server, ReceiptMessage.Request request) {
     Partition deleted = partitions.get(request.deletedId());
-    if (deleted == null || deleted.getDurableRevision() < request.revision()) {
+    if (deleted == null || (!request.isPrefetch() && deleted.getRevision() < request.revision())) {
       return;
     }
     if (recentLargeRequests.contains(request)) {
       return;
     }
-    ReceiptMessage.Page page = readPage(deleted, request);
-    if (page.windows().size() >= MAX_PAGE_RECEIPT_COUNT / Partitions.RECEIPT_WINDOW) {
+    ReceiptMessage.Page page = pages.readPage(deleted, request);
+    if (page.windows().size() >= ReceiptPages.MAX_PAGE_RECEIPT_COUNT / Partitions.RECEIPT_WINDOW) {
       recentLargeRequests.add(request);
       loop.schedule(BACKOFF.maxNanos(), () -> recentLargeRequests.remove(request));
     }
@@ -366,134 +425,35 @@ final class ReceiptHandover {
     Transfer transfer = handover.transfer;
     int index = getIndex(request.deletedId());
     if (page.successors() != null) {
-      transfer.successorsByIndex.put(index, BitSet.valueOf(page.successors()));
+      transfer.successorsByIndex.put(
+          index,
+          new Successors(
+              BitSet.valueOf(page.successors()), request.copiedVersion(), page.version()));
     }
+    handover.versions.putIfAbsent(index, page.version());
     if (!handover.asksAll && !page.deletedLayout().isEquivalentTo(request.successorLayout())) {
       askAllPartitions(handover);
       handover.unasked.clear(index);
       transfer.queue.add(handover);
     }
-    if (page.windows().isEmpty()) {
-      handover.requests.remove(index);
-      transfer.inFlightCount--;
-      finishIfComplete(handover);
-    } else {
-      startRequest(handover, index, page.windows().getLast().producerId(), BACKOFF.maxNanos());
-      appendWindows(
+    if (!page.windows().isEmpty()) {
+      ReceiptPages.appendWindows(
           handover.partition,
           page,
           page.isReplacement() && !handover.isForced && !handover.isInherited);
     }
+    String lastId = page.lastId();
+    if (lastId == null) {
+      handover.requests.remove(index);
+      transfer.inFlightCount--;
+      finishIfComplete(handover);
+    } else {
+      startRequest(handover, index, lastId, BACKOFF.maxNanos());
+    }
     sendQueued(transfer);
   }
 
-  private HandoverIndex getHandoverIndex(ProducerTable producers, int successorCount) {
-    HandoverIndex known = indexesByTable.get(producers);
-    if (known != null && known.isCurrent(producers, successorCount)) {
-      return known;
-    }
-    HandoverIndex index = new HandoverIndex(producers.listWindowIds(), successorCount);
-    indexesByTable.put(producers, index);
-    loop.schedule(INDEX_LIFETIME_NANOS, () -> indexesByTable.remove(producers, index));
-    return index;
-  }
-
-  private ReceiptMessage.Page readPage(Partition deleted, ReceiptMessage.Request request) {
-    LogState state = deleted.getLog().getWriter().getState();
-    ProducerTable producers = state.getPartition().getProducers();
-    PartitionLayout layout = deleted.getSettings().layout();
-    boolean hasSameLayout = layout.isEquivalentTo(request.successorLayout());
-    int successorCount = hasSameLayout ? 1 : request.successorLayout().partitionCount();
-    HandoverIndex ids = getHandoverIndex(producers, successorCount);
-    Iterator<String> windowIds =
-        ids.listIds(getIndex(request.successorId()), request.afterId()).iterator();
-    Map<Integer, ProducerTable.ReceiptContext> contexts = new TreeMap<>();
-    List<StateUpdate.ProducerWindow> windows = new ArrayList<>();
-    for (int receiptCount = 0; windowIds.hasNext() && receiptCount < MAX_PAGE_RECEIPT_COUNT; ) {
-      windows.add(producers.captureWindow(windowIds.next()));
-      receiptCount += windows.getLast().receipts().size();
-      for (Receipt receipt : windows.getLast().receipts()) {
-        contexts.computeIfAbsent(
-            receipt.schemaIndex(),
-            index -> {
-              ProducerTable.ReceiptContext own = producers.getContext(index);
-              return new ProducerTable.ReceiptContext(
-                  own.schema(),
-                  own.originId() == ProducerTable.OWN_ORIGIN ? request.deletedId() : own.originId(),
-                  own.formerLayout() != null || hasSameLayout ? own.formerLayout() : layout,
-                  own.options());
-            });
-      }
-    }
-    boolean isReplacement =
-        state.getPartition().getDeletedRevision() == 0
-            || state.getPartition().getDeletedRevision() == request.revision();
-    return new ReceiptMessage.Page(
-        request,
-        layout,
-        isReplacement,
-        contexts,
-        windows,
-        hasSameLayout ? null : ids.encodeSuccessors());
-  }
-
-  /**
-   * Except in an unforced replacement, a producer may already have a window here, so the inherited
-   * one is kept apart.
-   */
-  private static void appendWindows(
-      Partition partition, ReceiptMessage.Page page, boolean continuesSequences) {
-    LogWriter writer = partition.getLog().getWriter();
-    ProducerTable producers = writer.getState().getPartition().getProducers();
-    List<StateUpdate> updates = new ArrayList<>();
-    Map<Integer, Integer> indexes = new HashMap<>();
-    page.contexts()
-        .forEach(
-            (index, context) -> indexes.put(index, producers.registerContext(context, updates)));
-    Map<String, StateUpdate.ProducerWindow> merged = new LinkedHashMap<>();
-    for (StateUpdate.ProducerWindow window : page.windows()) {
-      String id = window.producerId();
-      if (!continuesSequences && id.startsWith(Partitions.HTTP_PRODUCER_PREFIX)) {
-        id = ProducerTable.INHERITED_PREFIX + id;
-      }
-      StateUpdate.ProducerWindow known = merged.computeIfAbsent(id, producers::captureWindow);
-      Set<Receipt> receipts = new LinkedHashSet<>(known.receipts());
-      window
-          .receipts()
-          .forEach(receipt ->
-              receipts.add(
-                  receipt.copyWithSchemaIndex(
-                      Objects.requireNonNull(indexes.get(receipt.schemaIndex())))));
-      merged.put(
-          id,
-          new StateUpdate.ProducerWindow(
-              id,
-              partition.getReceiptClock().getNowNanos(),
-              sortReceipts(receipts, id.startsWith(ProducerTable.INHERITED_PREFIX))));
-    }
-    updates.addAll(merged.values());
-    writer.appendUpdates(updates, true);
-  }
-
-  /** Puts the oldest request first, and keeps the receipts of each request together. */
-  private static List<Receipt> sortReceipts(Set<Receipt> receipts, boolean mayHaveRestarted) {
-    Map<List<Long>, List<Receipt>> requests =
-        receipts.stream()
-            .collect(
-                Collectors.groupingBy(
-                    receipt -> List.of(receipt.sequence(), receipt.contentHash()),
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    return requests.values().stream()
-        .sorted(
-            Comparator.comparingLong(
-                    (List<Receipt> request) -> mayHaveRestarted ? request.getFirst().revision() : 0)
-                .thenComparingLong(request -> request.getFirst().sequence()))
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  private static int getIndex(long partitionId) {
+  static int getIndex(long partitionId) {
     return (int) (partitionId - FlowNode.getNodeKey(partitionId));
   }
 }

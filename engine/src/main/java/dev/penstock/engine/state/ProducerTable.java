@@ -130,6 +130,14 @@ public final class ProducerTable {
     return new ArrayList<>(windows.keySet());
   }
 
+  /** Returns the ids of the windows that were last used at or after {@code epochNanos}. */
+  public List<String> listUsedWindowIds(long epochNanos) {
+    return windows.entrySet().stream()
+        .filter(entry -> entry.getValue().lastUseNanos >= epochNanos)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   public int getWindowCount() {
     return windows.size();
   }

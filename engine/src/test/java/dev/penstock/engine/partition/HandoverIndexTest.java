@@ -11,7 +11,7 @@ class HandoverIndexTest {
   @Test
   void listsEachSuccessorsIdsAfterAnId() {
     List<String> ids = IntStream.range(0, 100).mapToObj(number -> "h:" + number).toList();
-    HandoverIndex index = new HandoverIndex(ids, 3);
+    HandoverIndex index = new HandoverIndex(ids, 3, id -> id);
     IntStream.range(0, 3)
         .forEach(successor -> {
           List<String> expected =
@@ -26,8 +26,8 @@ class HandoverIndexTest {
   }
 
   @Test
-  void givesASuccessorWithTheSameLayoutEveryHttpProducer() {
-    assertThat(new HandoverIndex(List.of("h:b", "n:c", "h:a"), 1).listIds(2, ""))
+  void givesASuccessorWithTheSameLayoutEveryWindow() {
+    assertThat(new HandoverIndex(List.of("h:b", "h:a"), 1, id -> id).listIds(2, ""))
         .containsExactly("h:a", "h:b");
   }
 }

@@ -175,7 +175,10 @@ final class SpanningRequestTest {
         name -> simulation.getServer(name).getDisk().setExtraLatency(Duration.ofMillis(20)));
     cluster.sliceListener =
         (server, item) -> {
-          if (server.equals(getPrimary(0)) && item instanceof SliceItem.Preparation) {
+          boolean isPrefetch =
+              item instanceof SliceItem.PendingChange pending && pending.isPrefetch();
+          if (server.equals(getPrimary(0))
+              && (change.equals("replace") ? isPrefetch : item instanceof SliceItem.Preparation)) {
             sendRequest(0, createRequest(0, 1, EMPTY, 0), earlierVerdict);
           } else if (server.equals(getPrimary(0)) && item instanceof SliceItem.PendingChange) {
             assertThat(earlierVerdict).isEmpty();

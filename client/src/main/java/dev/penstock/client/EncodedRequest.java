@@ -1,0 +1,142 @@
+package dev.penstock.client;
+
+import dev.penstock.client.protocol.Codecs;
+import dev.penstock.client.protocol.Frame;
+import dev.penstock.client.protocol.Share;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.format.Encoder;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.IngestorOptions;
+import dev.penstock.core.format.OutputBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records for one partition of one layout.
+ *
+ * @param firstPartitionId identifies the layout
+ * @param sourceRows the index of each row in what the caller sent; empty if {@code batch} is null
+ * @param batch the rows of {@code payload}; null if the caller has encoded them
+ * @param schemaHash see {@link Frame.Append#schemaHash}
+ */
+record EncodedRequest(
+    long firstPartitionId,
+    int partitionIndex,
+    int[] sourceRows,
+    @Nullable Batch batch,
+    String format,
+    byte[] payload,
+    long schemaHash) {
+  private static final int OVERHEAD_BYTES = 256;
+
+  /**
+   * The outcome of some rows of a request. Exactly one of {@code accepted} and {@code failure} is
+   * set.
+   */
+  record Answer(int[] sourceRows, Frame.@Nullable Accepted accepted, @Nullable Throwable failure) {}
+
+  /** Divides {@code batch} among the partitions of {@code layout}. */
+  static List<EncodedRequest> encodeBatch(
+      Frame.Layout layout, Batch batch, String format, long schemaHash) {
+    return encodeRows(layout, batch, new int[0], format, schemaHash);
+  }
+
+  /** Returns the answers of all {@code parts}, in order. */
+  static CompletableFuture<List<Answer>> joinAnswers(List<CompletableFuture<List<Answer>>> parts) {
+    return parts.size() == 1
+        ? parts.getFirst()
+        : CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> parts.stream().flatMap(part -> part.join().stream()).toList());
+  }
+
+  long getBufferedBytes() {
+    return (long) payload.length + OVERHEAD_BYTES;
+  }
+
+  /** Returns the requests that take these records to the partitions of {@code layout}. */
+  List<EncodedRequest> divideRecords(Frame.Layout layout) {
+    if (batch != null) {
+      return encodeRows(layout, batch, sourceRows, format, schemaHash);
+    }
+    Batch decoded = tryDecodePayload(layout);
+    return decoded != null && decoded.rowCount() > 0
+        ? encodeBatch(layout, decoded, "binary", 0)
+        : List.of(
+            new EncodedRequest(
+                layout.firstPartitionId(),
+                partitionIndex % layout.primaries().size(),
+                sourceRows,
+                null,
+                format,
+                payload,
+                schemaHash));
+  }
+
+  /** Returns null for a payload that the partition must judge, because its schema may be newer. */
+  private @Nullable Batch tryDecodePayload(Frame.Layout layout) {
+    try {
+      return Codecs.getDecoder(
+              format,
+              layout.schema(),
+              IngestorOptions.mergeOptions(layout.options(), Map.of(), format, Set.of()))
+          .decodeWithinLimits(payload, 0, payload.length);
+    } catch (FormatException _) {
+      return null;
+    }
+  }
+
+  private static List<EncodedRequest> encodeRows(
+      Frame.Layout layout, Batch batch, int[] sourceRows, String format, long schemaHash) {
+    if (batch.schema().indexOf(layout.keyField()) < 0) {
+      throw new PenstockException(
+          PenstockException.Code.INVALID_RECORDS,
+          "The batch lacks the key: keyField=" + layout.keyField());
+    }
+    Encoder encoder = Codecs.getEncoder(format, batch.schema());
+    List<EncodedRequest> requests = new ArrayList<>();
+    for (Share whole : Share.splitBatch(batch, layout.keyField(), layout.primaries().size())) {
+      encodeShare(
+          encoder,
+          whole,
+          (share, payload) -> {
+            int[] rows =
+                sourceRows.length == 0
+                    ? share.sourceRows()
+                    : Arrays.stream(share.sourceRows()).map(row -> sourceRows[row]).toArray();
+            requests.add(
+                new EncodedRequest(
+                    layout.firstPartitionId(),
+                    share.partitionIndex(),
+                    rows,
+                    share.batch(),
+                    format,
+                    payload,
+                    schemaHash));
+          });
+    }
+    return requests;
+  }
+
+  private static void encodeShare(
+      Encoder encoder, Share share, BiConsumer<Share, byte[]> receiver) {
+    int rowCount = share.batch().rowCount();
+    long sizeBytes = share.batch().getSizeBytes();
+    if (rowCount == 1 || sizeBytes <= Frame.MAX_PAYLOAD_BYTES) {
+      OutputBuffer output =
+          new OutputBuffer((int) Math.min(sizeBytes, Frame.MAX_PAYLOAD_BYTES) + 256);
+      encoder.encodeBatch(share.batch(), output);
+      if (rowCount == 1 || output.size() <= Frame.MAX_PAYLOAD_BYTES) {
+        receiver.accept(share, output.toByteArray());
+        return;
+      }
+    }
+    encodeShare(encoder, share.slice(0, rowCount / 2), receiver);
+    encodeShare(encoder, share.slice(rowCount / 2, rowCount), receiver);
+  }
+}
