@@ -15,6 +15,8 @@ public interface SinkStream {
 
   void send(Item item);
 
+  default void flush() {}
+
   /** Drops the queued rows of abandoned items, and sends what has become permitted. */
   void removeAbandoned();
 

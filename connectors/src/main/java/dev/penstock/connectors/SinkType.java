@@ -4,6 +4,7 @@ import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Schema;
 import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -32,6 +33,15 @@ public interface SinkType {
   /** Checks a valid {@code sink} against the external system. */
   default List<Problem> checkSink(JsonNode sink, Schema schema, Context context) {
     return List.of();
+  }
+
+  default Duration getRollAfter(JsonNode sink) {
+    return Duration.ZERO;
+  }
+
+  /** Returns how many streams the instances of one emitter on a server may use. */
+  default int getMaxStreamCount() {
+    return 4;
   }
 
   SinkStream openSink(String nodeId, JsonNode sink, Context context);

@@ -18,8 +18,14 @@ public final class HeapBudget {
   /** Each of the pools in which sources receive, decompress and decode large messages. */
   public static final long LARGE_MESSAGE_POOL_BYTES = HEAP_BYTES / 16;
 
-  /** The encoded requests of HTTP and native sinks, and separately those of all other sinks. */
+  /**
+   * The encoded requests of HTTP and native sinks, and separately those of S3 and of all other
+   * sinks.
+   */
   public static final long SINK_REQUEST_BYTES = HEAP_BYTES / 8;
+
+  /** The records that S3 sinks collect until they roll. */
+  public static final long ROLL_BUFFER_BYTES = HEAP_BYTES / 8;
 
   public static final long KAFKA_PRODUCER_BYTES = HEAP_BYTES / 8;
 

@@ -53,7 +53,8 @@ final class GraphSchemaTest {
           junction/properties          | {kind: junction, ?: 1}
           emitter/properties           | {kind: emitter, ?: 1}
           emitter/properties/onReject/enum | SINK {type: native, address: "h:1"}, onReject: ?
-          format/enum                  | SINK {type: native, address: "h:1"}, format: ?
+          format/enum                  | SOURCE {type: kafka}, format: ?
+          emitterFormat/enum           | SINK {type: native, address: "h:1"}, format: ?
           route/properties             | {kind: junction, inputs: [in], routes: [{?: 1}]}
           step/properties              | STEP {?: 1}
           stateVariable/properties     | STEP {state: {x: {?: 1}}}
@@ -67,6 +68,7 @@ final class GraphSchemaTest {
           kafkaSink/properties         | SINK {type: kafka, ?: 1}
           mqttSink/properties          | SINK {type: mqtt, ?: 1}
           postgresSink/properties      | SINK {type: postgres, ?: 1}
+          s3Sink/properties            | SINK {type: s3, ?: 1}
           source/properties/type/enum  | SOURCE {type: ?}
           kafkaSource/properties       | SOURCE {type: kafka, ?: 1}
           mqttSource/properties        | SOURCE {type: mqtt, ?: 1}

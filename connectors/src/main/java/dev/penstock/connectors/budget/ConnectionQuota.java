@@ -56,6 +56,11 @@ public final class ConnectionQuota {
     return connection.isGranted();
   }
 
+  /** Returns the largest buffer that the pipeline's share allows now. */
+  public long getAvailableBufferBytes() {
+    return bufferBytes.getAvailableAmount(backoff.getAccount());
+  }
+
   /** Returns the size to which the next request should be cut. */
   public long getSpareBufferBytes() {
     return Math.max(UNCHARGED_BYTES, bufferBytes.getSpareAmount(backoff.getAccount()));

@@ -23,6 +23,7 @@ public final class ConnectorBudget {
   private final FairSemaphore socketBufferBytes;
   private final FairSemaphore sessions;
   private final FairSemaphore sessionBufferBytes;
+  private final FairSemaphore objectBufferBytes;
   private final FairSemaphore retrySlots = new FairSemaphore(RETRY_SLOT_COUNT);
 
   /**
@@ -30,13 +31,15 @@ public final class ConnectorBudget {
    *
    * @param socketCount the connections of HTTP and native sinks
    * @param sessionCount the clients of sinks that need threads of their own
-   * @param bufferBytes the encoded requests of each of these two groups
+   * @param bufferBytes the encoded requests of each of these two groups, and separately the objects
+   *     of S3 sinks
    */
   public ConnectorBudget(long socketCount, long sessionCount, long bufferBytes) {
     sockets = new FairSemaphore(socketCount);
     socketBufferBytes = new FairSemaphore(bufferBytes);
     sessions = new FairSemaphore(sessionCount);
     sessionBufferBytes = new FairSemaphore(bufferBytes);
+    objectBufferBytes = new FairSemaphore(bufferBytes);
   }
 
   /** Returns a budget of at most half of this process's descriptors, sized by its heap. */
@@ -68,6 +71,12 @@ public final class ConnectorBudget {
   public ConnectionQuota createSessionQuota(String nodeId, Runnable onGranted) {
     return new ConnectionQuota(
         sessions, sessionBufferBytes, createSessionBackoff(nodeId), onGranted);
+  }
+
+  /** Like {@link #createSessionQuota}, for large objects, which must not shrink other requests. */
+  public ConnectionQuota createObjectQuota(String nodeId, Runnable onGranted) {
+    return new ConnectionQuota(
+        sessions, objectBufferBytes, createSessionBackoff(nodeId), onGranted);
   }
 
   public RetryScheduler createSessionBackoff(String nodeId) {

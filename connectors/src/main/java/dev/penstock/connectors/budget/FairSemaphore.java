@@ -57,6 +57,11 @@ final class FairSemaphore {
         : Math.max(0, freeAmount / SPARE_DIVISOR - getHeldAmount(account));
   }
 
+  /** Returns the largest amount that {@code account} could be granted now. */
+  synchronized long getAvailableAmount(Account account) {
+    return Math.max(0, freeAmount - getHeldAmount(account));
+  }
+
   private long getHeldAmount(Account account) {
     return amountsByAccount.getOrDefault(account, 0L);
   }

@@ -198,24 +198,23 @@ public final class Chunk {
     completeRows(_ -> error);
   }
 
+  /** Returns the dead letter of a rejected row. */
+  public static RecordFailure createFailure(Records records, int row, String error) {
+    return new RecordFailure(
+        records.getId(row),
+        records.getRevision(row),
+        error,
+        JsonText.formatRow(records.batch(), row),
+        Keys.encodeKey(records.keys(), row),
+        records.getIngestTimeNanos(row));
+  }
+
   private void completeRows(Function<String, @Nullable String> errorGetter) {
     for (Piece piece : pieces) {
       Records records = piece.records();
       for (int row = piece.from(); row < piece.to(); row++) {
         String error = errorGetter.apply(records.getId(row));
-        piece
-            .tracker()
-            .completeRows(
-                1,
-                error == null
-                    ? null
-                    : new RecordFailure(
-                        records.getId(row),
-                        records.getRevision(row),
-                        error,
-                        JsonText.formatRow(records.batch(), row),
-                        Keys.encodeKey(records.keys(), row),
-                        records.getIngestTimeNanos(row)));
+        piece.tracker().completeRows(1, error == null ? null : createFailure(records, row, error));
       }
     }
   }

@@ -34,12 +34,7 @@ public final class DeliveryQueue {
       isAbandoned = item.isAbandoned();
       Batch batch = delivery.records().batch();
       remainingRowCount = batch.rowCount();
-      // An estimate for JSON, the largest format: the id, the revision, names and digits.
-      long estimate = 48 + batch.getSizeBytes() / batch.rowCount();
-      for (Field field : batch.schema().fields()) {
-        estimate += field.name().length() + 12;
-      }
-      rowBytes = estimate;
+      rowBytes = estimateRowBytes(batch);
     }
 
     void completeRows(int rowCount, @Nullable RecordFailure failure) {
@@ -101,6 +96,15 @@ public final class DeliveryQueue {
   }
 
   private final ArrayDeque<Piece> pieces = new ArrayDeque<>(2);
+
+  /** Returns an estimate for JSON, the largest format: the id, the revision, names and digits. */
+  public static long estimateRowBytes(Batch batch) {
+    long estimate = 48 + batch.getSizeBytes() / batch.rowCount();
+    for (Field field : batch.schema().fields()) {
+      estimate += field.name().length() + 12;
+    }
+    return estimate;
+  }
 
   public boolean isEmpty() {
     return pieces.isEmpty();

@@ -12,7 +12,9 @@ import dev.penstock.connectors.kafka.KafkaSource;
 import dev.penstock.connectors.mqtt.MqttSinkType;
 import dev.penstock.connectors.mqtt.MqttSource;
 import dev.penstock.connectors.nativesink.NativeSinkType;
+import dev.penstock.connectors.parquet.ParquetEncoder;
 import dev.penstock.connectors.postgres.PostgresSinkType;
+import dev.penstock.connectors.s3.S3SinkType;
 import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.MessageDecoders;
@@ -27,6 +29,7 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
 import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -45,7 +49,8 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
           new NativeSinkType(),
           new KafkaSinkType(),
           new MqttSinkType(),
-          new PostgresSinkType());
+          new PostgresSinkType(),
+          new S3SinkType());
   private final Map<String, ExternalSource.Type> sourceTypes =
       new TreeMap<>(Map.of("kafka", KafkaSource::read, "mqtt", MqttSource::read));
 
@@ -69,10 +74,19 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   public List<Problem> validateEmitter(JsonNode emitter, Schema schema) {
     List<Problem> problems = new ArrayList<>();
     PropertyReader properties = new PropertyReader(emitter, "", problems);
-    String format = properties.readChoice("format", Formats.getNames(), "json");
+    String format =
+        properties.readChoice(
+            "format",
+            Stream.concat(Formats.getNames().stream(), Stream.of(ParquetEncoder.FORMAT_NAME))
+                .toList(),
+            "json");
     properties.readChoice("onReject", List.of("retry", "deadLetter"), "retry");
     try {
-      Formats.getByName(format).createEncoder(schema);
+      if (!format.equals(ParquetEncoder.FORMAT_NAME)) {
+        Formats.getByName(format).createEncoder(schema);
+      } else if (!emitter.path("sink").path("type").asString("").equals("s3")) {
+        properties.addProblem("format", "The format parquet needs a sink of the type s3");
+      }
     } catch (FormatException e) {
       properties.addProblem("format", String.valueOf(e.getMessage()));
     }
@@ -185,6 +199,11 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   @Override
+  public Duration getRollAfter(JsonNode sink) {
+    return getSinkType(sink).getRollAfter(sink);
+  }
+
+  @Override
   public List<Problem> checkEmitter(JsonNode emitter, Schema schema) {
     JsonNode sink = emitter.path("sink");
     List<Problem> problems = new ArrayList<>(getSinkType(sink).checkSink(sink, schema, context));
@@ -209,6 +228,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
         nodeId,
         getDestination(sink),
         sink,
+        getSinkType(sink).getMaxStreamCount(),
         () -> getSinkType(sink).openSink(nodeId, sink, context));
   }
 

@@ -20,8 +20,6 @@ import tools.jackson.databind.JsonNode;
  * one stream, which keeps its order. Thread-safe.
  */
 final class SinkPool {
-  static final int MAX_STREAM_COUNT = 4;
-
   private record Key(String nodeId, String destination) {}
 
   private static final class SharedStream {
@@ -38,14 +36,18 @@ final class SinkPool {
   private final Map<Key, List<SharedStream>> streamsByKey = new HashMap<>();
 
   synchronized SinkConnection openConnection(
-      String nodeId, String destination, JsonNode sink, Supplier<SinkStream> streamFactory) {
+      String nodeId,
+      String destination,
+      JsonNode sink,
+      int maxStreamCount,
+      Supplier<SinkStream> streamFactory) {
     Key key = new Key(nodeId, destination);
     List<SharedStream> streams = streamsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
     // A removed emitter and its successor may have one id and different settings.
     List<SharedStream> candidates =
         streams.stream().filter(shared -> shared.settings.equals(sink)).toList();
     SharedStream chosen;
-    if (candidates.size() < MAX_STREAM_COUNT) {
+    if (candidates.size() < maxStreamCount) {
       chosen = new SharedStream(streamFactory.get(), sink);
       streams.add(chosen);
       if (candidates.isEmpty()) {
@@ -74,6 +76,11 @@ final class SinkPool {
     public void send(Delivery delivery) {
       hasSent = true;
       shared.stream.send(new SinkStream.Item(delivery, isClosed));
+    }
+
+    @Override
+    public void flush() {
+      shared.stream.flush();
     }
 
     @Override

@@ -117,12 +117,12 @@ public final class SessionThread {
     backoff.reset();
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
   /** Clears the status while no session runs. */
-  void clearError() {
+  public void clearError() {
     error = null;
   }
 

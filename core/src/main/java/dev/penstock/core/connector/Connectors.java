@@ -2,6 +2,7 @@ package dev.penstock.core.connector;
 
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Schema;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
@@ -29,6 +30,14 @@ public interface Connectors {
    * properties (credentials, timeouts, buffer sizes) apply without a gate.
    */
   String getDestination(JsonNode sink);
+
+  /**
+   * Returns how long a valid {@code sink} collects records before a {@link SinkConnection#flush},
+   * or zero if it needs none. Whether it is zero depends only on the destination.
+   */
+  default Duration getRollAfter(JsonNode sink) {
+    return Duration.ZERO;
+  }
 
   /**
    * Checks an emitter against the external system while a change is prepared. It may block for at

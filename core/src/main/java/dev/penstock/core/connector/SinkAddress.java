@@ -38,10 +38,11 @@ public record SinkAddress(String resource, Set<String> endpoints) {
   }
 
   /**
-   * Returns whether the sink receives and acknowledges each emitter's records as a named stream.
+   * Returns whether the sink receives and acknowledges each emitter's records separately: as a
+   * named stream, or as objects of its own.
    */
   public boolean hasStreamPerEmitter() {
-    return resource.startsWith("native:");
+    return resource.startsWith("native:") || resource.startsWith("s3:");
   }
 
   /**

@@ -27,6 +27,12 @@ public interface SinkConnection {
    */
   void send(Delivery delivery);
 
+  /**
+   * Starts to write the deliveries that were sent so far. A sink with a {@linkplain
+   * Connectors#getRollAfter rollAfter} holds each delivery until then, and other sinks ignore it.
+   */
+  default void flush() {}
+
   /** Tells that the {@link Permit} of a pending delivery has been granted or cancelled. */
   void recheckPermits();
 

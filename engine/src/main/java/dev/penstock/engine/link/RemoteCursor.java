@@ -32,6 +32,13 @@ public final class RemoteCursor implements LogLink.Participant {
   private @Nullable Mark mark;
   private long sentByteCount;
   private boolean isQueued;
+  private long delayNanos;
+
+  /**
+   * The byte count of the opening mark, or of the last one for which {@link #deferAdvance} was
+   * true.
+   */
+  private long releasedByteCount;
 
   private RemoteCursor(
       LogLink link, CursorKey key, long generation, Phase phase, Runnable onChange) {
@@ -106,6 +113,36 @@ public final class RemoteCursor implements LogLink.Participant {
     return createAdvance(current);
   }
 
+  /**
+   * Tells the log that the task holds the records up to {@code readMark} for {@code newDelayNanos}
+   * on purpose. Returns true, once for each such range, if they occupy so much of the log's limit
+   * that the task should deliver them now.
+   */
+  public boolean deferAdvance(Mark readMark, long newDelayNanos) {
+    if (delayNanos == 0 && mark == null) {
+      // An adopted cursor starts at the barrier that the task has just read.
+      releasedByteCount = readMark.byteCount();
+    }
+    if (delayNanos != newDelayNanos) {
+      delayNanos = newDelayNanos;
+      declareDelay();
+    }
+    long heldBytes =
+        readMark.byteCount() - Math.max(releasedByteCount, mark == null ? 0 : mark.byteCount());
+    long maxBacklogBytes = link.getMaxBacklogBytes();
+    if (maxBacklogBytes == 0 || heldBytes <= maxBacklogBytes / URGENT_ADVANCE_DIVISOR) {
+      return false;
+    }
+    releasedByteCount = readMark.byteCount();
+    return true;
+  }
+
+  private void declareDelay() {
+    if (delayNanos > 0) {
+      link.send(new LogRequest.DeclareDelay(link.getLogId(), key, delayNanos));
+    }
+  }
+
   private LogRequest.Advance createAdvance(Mark current) {
     sentByteCount = current.byteCount();
     return new LogRequest.Advance(key, generation, current);
@@ -134,6 +171,7 @@ public final class RemoteCursor implements LogLink.Participant {
       case FINISHING -> link.send(new LogRequest.FinishCursor(link.getLogId(), key, generation));
       case WATCHING -> link.send(new LogRequest.WatchCursor(link.getLogId(), key));
       case OPEN -> {
+        declareDelay();
         if (mark != null) {
           advance(mark);
         }

@@ -68,7 +68,13 @@ public final class ServingLog {
     order = new OrderService(loop, log.getLogId(), responses);
     order.setSinks(item.sharedSinks());
     publisher =
-        new Publisher(loop, writer, pacer, () -> this.item.maxBacklogBytes(), localName, responses);
+        new Publisher(
+            loop,
+            writer,
+            pacer,
+            () -> Math.min(this.item.maxBacklogBytes(), writer.getLog().estimateLimitBytes()),
+            localName,
+            responses);
     deadLetters = new DeadLetterStore(loop, writer);
     usage = new UsageMeter(loop, writer);
     writer.finishRetiredCursors();
@@ -252,6 +258,7 @@ public final class ServingLog {
       case LogRequest.FinishCursor finish -> cursors.finishCursor(server, finish);
       case LogRequest.WatchCursor watch -> cursors.watchCursor(server, watch);
       case LogRequest.RenewLeases renewal -> leases.renewLeases(server, renewal);
+      case LogRequest.DeclareDelay delay -> usage.setDelay(delay.key(), delay.delayNanos());
       case LogRequest.ReportRows report -> order.applyReport(server, report);
       case LogRequest.EndRowReports end -> order.endSession(end.sessionId());
       // The data plane passes these to the partition or task.

@@ -6,8 +6,11 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Cost;
+import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ final class UsageMeter {
   private final LogWriter writer;
 
   private final BacklogAges ages;
+  private final Map<CursorKey, Long> delayNanosByCursor = new HashMap<>();
   private Sample older;
   private Sample newer;
   private long requestCount;
@@ -47,6 +51,14 @@ final class UsageMeter {
 
   void close() {
     ages.close();
+  }
+
+  /** Excludes {@code delayNanos} from the age of the cursor's backlog. */
+  void setDelay(CursorKey key, long delayNanos) {
+    delayNanosByCursor
+        .keySet()
+        .removeIf(other -> writer.getState().getCursors().find(other) == null);
+    delayNanosByCursor.put(key, delayNanos);
   }
 
   void onRequest() {
@@ -128,7 +140,13 @@ final class UsageMeter {
             : writer.getState().getStream(cursor.key().partitionId()).head();
     long recordCount = Math.max(0, end.getRecordCount() - cursor.mark().getRecordCount());
     long ageNanos =
-        recordCount == 0 ? 0 : Math.max(0, loop.getEpochNanos() - ages.getNextRecordNanos(cursor));
+        recordCount == 0
+            ? 0
+            : Math.max(
+                0,
+                loop.getEpochNanos()
+                    - ages.getNextRecordNanos(cursor)
+                    - delayNanosByCursor.getOrDefault(cursor.key(), 0L));
     return new Inspector.Backlog(
         cursor.key(),
         recordCount,

@@ -39,6 +39,12 @@ public sealed interface LogRequest {
   /** Advances cursors. There is no answer. */
   record AdvanceCursors(long logId, List<Advance> advances) implements LogRequest {}
 
+  /**
+   * Tells that a cursor trails by {@code delayNanos} on purpose, which does not count toward the
+   * age of its backlog. It is not logged, and there is no answer.
+   */
+  record DeclareDelay(long logId, CursorKey key, long delayNanos) implements LogRequest {}
+
   /** Removes a cursor that has passed its closing barrier. */
   record FinishCursor(long logId, CursorKey key, long generation) implements LogRequest {}
 

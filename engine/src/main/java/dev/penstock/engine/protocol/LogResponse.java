@@ -17,7 +17,7 @@ public sealed interface LogResponse {
    * @param headPosition the position of the stream's last entry, which may be uncommitted
    * @param isHeadReleased whether the log has released every entry up to {@code headPosition}, so
    *     that no later message has one of them
-   * @param maxBacklogBytes the log's {@code maxBacklog}
+   * @param maxBacklogBytes the lesser of the log's {@code maxBacklog} and its share of the disk
    * @param requiredCreditBytes the size of the next entry if it has just been found to exceed the
    *     credit, or 0
    */

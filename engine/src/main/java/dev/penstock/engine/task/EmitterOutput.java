@@ -5,11 +5,13 @@ import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem;
@@ -30,26 +32,74 @@ final class EmitterOutput implements TaskOutput {
   /** Accounts for a delivery's objects, so that many small deliveries are bounded too. */
   private static final int DELIVERY_OVERHEAD_BYTES = 1024;
 
+  private static final int COLUMN_OVERHEAD_BYTES = 64;
+
   /** A sink is stalled once it has acknowledged nothing for this long. */
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The connection to one destination. Each has its own window, so none delays another. */
   private final class Sink implements SendLease.Listener {
     final SinkConnection connection;
+
+    /** Replaces {@link #windows} for a sink that has a {@code rollAfter}. */
+    final RollBuffers.@Nullable Buffer buffer;
+
+    long rollAfterNanos;
     String json;
     long inFlightBytes;
     long lastProgressNanos;
     boolean hasRefused;
     boolean isClosed;
 
-    Sink(String json, SinkConnection connection) {
+    Sink(SliceItem.Task item, String destination, String json) {
       this.json = json;
-      this.connection = connection;
+      JsonNode settings = JsonMapper.shared().readTree(json);
+      connection = connectors.openSink(item.nodeId(), settings);
+      rollAfterNanos = connectors.getRollAfter(settings).toNanos();
+      buffer =
+          rollAfterNanos == 0
+              ? null
+              : rollBuffers.addConnection(
+                  FlowNode.getNodeKey(item.taskId()), destination, connection);
+    }
+
+    void updateSettings(String newJson) {
+      json = newJson;
+      JsonNode settings = JsonMapper.shared().readTree(json);
+      connection.updateSettings(settings);
+      rollAfterNanos = connectors.getRollAfter(settings).toNanos();
+      requestRoll();
+    }
+
+    void requestRoll() {
+      if (buffer != null) {
+        buffer.requestRoll();
+      }
+    }
+
+    /** A roll buffer holds its deliveries for long, so all that they retain counts. */
+    long measureDelivery(Records records) {
+      return DELIVERY_OVERHEAD_BYTES
+          + (buffer == null
+              ? records.batch().getSizeBytes()
+              : records.getSizeBytes()
+                  + (long) Integer.BYTES * records.getRowCount()
+                  + (long) COLUMN_OVERHEAD_BYTES * records.batch().schema().size());
+    }
+
+    private void chargeBudget(long deltaBytes) {
+      if (buffer == null) {
+        windows.addBytes(deltaBytes);
+      } else {
+        buffer.addPendingBytes(deltaBytes);
+      }
     }
 
     boolean hasOpenWindow() {
-      return windows.hasCapacity(
-          inFlightBytes, loop.getMonotonicNanos() - lastProgressNanos > STALL_NANOS);
+      return buffer != null
+          ? buffer.hasCapacity(inFlightBytes, connection)
+          : windows.hasCapacity(
+              inFlightBytes, loop.getMonotonicNanos() - lastProgressNanos > STALL_NANOS);
     }
 
     void addInFlightBytes(long deltaBytes) {
@@ -60,7 +110,7 @@ final class EmitterOutput implements TaskOutput {
         lastProgressNanos = loop.getMonotonicNanos();
       }
       inFlightBytes += deltaBytes;
-      windows.addBytes(deltaBytes);
+      chargeBudget(deltaBytes);
       if (hasRefused && hasOpenWindow()) {
         hasRefused = false;
         wakeLanes.run();
@@ -80,7 +130,10 @@ final class EmitterOutput implements TaskOutput {
 
     void close() {
       isClosed = true;
-      windows.addBytes(-inFlightBytes);
+      chargeBudget(-inFlightBytes);
+      if (buffer != null) {
+        buffer.removeConnection(connection);
+      }
       connection.close();
     }
   }
@@ -88,6 +141,7 @@ final class EmitterOutput implements TaskOutput {
   private final EventLoop loop;
   private final Connectors connectors;
   private final SinkWindows windows;
+  private final RollBuffers rollBuffers;
   private final Counters counters;
   private final DeadLetterWriter deadLetters;
   private final ReprocessingFailures reprocessingFailures;
@@ -102,11 +156,13 @@ final class EmitterOutput implements TaskOutput {
       SliceItem.Task item,
       Connectors connectors,
       SinkWindows windows,
+      RollBuffers rollBuffers,
       Counters counters,
       Runnable wakeLanes) {
     this.loop = context.loop();
     this.connectors = connectors;
     this.windows = windows;
+    this.rollBuffers = rollBuffers;
     this.counters = counters;
     this.wakeLanes = wakeLanes;
     repair = item.repair();
@@ -127,13 +183,11 @@ final class EmitterOutput implements TaskOutput {
         .forEach((destination, json) -> {
           Sink sink = sinks.get(destination);
           if (sink == null) {
-            sinks.put(
-                destination,
-                new Sink(
-                    json, connectors.openSink(item.nodeId(), JsonMapper.shared().readTree(json))));
+            sinks.put(destination, new Sink(item, destination, json));
           } else if (!sink.json.equals(json)) {
-            sink.connection.updateSettings(JsonMapper.shared().readTree(json));
-            sink.json = json;
+            sink.updateSettings(json);
+          } else if (isPaused) {
+            sink.requestRoll();
           }
         });
   }
@@ -145,7 +199,10 @@ final class EmitterOutput implements TaskOutput {
       return false;
     }
     boolean hasWindow = sink.hasOpenWindow();
-    sink.hasRefused |= !hasWindow;
+    if (!hasWindow) {
+      sink.hasRefused = true;
+      sink.requestRoll();
+    }
     return hasWindow && !reprocessingFailures.isFull();
   }
 
@@ -164,6 +221,16 @@ final class EmitterOutput implements TaskOutput {
       onSent.run();
     }
     return records != null || onSent != null;
+  }
+
+  @Override
+  public void onStepPassed(String destination, SegmentCursors cursors, Mark @Nullable [] marks) {
+    Sink sink = sinks.get(destination);
+    if (sink != null
+        && sink.buffer != null
+        && (marks == null || cursors.deferAdvance(marks, sink.rollAfterNanos))) {
+      sink.requestRoll();
+    }
   }
 
   private void submitRecords(Program program, Step step, Records records, Runnable onDone) {
@@ -186,10 +253,10 @@ final class EmitterOutput implements TaskOutput {
 
   private void sendRecords(Program program, Records records, SendLease lease, Runnable onDone) {
     int rowCount = records.getRowCount();
-    long sizeBytes = records.batch().getSizeBytes() + DELIVERY_OVERHEAD_BYTES;
     counters.inputCount += rowCount;
     counters.deliveryCount++;
     Sink sink = Objects.requireNonNull(sinks.get(program.getNode().destination()));
+    long sizeBytes = sink.measureDelivery(records);
     sink.addInFlightBytes(sizeBytes);
     lease.addDelivery(sink, sizeBytes);
     long partitionId = records.origin().partitionId();
@@ -210,6 +277,9 @@ final class EmitterOutput implements TaskOutput {
             lease,
             rejected ->
                 loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
+    if (sink.buffer != null) {
+      sink.buffer.onSent(sizeBytes, records.origin().ingestTimeNanos(), sink.rollAfterNanos);
+    }
   }
 
   @Override

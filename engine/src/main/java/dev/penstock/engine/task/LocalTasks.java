@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.HeapBudget;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -35,6 +36,7 @@ public final class LocalTasks {
   private final Connectors connectors;
   private final LocalLogs logs;
   private final SinkWindows sinkWindows;
+  private final RollBuffers rollBuffers;
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
   private final Map<Long, Map<Long, SliceItem.Flow>> flowsByNodeKey = new HashMap<>();
   private final Map<Long, Task> tasks = new HashMap<>();
@@ -51,6 +53,7 @@ public final class LocalTasks {
       EngineLimits limits,
       StoreWorker storeWorker) {
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes());
+    this.rollBuffers = new RollBuffers(loop, HeapBudget.ROLL_BUFFER_BYTES);
     this.context =
         new TaskContext(
             loop,
@@ -250,7 +253,8 @@ public final class LocalTasks {
         item,
         (counters, wakeLanes, _, share) ->
             !item.sinkJsonByDestination().isEmpty()
-                ? new EmitterOutput(context, item, connectors, sinkWindows, counters, wakeLanes)
+                ? new EmitterOutput(
+                    context, item, connectors, sinkWindows, rollBuffers, counters, wakeLanes)
                 : new StatelessOutput(context, item, counters, wakeLanes, share.getWriteWindow()));
   }
 }

@@ -88,6 +88,7 @@ final class ReplayDelivery {
                   failures -> loop.execute(() -> delivery.onDelivered(failures)))
               .asReplay(originals));
     }
+    connection.flush();
   }
 
   private void onDelivered(List<RecordFailure> failures) {

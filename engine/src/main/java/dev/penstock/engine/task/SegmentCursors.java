@@ -44,6 +44,17 @@ final class SegmentCursors {
     }
   }
 
+  /**
+   * Calls {@link RemoteCursor#deferAdvance} on each cursor, and returns whether any should advance.
+   */
+  boolean deferAdvance(Mark[] readMarks, long delayNanos) {
+    boolean shouldAdvance = false;
+    for (int i = 0; i < readMarks.length; i++) {
+      shouldAdvance |= cursors.get(i).deferAdvance(readMarks[i], delayNanos);
+    }
+    return shouldAdvance;
+  }
+
   void close() {
     cursors.forEach(RemoteCursor::close);
   }

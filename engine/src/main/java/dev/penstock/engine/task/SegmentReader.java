@@ -423,6 +423,14 @@ final class SegmentReader {
       CompletionQueue.Completion completion, Mark[] marks, boolean isPending) {
     hasUncommittedMarks = closeRevision != 0 && !lane.isClosedInSlice(this);
     context.completions().add(completion, hasUncommittedMarks ? NO_MARKS : marks, isPending);
+    reportPassedStep(marks);
+  }
+
+  private void reportPassedStep(Mark @Nullable [] marks) {
+    String destination = context.destination();
+    if (destination != null && cursors != null) {
+      output.onStepPassed(destination, cursors, marks);
+    }
   }
 
   private CompletionQueue.Completion createCompletion() {
@@ -431,6 +439,7 @@ final class SegmentReader {
 
   private void stopReading(State finalState) {
     state = finalState;
+    reportPassedStep(null);
     close();
     lane.wake();
   }

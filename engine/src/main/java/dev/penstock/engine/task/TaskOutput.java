@@ -130,6 +130,12 @@ interface TaskOutput {
     return false;
   }
 
+  /**
+   * Takes note that an emitter's lane has read up to {@code marks}, or to the end of the segment if
+   * that is null. The cursors follow once the sink has acknowledged the records.
+   */
+  default void onStepPassed(String destination, SegmentCursors cursors, Mark @Nullable [] marks) {}
+
   /** Passes on that {@code revision} is active on the partition. */
   default void onActive(long partitionId, long revision) {}
 

@@ -18,6 +18,8 @@ import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.OutputBuffer;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
@@ -29,6 +31,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -36,6 +39,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -49,6 +53,10 @@ class ConnectorBenchmark {
   private static final int ROUND_COUNT = Integer.getInteger("benchmark.roundCount", 5);
   private static final int BATCH_SIZE = 1000;
   private static final int WINDOW_BATCH_COUNT = 300;
+
+  /** About one roll of an S3 sink on a server with a heap of 1 GiB. */
+  private static final int ROLL_BATCH_COUNT = 500;
+
   static final Schema SCHEMA =
       Schema.of(
           new Field("meter", FieldType.STRING, false),
@@ -67,8 +75,14 @@ class ConnectorBenchmark {
 
   private record Message(byte[] key, byte[] id, byte[] payload) {}
 
-  private final ConnectorRegistry registry = new ConnectorRegistry(new SecretResolver("", null));
+  private final Path secretsDirectory;
+  private final ConnectorRegistry registry;
   private int trialCount;
+
+  ConnectorBenchmark(@TempDir Path secretsDirectory) {
+    this.secretsDirectory = secretsDirectory;
+    registry = new ConnectorRegistry(new SecretResolver("", secretsDirectory));
+  }
 
   @AfterEach
   void closeRegistry() {
@@ -191,6 +205,40 @@ class ConnectorBenchmark {
     }
   }
 
+  /** Unlike the other bare clients, this one also encodes, which is most of the work. */
+  @Test
+  void measureS3() throws Exception {
+    int count = 4_000_000;
+    List<Records> records = createRecords(count);
+    List<List<Records>> rolls =
+        records.stream().gather(Gatherers.windowFixed(ROLL_BATCH_COUNT)).toList();
+    try (S3Server server = new S3Server()) {
+      Files.writeString(
+          secretsDirectory.resolve(S3Server.SECRET_FILE), ExternalServer.FIRST_PASSWORD);
+      for (String format : List.of("parquet", "json")) {
+        compareTrials(
+            "S3 sink, " + format,
+            count,
+            prefix ->
+                measureNanos(() -> {
+                  for (List<Records> roll : rolls) {
+                    String key = prefix + "/" + roll.getFirst().getId(0);
+                    server.client.putObject(
+                        request -> request.bucket(S3Server.BUCKET).key(key),
+                        BareObjectEncoder.encodeObject(format, roll));
+                  }
+                }),
+            prefix -> {
+              Map<String, Object> sink = server.createSink(prefix, "1m");
+              sink.keySet()
+                  .removeAll(List.of("trustedCertificates", "clientCertificate", "clientKey"));
+              sink.put("endpoint", "http://" + ExternalServer.HOST + ":" + server.plainPort);
+              return writeRecords(sink, records, format, 3 * ROLL_BATCH_COUNT);
+            });
+      }
+    }
+  }
+
   /** Round 0 is a warm-up. */
   private void compareTrials(String title, int count, Trial bare, Trial connector)
       throws Exception {
@@ -204,14 +252,24 @@ class ConnectorBenchmark {
   }
 
   private long writeRecords(Map<String, Object> sink, List<Records> records) throws Exception {
+    return writeRecords(sink, records, "json", WINDOW_BATCH_COUNT);
+  }
+
+  private long writeRecords(
+      Map<String, Object> sink, List<Records> records, String format, int windowBatchCount)
+      throws Exception {
     return measureNanos(() -> {
       SinkConnection connection = registry.openSink("out", JsonMapper.shared().valueToTree(sink));
-      Semaphore window = new Semaphore(WINDOW_BATCH_COUNT);
+      Semaphore window = new Semaphore(windowBatchCount);
+      int sentCount = 0;
       for (Records part : records) {
         window.acquire();
-        connection.send(new SinkConnection.Delivery(part, "json", false, _ -> window.release()));
+        connection.send(new SinkConnection.Delivery(part, format, false, _ -> window.release()));
+        if (++sentCount % ROLL_BATCH_COUNT == 0) {
+          connection.flush();
+        }
       }
-      window.acquire(WINDOW_BATCH_COUNT);
+      window.acquire(windowBatchCount);
       connection.close();
     });
   }

@@ -170,6 +170,7 @@ abstract class ExternalServer implements AutoCloseable {
         new ArrayList<>(List.of(prefix.resolve("bin"), prefix.resolve("sbin")));
     Stream.of(System.getenv("PATH").split(":")).map(Path::of).forEach(directories::add);
     directories.add(Path.of("/usr/sbin"));
+    directories.add(ROOT.resolve(".build/seaweedfs/bin"));
     for (File version :
         Objects.requireNonNullElse(new File("/usr/lib/postgresql").listFiles(), new File[0])) {
       directories.add(version.toPath().resolve("bin"));

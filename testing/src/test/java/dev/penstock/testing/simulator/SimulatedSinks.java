@@ -10,6 +10,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.JsonText;
 import dev.penstock.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +67,16 @@ final class SimulatedSinks implements Connectors {
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
     int destination = sink.path("destination").asInt();
-    return new Connection(nodeId, destination, sink.path("stallId").asInt(destination));
+    return new Connection(
+        nodeId,
+        destination,
+        sink.path("stallId").asInt(destination),
+        getRollAfter(sink).isPositive());
+  }
+
+  @Override
+  public Duration getRollAfter(JsonNode sink) {
+    return Duration.ofSeconds(sink.path("rollAfterSeconds").asLong(0));
   }
 
   @Override
@@ -96,9 +106,12 @@ final class SimulatedSinks implements Connectors {
     private final int stallId;
 
     private final ArrayDeque<Delivery> queue = new ArrayDeque<>();
+    private final List<Delivery> unflushed = new ArrayList<>();
+    private final boolean needsFlush;
     private boolean isScheduled;
 
-    Connection(String nodeId, int destination, int stallId) {
+    Connection(String nodeId, int destination, int stallId, boolean needsFlush) {
+      this.needsFlush = needsFlush;
       this.stallId = stallId;
       this.nodeId = nodeId;
       this.destination = destination;
@@ -106,7 +119,16 @@ final class SimulatedSinks implements Connectors {
 
     @Override
     public void send(Delivery delivery) {
-      queue.add(delivery);
+      unflushed.add(delivery);
+      if (!needsFlush) {
+        flush();
+      }
+    }
+
+    @Override
+    public void flush() {
+      queue.addAll(unflushed);
+      unflushed.clear();
       recheckPermits();
     }
 

@@ -1,0 +1,123 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static java.util.stream.LongStream.empty;
+import static java.util.stream.LongStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An emitter whose sink writes nothing before a flush, with a {@code rollAfter} of one minute. */
+final class RollAfterTest {
+  private final SequencedCluster cluster = new SequencedCluster(1);
+
+  @Test
+  void rollsAllPartitionsWhenTheOldestRecordIsDueAndReportsNoLagBefore() {
+    startWithHeldRecords();
+    cluster.simulation.runFor(Duration.ofSeconds(35));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, empty());
+    assertThat(listBacklogs())
+        .hasSize(3)
+        .allMatch(backlog -> backlog.recordCount() == 20 && backlog.ageNanos() == 0);
+
+    cluster.assertDeliveries(1, range(0, 10));
+    assertThat(listBacklogs()).allMatch(backlog -> backlog.recordCount() == 0);
+  }
+
+  @Test
+  void reportsTheLagOfAStalledSinkAfterRollAfter() {
+    cluster.stalledDestinations.add(1);
+    startWithHeldRecords();
+    cluster.simulation.runFor(Duration.ofSeconds(70));
+    assertThat(listBacklogs())
+        .map(backlog -> Duration.ofNanos(backlog.ageNanos()).toSeconds())
+        .containsOnly(20L);
+  }
+
+  @Test
+  void keepsTheRecordsAndTheirDeadlineThroughAFailover() {
+    startWithHeldRecords();
+    cluster.simulation.runFor(Duration.ofSeconds(35));
+    cluster.simulation.getServer("data-5").kill();
+    cluster.assertDeliveries(1, empty());
+    cluster.assertDeliveries(1, range(0, 5));
+  }
+
+  @Test
+  void rollsForASuccessorAtTheSameSink() {
+    startWithHeldRecords();
+    cluster.applyChange(Operation.delete("p.in"), createIngestor("p.in", 2));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, range(0, 5));
+    cluster.applyChange(Operation.delete("p.out"));
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void rollsWhenThePartitionCountChanges() {
+    startWithHeldRecords();
+    cluster.applyChange(createIngestor("p.in", 2));
+    cluster.assertDeliveries(1, range(0, 5));
+  }
+
+  @Test
+  void rollsAtAPauseAndAtAnEditOfTheSinkButNotForAnotherConsumer() {
+    startWithHeldRecords();
+    cluster.applyChange(SequencedCluster.createEmitter("p.other", "data-5", "in", 2));
+    cluster.assertDeliveries(1, empty());
+    cluster.applyChange(createEmitter("in", 3600));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, range(0, 5));
+    cluster.scripted.setPaused("p.out", true);
+    cluster.assertDeliveries(1, range(0, 10));
+  }
+
+  @Test
+  void rollsBeforeOneHeldRecordFillsTheLog() {
+    cluster.applyChange(
+        ScriptedCluster.createNode(
+            "p.in", "data-1", ScriptedCluster.INGESTOR + ", 'maxBacklog': '64KiB'"),
+        ScriptedCluster.createNode(
+            "p.rare",
+            "data-5",
+            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'filter': 'size(key) == 1'}]"),
+        createEmitter("rare", 3600));
+    cluster.scripted.appendRecords("p.in", List.of("k"));
+    for (int i = 0; i < 100; i++) {
+      cluster.scripted.appendRecords(
+          "p.in",
+          IntStream.range(0, 100)
+              .mapToObj(row -> Long.toHexString((row + 1) * 0x9E3779B97F4A7C15L))
+              .toList());
+      cluster.simulation.runFor(Duration.ofMillis(50));
+    }
+    assertThat(cluster.scripted.getOutputs()).hasSize(1);
+  }
+
+  private void startWithHeldRecords() {
+    cluster.applyChange(createIngestor("p.in", 3), createEmitter("in", 60));
+    cluster.appendRecords("p.in", 5);
+    cluster.assertDeliveries(1, empty());
+  }
+
+  private List<Inspector.Backlog> listBacklogs() {
+    Inspector.ServerStatus status =
+        cluster.scripted.members.await(
+            member -> member.inspector().getStatus("data-1", "p.in", List.of()));
+    return status.logs().stream().flatMap(log -> log.backlogs().stream()).toList();
+  }
+
+  private static Operation createEmitter(String input, int rollAfterSeconds) {
+    return ScriptedCluster.createNode(
+        "p.out",
+        "data-5",
+        "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': 1, 'rollAfterSeconds': %d}"
+            .formatted(input, rollAfterSeconds));
+  }
+}
