@@ -46,7 +46,14 @@ final class MosquittoProcess implements AutoCloseable {
     waitForLog(" running");
   }
 
-  int getPort() {
+  /** Lets a broker with {@code persistence} save its sessions first. */
+void restartGracefully() throws IOException {
+process.destroy();
+process.onExit().join();
+restartProcess();
+}
+
+int getPort() {
     return port;
   }
 

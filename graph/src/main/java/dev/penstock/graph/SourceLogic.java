@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SourceLogic {
   /** These decide only how the source connects, so they apply at once. */
   private static final List<String> ACCESS_PROPERTIES =
-      List.of("tls", "trustedCertificates", "sasl", "username", "password", "timeout", "version");
+      List.of("tls", "trustedCertificates", "clientCertificate", "clientKey", "clientKeyPassword", "sasl", "username", "password", "timeout", "version");
 
   private SourceLogic() {}
 

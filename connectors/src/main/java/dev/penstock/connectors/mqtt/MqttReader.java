@@ -30,21 +30,16 @@ import org.jspecify.annotations.Nullable;
  * ingestor's positions list the session's subscriptions, which a broker does not reveal.
  */
 final class MqttReader implements SessionThread.Body {
-  private static final int MAX_QUEUED_BYTES = 16 << 20;
+/** A pause in the redeliveries after which the broker may be waiting for an acknowledgement. */
+private static final long WINDOW_WAIT_MILLIS = 10;
 
-  /** Keeps the unacknowledged messages far below the 65,535 packet identifiers. */
-  private static final int MESSAGE_OVERHEAD_BYTES = 2048;
-
-  /** About the heap that a queued message needs besides its payload. */
-  private static final int OBJECT_BYTES = 512;
-
-  private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
+private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
 
   /** The session may have the filter. A removed one stays so, since its messages may be queued. */
   private static final long REQUESTED = 0;
 
   private static final long GRANTED = 1;
-  private static final Duration FOREIGN_WARNING_DURATION = Duration.ofHours(1);
+  private static final Duration WARNING_DURATION = Duration.ofHours(1);
 
   private final MqttSource settings;
   private final List<String> filters;
@@ -57,7 +52,9 @@ final class MqttReader implements SessionThread.Body {
   private final DropMonitor drops;
   private final String dropPositionName;
   private final SourceWriter<Received> writer;
-  private final String positionPrefix;
+  private final UndecidedMessages undecided;
+private final AmbiguityDetector ambiguity;
+private final String positionPrefix;
   private final Map<String, Long> statesByFilter = new TreeMap<>();
 
   /** Every filter that the source or its predecessors have requested. */
@@ -81,6 +78,8 @@ final class MqttReader implements SessionThread.Body {
 
   MqttReader(MqttSource settings, SourceConnection.Context context) {
     this.settings = settings;
+undecided = new UndecidedMessages(context.positions());
+ambiguity = new AmbiguityDetector(settings, context.ingestor(), context.schema());
     List<TopicPattern> all =
         settings.topics().stream().map(topic -> new TopicPattern(topic, context.schema())).toList();
     filters = all.stream().map(TopicPattern::getFilter).distinct().toList();
@@ -125,7 +124,11 @@ final class MqttReader implements SessionThread.Body {
     writer.startConnection();
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
-    Inbox inbox = new Inbox();
+    if (!undecided.isEmpty()) {
+// The previous session may have ended before it submitted them.
+writer.commitPositions(session, undecided.getPositions());
+}
+MqttInbox inbox = new MqttInbox(settings.broker().isVersion5(), undecided);
     MqttLink link =
         MqttLink.create(settings.broker(), settings.clientId(), session.getCredentials());
     try (link) {
@@ -150,7 +153,7 @@ final class MqttReader implements SessionThread.Body {
     return writer.getRedeliveryCount();
   }
 
-  private void subscribeToTopics(Session session, MqttLink link, Inbox inbox) throws Exception {
+  private void subscribeToTopics(Session session, MqttLink link, MqttInbox inbox) throws Exception {
     link.pauseReadingAfterConnection();
     boolean isSessionPresent =
         session.waitFor(
@@ -200,7 +203,7 @@ final class MqttReader implements SessionThread.Body {
 
   /** The broker's answers may follow queued messages, so those are read meanwhile. */
   private void waitForSubscriptions(
-      Session session, MqttLink link, Inbox inbox, CompletableFuture<?> answers) throws Exception {
+      Session session, MqttLink link, MqttInbox inbox, CompletableFuture<?> answers) throws Exception {
     while (!answers.isDone()) {
       submitMessages(session, link, inbox);
     }
@@ -241,13 +244,13 @@ final class MqttReader implements SessionThread.Body {
     writer.commitPositions(session, positions);
   }
 
-  private void submitMessages(Session session, MqttLink link, Inbox inbox) throws Exception {
+  private void submitMessages(Session session, MqttLink link, MqttInbox inbox) throws Exception {
     session.checkCurrent();
     link.checkConnected();
     reportDrops(session, inbox.lag);
     writer.waitForCapacity(session);
-    List<Runnable> acknowledgers = new ArrayList<>();
-    if (link.receptionGate.hasRequest() && inbox.queue.isEmpty() && inbox.previewed.isEmpty()) {
+    List<Received> messages = new ArrayList<>();
+    if (link.receptionGate.hasRequest() && inbox.isEmpty()) {
       writer.waitForIngestor(session);
       inbox.lag.recordLag();
       link.receptionGate.grantRequest();
@@ -259,36 +262,37 @@ final class MqttReader implements SessionThread.Body {
         session.reportWarning(
             "Skipping the messages of a subscription that an earlier client left in the session; end the session, or use another clientId: topic="
                 + next.topic(),
-            FOREIGN_WARNING_DURATION);
+            WARNING_DURATION);
       } else if (!settings.isPacketIdProbe(next)) {
         writer.addMessage(next, findTopicFields(next));
       }
-      acknowledgers.add(next.acknowledger());
-      boolean isFull = writer.isFull() || acknowledgers.size() >= MAX_SUBMISSION_MESSAGE_COUNT;
+      messages.add(next);
+      boolean isFull = writer.isFull() || messages.size() >= MAX_SUBMISSION_MESSAGE_COUNT;
       next = isFull ? null : takeMessage(session, link, inbox, 0);
     }
-    if (!acknowledgers.isEmpty()) {
-      writer.submitMessages(
-          session,
-          Map.of(),
+    if (!messages.isEmpty()) {
+List<Runnable> acknowledgers = messages.stream().map(Received::acknowledger).toList();
+Map<String, Long> removals = undecided.createRemovals(messages);
+writer.submitMessages(session, removals,
           () -> {
             inbox.lag.recordAcknowledgements(acknowledgers.size());
-            acknowledgeMessages(acknowledgers);
-          });
+            acknowledgeMessages(acknowledgers); });
+undecided.applyRemovals(removals);
       writer.waitForCapacity(session);
     }
   }
 
   /**
    * Returns the next message, after reading ahead until the filter can tell whether it is a
-   * redelivery. Matches that fill {@link #MAX_QUEUED_BYTES} count as redeliveries.
+   * redelivery. Matches that fill {@link MqttInbox#MAX_QUEUED_BYTES} count as redeliveries.
    */
   private @Nullable Received takeMessage(
-      Session session, MqttLink link, Inbox inbox, long timeoutMillis) throws Exception {
+      Session session, MqttLink link, MqttInbox inbox, long timeoutMillis) throws Exception {
     MessageFilter filter = writer.getMessageFilter();
     Received next = inbox.previewed.isEmpty() ? inbox.takeMessage(timeoutMillis) : null;
     long costBytes = 0;
-    while (next != null) {
+boolean hadRedeliveries = filter.hasPreviewedRedeliveries();
+while (next != null) {
       inbox.previewed.add(next);
       if (settings.isPacketIdProbe(next)) {
         PacketHeader header = next.header();
@@ -301,18 +305,43 @@ final class MqttReader implements SessionThread.Body {
       if (!filter.isPreviewPending()) {
         break;
       }
-      boolean isFull = costBytes >= MAX_QUEUED_BYTES;
-      costBytes += Inbox.getCostBytes(next);
-      next = isFull ? null : waitForRedelivery(session, link, inbox);
-      if (next == null) {
-        filter.finishPreview(isFull);
-      }
-    }
-    return inbox.previewed.poll();
+      boolean isFull = costBytes >= MqttInbox.MAX_QUEUED_BYTES;
+      costBytes += MqttInbox.getCostBytes(next);
+      next = isFull ? null : inbox.takeMessage(WINDOW_WAIT_MILLIS);
+if (next == null && !isFull) {
+boolean exceedsStorage = !settings.broker().isVersion5() && !tryStorePreviewed(session, inbox);
+next = waitForRedelivery(session, link, inbox);
+isFull = exceedsStorage && !undecided.isEmpty();
+}
+if (next == null) { filter.finishPreview(isFull); }
+}
+if (!hadRedeliveries && filter.hasPreviewedRedeliveries() && ambiguity.isAmbiguous(inbox.previewed.stream().filter(message -> filter.matchesStored(message.topic().toString(), message.payload(), message.header())).toList())) {
+filter.finishPreview(false);
+session.reportWarning(AmbiguityDetector.WARNING, WARNING_DURATION);
+}
+    return inbox.previewed.isEmpty() ? null : inbox.previewed.removeFirst();
   }
 
-  /** Returns null only if the broker answers a request and sends no message, so not in a stall. */
-  private @Nullable Received waitForRedelivery(Session session, MqttLink link, Inbox inbox)
+  /**
+ * Stores and acknowledges the previewed messages, so that a broker whose window is full sends the
+ * next ones. MQTT 3.1.1 cannot ask for a larger window. Returns false if they are too large.
+ */
+private boolean tryStorePreviewed(Session session, MqttInbox inbox) throws Exception {
+List<Received> messages = inbox.previewed.subList(inbox.storedCount, inbox.previewed.size());
+List<Received> added = messages.stream().filter(message -> message.header().isDuplicate() && !undecided.containsMessage(message)).toList();
+if (!added.isEmpty()) {
+Map<String, Long> positions = undecided.addMessages(added);
+if (positions.isEmpty()) { return false; }
+writer.commitPositions(session, positions);
+added.forEach(message -> message.acknowledger().run());
+messages.replaceAll(message -> message.header().isDuplicate() ? new Received(message.topic(), message.payload(), message.header(), () -> {}) : message);
+}
+inbox.storedCount = inbox.previewed.size();
+return true;
+}
+
+/** Returns null only if the broker answers a request and sends no message, so not in a stall. */
+  private @Nullable Received waitForRedelivery(Session session, MqttLink link, MqttInbox inbox)
       throws Exception {
     Received next = inbox.takeMessage(SessionThread.POLL_MILLIS);
     for (int idleCount = 0; next == null && idleCount < MqttSource.IDLE_POLL_COUNT; idleCount++) {
@@ -384,51 +413,4 @@ final class MqttReader implements SessionThread.Body {
         () -> Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)));
   }
 
-  private record Queued(Received message, int costBytes) {}
-
-  /** Hands messages to the session thread. When full, it blocks the link's own I/O thread. */
-  private final class Inbox {
-    private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
-    private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
-    private final LagTracker lag = new LagTracker(settings.broker().isVersion5());
-    private volatile boolean closed;
-
-    /** The messages that the session thread has taken and not yet added to the writer. */
-    private final Queue<Received> previewed = new ArrayDeque<>();
-
-    void addMessage(Received message) {
-      if (!closed) {
-        int costBytes = getCostBytes(message);
-        if (!freeBytes.tryAcquire(costBytes)) {
-          freeBytes.acquireUninterruptibly(costBytes);
-          lag.recordLag();
-        }
-        lag.recordReception();
-        queue.add(new Queued(message, costBytes));
-      }
-    }
-
-    @Nullable Received takeMessage(long timeoutMillis) throws InterruptedException {
-      Queued next = queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
-      if (next == null) {
-        return null;
-      }
-      freeBytes.release(next.costBytes());
-      return next.message();
-    }
-
-    /** Later messages are dropped unacknowledged, so the broker sends them again. */
-    void close() {
-      closed = true;
-      freeBytes.release(MAX_QUEUED_BYTES);
-    }
-
-    /** A smaller share of memory makes each byte cost more. */
-    private static int getCostBytes(Received message) {
-      long heapBytes =
-          message.payload().length + 2L * message.topic().toString().length() + OBJECT_BYTES;
-      long scaledBytes = heapBytes * MAX_QUEUED_BYTES / SourceMemory.scaleLimit(MAX_QUEUED_BYTES);
-      return (int) Math.min(MAX_QUEUED_BYTES, scaledBytes + MESSAGE_OVERHEAD_BYTES - OBJECT_BYTES);
-    }
-  }
 }

@@ -56,6 +56,6 @@ public final class MqttSinkType implements SinkType {
   public SinkStream openSink(String nodeId, JsonNode sink, Context context) {
     DropMonitor drops = new DropMonitor(DropMonitor.UNKNOWN);
     return SessionSink.open(
-        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> MqttWriter.open(session, drops));
+        nodeId, sink, context, MAX_CHUNK_ROW_COUNT, session -> new MqttWriter(session, drops));
   }
 }

@@ -1,5 +1,8 @@
 package dev.penstock.connectors.mqtt;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
 import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
@@ -140,7 +143,8 @@ public record MqttSource(
     }
     MessageFilter filter = MessageFilter.createForRemoval(state.messageHashes(), hashSession());
     filter.setDropsRedeliveries(dropsRedeliveries);
-    List<Runnable> acknowledgers = new ArrayList<>();
+    AmbiguityDetector ambiguity = new AmbiguityDetector(this, state.ingestor(), state.parseSchema());
+List<MqttLink.Received> matches = new ArrayList<>();
     AtomicLong matchCount = new AtomicLong();
     AtomicLong newCount = new AtomicLong();
     CompletableFuture<Boolean> startsWithNewMessage = new CompletableFuture<>();
@@ -154,12 +158,13 @@ public record MqttSource(
                 }
                 if (isPacketIdProbe(message) || needsNoAppend(filter, message)) {
                   matchCount.incrementAndGet();
-                  acknowledgers.add(message.acknowledger());
+                  matches.add(message);
                   if (!filter.isPreviewPending() && !startsWithNewMessage.isDone()) {
-                    acknowledgers.forEach(Runnable::run);
-                    acknowledgers.clear();
+                    if (ambiguity.isAmbiguous(matches)) { startsWithNewMessage.complete(true); } else {
+matches.forEach(match -> match.acknowledger().run());
+matches.clear(); }
                   }
-                } else if (matchCount.get() == 0 || !acknowledgers.isEmpty()) {
+                } else if (matchCount.get() == 0 || !matches.isEmpty()) {
                   startsWithNewMessage.complete(true);
                 } else if (newCount.incrementAndGet() % NEW_MESSAGES_PER_MILLISECOND == 0) {
                   LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
@@ -232,8 +237,7 @@ public record MqttSource(
         return List.of();
       } catch (ExecutionException e) {
         if (link.isAccessDenied(e.getCause())
-            || (e.getCause() instanceof ConnectionFailedException failed
-                && failed.getCause() instanceof SSLHandshakeException)) {
+            || Stream.iterate(e.getCause(), Objects::nonNull, Throwable::getCause).anyMatch(SSLException.class::isInstance)) {
           return List.of(
               new Problem("source", SessionThread.describeFailure(e, credentials.password())));
         }

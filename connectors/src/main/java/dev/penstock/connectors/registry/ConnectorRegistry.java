@@ -166,7 +166,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   @Override
   public SourceConnection finishSource(SourceConnection.FinalState state, Runnable onFinished) {
     return SessionSource.finish(
-        readSource(state.nodeId(), state.source()), state, context, onFinished);
+        readSource(state.nodeId(), state.getSource()), state, context, onFinished);
   }
 
   @Override

@@ -15,7 +15,9 @@ public final class RepetitionFilter {
   private final @Nullable IdentityHasher hasher;
   private final SequencedMap<Long, Long> contentsByIdentity = new LinkedHashMap<>();
 
-  public RepetitionFilter(Schema schema, List<String> identityFields, MessageDecoders decoders) {
+  private boolean hasChangedReading;
+
+public RepetitionFilter(Schema schema, List<String> identityFields, MessageDecoders decoders) {
     hasher =
         identityFields.isEmpty()
             ? null
@@ -35,14 +37,17 @@ public final class RepetitionFilter {
     return new DecodedMessage(batch, rows);
   }
 
-  private boolean addRow(long content, long identity) {
+  /** Returns whether a row has differed from an earlier one with its identity. */
+public boolean hasChangedReading() { return hasChangedReading; }
+
+private boolean addRow(long content, long identity) {
     if (content == 0 && identity == 0) {
       return true;
     }
     if (Long.valueOf(content).equals(contentsByIdentity.get(identity))) {
       return false;
     }
-    contentsByIdentity.putLast(identity, content);
+    hasChangedReading |= contentsByIdentity.putLast(identity, content) != null;
     if (contentsByIdentity.size() > SourceConnection.IDENTITY_WINDOW) {
       contentsByIdentity.pollFirstEntry();
     }

@@ -41,7 +41,7 @@ public final class SessionSource implements SourceConnection {
    */
   public static SourceConnection finish(
       ExternalSource source, FinalState state, SinkType.Context server, Runnable onFinished) {
-    SessionThread thread = createThread(state.nodeId(), state.source(), server);
+    SessionThread thread = createThread(state.nodeId(), state.getSource(), server);
     thread.start(session -> {
       source.acknowledgeAppended(state, session);
       thread.close();

@@ -1,5 +1,8 @@
 package dev.penstock.core.connector;
 
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import java.util.Locale;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import java.util.List;
@@ -44,16 +47,26 @@ public interface SourceConnection {
   /**
    * What a removed source has appended, all of it durable.
    *
-   * @param source the property {@code source} of its last definition
+   * @param ingestor its last definition
    * @param positionWriter stores further positions for a later source, from any thread. Its result
    *     completes once they are durable
    */
   record FinalState(
       String nodeId,
-      JsonNode source,
+      JsonNode ingestor,
       Map<String, Long> positions,
       long[] messageHashes,
-      Function<Map<String, Long>, Future<?>> positionWriter) {}
+      Function<Map<String, Long>, Future<?>> positionWriter) {
+public JsonNode getSource() { return ingestor.path("source"); }
+
+public Schema parseSchema() {
+return new Schema(ingestor.path("schema").propertyStream().map(field -> parseField(field.getKey(), field.getValue().asString())).toList());
+}
+
+private static Field parseField(String name, String typeName) {
+return new Field(name, FieldType.valueOf(typeName.replace("?", "").toUpperCase(Locale.ROOT)), typeName.endsWith("?"));
+}
+}
 
   /**
    * What a source starts with.

@@ -115,8 +115,9 @@ public record DecodeOptions(
     /** If it is a recent time in no other unit. */
     FALLBACK,
     /** Also if it is a whole second. Other recent milliseconds and microseconds are ambiguous. */
-    PREFERRED
-  }
+    PREFERRED,
+/** Always, so a recent time in another unit is refused. */
+EXCLUSIVE }
 
   /** The order of the parts of a numeric date. */
   public enum DateOrder {
@@ -206,7 +207,12 @@ public record DecodeOptions(
         new EpochUnits(epochUnits.epochUnit, epochUnits.precision, NanosDefault.PREFERRED));
   }
 
-  public DecodeOptions withFieldNameFallback() {
+  /** Returns these options for a timestamp whose protocol allows no other default unit. */
+DecodeOptions withExclusiveNanos() {
+return withEpochUnits(new EpochUnits(epochUnits.epochUnit, epochUnits.precision, NanosDefault.EXCLUSIVE));
+}
+
+public DecodeOptions withFieldNameFallback() {
     return copyOptions(epochUnits, true, rules);
   }
 

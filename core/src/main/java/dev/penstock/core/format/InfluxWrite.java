@@ -28,11 +28,12 @@ public final class InfluxWrite {
   /** Returns a decoder that throws the first line's error only if no line is valid. */
   public Decoder createDecoder(Schema schema, DecodeOptions options) {
     TargetSchema target = InfluxFormat.createTarget(schema, options);
-    return (data, offset, length) -> {
+    DecodeOptions lineOptions = options.withExclusiveNanos();
+return (data, offset, length) -> {
       firstError = null;
       droppedLineCount = 0;
       Batch batch =
-          new InfluxDecoder(target, options, this).decode(data, offset, length, true).batch();
+          new InfluxDecoder(target, lineOptions, this).decode(data, offset, length, true).batch();
       if (firstError != null && batch.rowCount() == 0) {
         throw firstError;
       }

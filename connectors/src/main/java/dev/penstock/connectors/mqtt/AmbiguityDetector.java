@@ -1,0 +1,40 @@
+package dev.penstock.connectors.mqtt;
+
+import dev.penstock.connectors.session.MessageDecoders;
+import dev.penstock.connectors.session.RepetitionFilter;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import java.util.Collection;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds apparent redeliveries that a source may drop only if it declares so: those in which an
+ * identity without a time changes its value, as a breaker's {@code closed, open} does. A publisher
+ * may send such a sequence again, whereas {@code identity} would drop any other repeated one.
+ */
+record AmbiguityDetector(MqttSource source, JsonNode ingestor, Schema schema) {
+  static final String WARNING =
+      "Messages that may be redeliveries got new ids, because a reading of one identity changes among them; add a time or a counter to 'identity', or set 'redelivery' to drop or deliver";
+
+  boolean isAmbiguous(Collection<MqttLink.Received> messages) {
+    if (ingestor.path("source").has("redelivery")
+        || schema.fields().stream()
+            .anyMatch(field ->
+                field.type() == FieldType.TIMESTAMP && source.identity().contains(field.name()))) {
+      return false;
+    }
+    MessageDecoders decoders =
+        new MessageDecoders(ingestor, ingestor.path("format").asString("json"), schema);
+    RepetitionFilter readings = new RepetitionFilter(schema, source.identity(), decoders);
+    for (MqttLink.Received message : messages) {
+      try {
+        var fieldValues = source.findLocationFields(message.topic().toString(), schema);
+        var _ = readings.selectNewRows(decoders.decodeMessage(message.payload(), fieldValues));
+      } catch (FormatException _) {
+        // It has no reading, and an equal message is already a dead letter.
+      }
+    }
+    return readings.hasChangedReading();
+  }
+}
