@@ -26,7 +26,17 @@ public record SecretResolver(String environmentPrefix, @Nullable Path directory)
         .strip();
   }
 
-  private String readVariable(String name) {
+  /** Like {@link #resolveSecret}, for the value of a header. */
+  public String resolveSingleLine(Secret secret) {
+    String value = resolveSecret(secret);
+    if (!value.matches("[ -~]*")) {
+      throw new IllegalArgumentException(
+          "The secret %s is not one line of ASCII text".formatted(secret.name()));
+    }
+    return value;
+  }
+
+private String readVariable(String name) {
     if (environmentPrefix.isEmpty() || !name.startsWith(environmentPrefix)) {
       throw new IllegalArgumentException(
           "The environment variable %s does not start with the prefix '%s'"

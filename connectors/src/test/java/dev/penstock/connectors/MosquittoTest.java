@@ -723,14 +723,15 @@ assertThat(latestSource.getWarning()).contains("'redelivery'");
 @ValueSource(booleans = {false, true})
 void dropsMoreRedeliveriesThanTheWindowOfVersion3(boolean failsOver) throws Exception {
 startBroker("user %s\npersistence true\npersistence_location %s/".formatted(System.getProperty("user.name"), directory));
+appendValues("5", LongStream.range(0, 100).boxed().toArray(Long[]::new));
+// This recreates the session in the state in which none of those PUBACKs has arrived.
+broker.restartProcess();
 subscribeClient("meters", "in").disconnect();
 publishValues(0, 100);
-List<Long> hashes = new CopyOnWriteArrayList<>();
-openSourceWithoutAcknowledgements("5", hashes);
-await().until(() -> hashes.size() == MARKER_LENGTH + 200);
+openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
+broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m100,");
 latestSource.close();
 broker.waitForLog("Received DISCONNECT from meters\n", 2);
-storedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
 broker.restartGracefully();
 publishValues(1000, 1001);
 if (failsOver) { failAfterStoringUndecidedMessages(21); }
@@ -1016,8 +1017,7 @@ return positions.entrySet().stream().filter(entry -> entry.getKey().startsWith("
 
   private List<Problem> checkSource(String version) throws Exception {
     return MqttSource.read(PropertyReader.of(createIngestor(version).path("source")), "north.in")
-        .checkAccess(
-            new AccessSettings.Credentials("", new TlsCredentials(null, null, null, null)));
+        .checkAccess(new SecretResolver("", null));
   }
 
   /** Returns the queue that receives the field {@code value} of each submitted record. */

@@ -45,7 +45,9 @@ public final class SourceLogic {
     if (!source.path("options").isEmpty()) {
       logic.set("options", GraphJson.sortProperties(source.path("options")));
     }
-    if (source.has("identity")) {
+    if (source.has("keyField")) { logic.set("keyField", source.get("keyField")); }
+if (source.has("schemaRegistry")) { logic.put("schemaRegistry", source.path("schemaRegistry").path("url").asString("")); }
+if (source.has("identity")) {
       logic.set("identity", source.get("identity"));
     }
     // The first filter that matches a message fills its fields, so the whole list counts.

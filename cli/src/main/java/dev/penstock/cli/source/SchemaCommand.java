@@ -57,6 +57,9 @@ public final class SchemaCommand {
         description = "Take the first CSV row as the header, even if it looks like a record.")
     private boolean hasHeader;
 
+@Option(names = "--records-path", paramLabel = "PATH", description = "The JSON array whose elements are the records, or '' for none. Default: the only array of objects that is long or varies in length.")
+private @Nullable String recordsPath;
+
     @Override
     public Integer call() throws IOException {
       if (!nodeId.matches("\\w[\\w-]*\\.\\w[\\w-]*")) {
@@ -67,7 +70,7 @@ public final class SchemaCommand {
         byte[] sample = input.stream().readNBytes(SAMPLE_BYTES);
         draft =
             SchemaInference.inferSchema(
-                input.format(), sample, sample.length < SAMPLE_BYTES, hasHeader);
+                input.format(), sample, sample.length < SAMPLE_BYTES, hasHeader, recordsPath);
       }
       Terminal terminal = new Terminal(spec.commandLine());
       draft.warnings().forEach(warning -> terminal.printError("Warning: " + warning));

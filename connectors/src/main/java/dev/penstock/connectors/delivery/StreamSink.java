@@ -258,7 +258,7 @@ public abstract class StreamSink implements SinkStream {
     Thread.startVirtualThread(() -> {
       try {
         Map<String, String> values = new TreeMap<>();
-        source.secrets().forEach((name, secret) -> values.put(name, resolveSingleLine(secret)));
+        source.secrets().forEach((name, secret) -> values.put(name, secrets.resolveSingleLine(secret)));
         TlsCredentials resolved = source.tls().resolveCredentials(secrets);
         SslContext tls =
             source.tls().enabled() && (knownTls == null || !resolved.equals(knownTlsCredentials))
@@ -272,14 +272,6 @@ public abstract class StreamSink implements SinkStream {
     });
   }
 
-  private String resolveSingleLine(Secret secret) {
-    String value = secrets.resolveSecret(secret);
-    if (!value.matches("[ -~]*")) {
-      throw new IllegalArgumentException(
-          "The secret %s is not one line of ASCII text".formatted(secret.name()));
-    }
-    return value;
-  }
 
   private void finishLoading(
       int version,

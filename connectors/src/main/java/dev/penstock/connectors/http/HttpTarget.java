@@ -5,10 +5,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 
-/** The parts of a sink's URL. */
-record HttpTarget(boolean tls, InetSocketAddress address, String authority, String pathAndQuery) {
+/** The parts of a URL. */
+public record HttpTarget(boolean tls, InetSocketAddress address, String authority, String pathAndQuery) {
   /** Throws {@link IllegalArgumentException}, without quoting a URL that may hold a password. */
-  static HttpTarget parse(String url) {
+  public static HttpTarget parse(String url) {
     URI uri;
     try {
       uri = new URI(new URI(url).toASCIIString());

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
@@ -74,7 +75,7 @@ final class KafkaReader implements SessionThread.Body {
   /** Whether the previous session ended while it had a reservation of {@link FetchMemory}. */
   private boolean hasDiscardedFetch;
 
-  KafkaReader(KafkaSource settings, SourceConnection.Context context) {
+  KafkaReader(KafkaSource settings, SourceConnection.Context context, @Nullable SchemaCache schemas) {
     settingsUpdate =
         FormerClusters.createUpdate(
             settings, context.ingestor().path("source"), context.positions());
@@ -86,7 +87,7 @@ final class KafkaReader implements SessionThread.Body {
             List.of(),
             message -> Objects.requireNonNullElse(message.value(), NO_BYTES),
             message -> message.topic() + "/" + message.partition() + "@" + message.offset(),
-            TruncatingRecordIterator::readHeader);
+            TruncatingRecordIterator::readHeader, 0, schemas);
   }
 
   @Override
@@ -106,7 +107,7 @@ final class KafkaReader implements SessionThread.Body {
     }
     Admin admin = Admin.create(config);
     try {
-      TopicIdObserver topicIds = new TopicIdObserver();
+      TopicIdObserver topicIds = new TopicIdObserver(settings.keyField() != null);
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(config, topicIds);
       try (FetchMemory memory = FetchMemory.installPool(consumer, session, writer);
           ExecutorService poller = session.createHelper();
@@ -398,8 +399,14 @@ final class KafkaReader implements SessionThread.Body {
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       for (TopicPartition partition : polled.partitions()) {
         List<ConsumerRecord<byte[], byte[]>> messages = polled.records(partition);
-        for (ConsumerRecord<byte[], byte[]> message : messages) {
-          writer.addMessage(message);
+        for (int index = 0; index < messages.size(); index++) {
+ConsumerRecord<byte[], byte[]> message = messages.get(index);
+try { writer.addMessage(message, Map.of(), message.key()); } catch (SchemaCache.UnavailableException e) {
+if (index > 0) { offsets.put(partition, getNextOffset(messages.get(index - 1))); }
+submitOffsets(offsets);
+offsets.clear();
+session.retryAction(e, () -> writer.addMessage(message, Map.of(), message.key()));
+}
           if (writer.isFull()) {
             offsets.put(partition, getNextOffset(message));
             submitOffsets(offsets);

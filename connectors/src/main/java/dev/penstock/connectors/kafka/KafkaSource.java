@@ -1,5 +1,13 @@
 package dev.penstock.connectors.kafka;
 
+import dev.penstock.connectors.SecretResolver;
+import org.jspecify.annotations.Nullable;
+import dev.penstock.connectors.schemaregistry.SchemaCache;
+import dev.penstock.connectors.schemaregistry.RegistrySettings;
+import dev.penstock.connectors.schemaregistry.RegistryClient;
+import dev.penstock.core.data.Schema;
+import dev.penstock.core.data.Field;
+import java.util.stream.Collectors;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.ExternalSource;
@@ -12,15 +20,25 @@ import java.util.List;
  * {@code source: {type: kafka, brokers: [...], topics: [...]}}. It loads no class of the client.
  */
 public record KafkaSource(
-    KafkaSettings cluster, List<String> topics, String group, boolean startsAtEnd)
+    KafkaSettings cluster, List<String> topics, String group, boolean startsAtEnd, @Nullable String keyField, @Nullable RegistrySettings registry)
     implements ExternalSource {
   public static KafkaSource read(PropertyReader source, String nodeId) {
     return new KafkaSource(
         KafkaSettings.read(source),
         source.readList("topics", KafkaSettings::checkTopic),
         source.readName("group", "penstock." + nodeId),
-        source.readChoice("start", List.of("earliest", "latest"), "earliest").equals("latest"));
-  }
+        source.readChoice("start", List.of("earliest", "latest"), "earliest").equals("latest"), source.readString("keyField"), RegistrySettings.read(source)); }
+
+@Override
+public void validateSchema(PropertyReader source, Schema schema) {
+if (keyField != null && schema.indexOf(keyField) < 0) {
+source.addProblem("keyField", "'%s' is not a field of the schema".formatted(keyField));
+}}
+
+@Override
+public @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) {
+return registry == null ? null : new SchemaCache(registry, secrets, schema.fields().stream().map(Field::name).collect(Collectors.toSet()));
+}
 
   @Override
   public String getSubscription() {
@@ -28,13 +46,14 @@ public record KafkaSource(
   }
 
   @Override
-  public List<Problem> checkAccess(Credentials credentials) throws Exception {
-    return TopicChecks.checkSource(this, credentials);
+  public List<Problem> checkAccess(SecretResolver secrets) throws Exception {
+List<Problem> problems = TopicChecks.checkSource(this, cluster.access().resolveCredentials(secrets));
+return problems.isEmpty() && registry != null ? RegistryClient.checkAccess(registry, secrets) : problems;
   }
 
   @Override
-  public SessionThread.Body createReader(SourceConnection.Context context) {
-    return new KafkaReader(this, context);
+  public SessionThread.Body createReader(SourceConnection.Context context, SecretResolver secrets) {
+    return new KafkaReader(this, context, createSchemaCache(context.schema(), secrets));
   }
 
   @Override

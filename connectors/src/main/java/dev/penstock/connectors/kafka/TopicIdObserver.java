@@ -1,5 +1,7 @@
 package dev.penstock.connectors.kafka;
 
+import org.apache.kafka.common.utils.Utils;
+import dev.penstock.core.format.MessageKeys;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  * its key deserializer. Thread-safe.
  */
 final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceListener {
-  private static final byte[] NO_BYTES = {};
+  
 
   private record TopicId(String topic, Uuid id) {}
 
   private final Set<TopicId> observedIds = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Metadata metadata;
 
-  /** Must precede the assignment of a partition. */
+  private final boolean readsKeys;
+
+TopicIdObserver(boolean readsKeys) { this.readsKeys = readsKeys; }
+
+/** Must precede the assignment of a partition. */
   void attachConsumer(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
     metadata = (Metadata) DecompressionLimit.readConsumerField(consumer, "metadata");
   }
@@ -65,13 +71,11 @@ final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceList
   }
 
   @Override
-  public byte[] deserialize(String topic, byte[] key) {
-    return NO_BYTES;
+  public byte[] deserialize(String topic, byte[] key) { return key;
   }
 
-  /** Keys are not used, so this avoids their copy. */
+  /** Copies no unused key, and of an oversized one only enough to recognize it. */
   @Override
-  public byte[] deserialize(String topic, Headers headers, ByteBuffer key) {
-    return NO_BYTES;
+  public byte @Nullable [] deserialize(String topic, Headers headers, ByteBuffer key) { return readsKeys ? Utils.toArray(key, Math.min(key.remaining(), MessageKeys.MAX_KEY_BYTES + 1)) : null;
   }
 }

@@ -95,8 +95,7 @@ ambiguity = new AmbiguityDetector(settings, context.ingestor(), context.schema()
             settings.identity(),
             Received::payload,
             message -> message.topic().toString(),
-            Received::header,
-            settings.hashSession());
+            Received::header, settings.hashSession(), null);
     writer.getMessageFilter().setDropsRedeliveries(settings.dropsRedeliveries());
     positionPrefix = "mqtt\n" + settings.clientId() + "\n";
     context

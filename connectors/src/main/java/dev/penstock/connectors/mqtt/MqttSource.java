@@ -1,5 +1,6 @@
 package dev.penstock.connectors.mqtt;
 
+import dev.penstock.connectors.SecretResolver;
 import java.util.stream.Stream;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
@@ -123,14 +124,15 @@ public record MqttSource(
    * broker may bind the credentials to one id, so a refusal is confirmed under the source's own.
    */
   @Override
-  public List<Problem> checkAccess(Credentials credentials) throws Exception {
+  public List<Problem> checkAccess(SecretResolver secrets) throws Exception {
+Credentials credentials = broker.access().resolveCredentials(secrets);
     return checkClientId(CHECK_CLIENT_ID, credentials).isEmpty()
         ? List.of()
         : checkClientId(clientId, credentials);
   }
 
   @Override
-  public SessionThread.Body createReader(SourceConnection.Context context) {
+  public SessionThread.Body createReader(SourceConnection.Context context, SecretResolver secrets) {
     return new MqttReader(this, context);
   }
 

@@ -1,5 +1,8 @@
 package dev.penstock.connectors.registry;
 
+import dev.penstock.connectors.schemaregistry.RegistrySettings;
+import dev.penstock.core.connector.MessageDecoder;
+import dev.penstock.connectors.session.FramedDecoder;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
@@ -111,8 +114,8 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   public List<Problem> validateSource(JsonNode ingestor, Schema schema) {
     List<Problem> problems = new ArrayList<>();
     PropertyReader properties = new PropertyReader(ingestor, "", problems);
-    String format = properties.readChoice("format", Formats.getNames(), "json");
-    PropertyReader source = properties.readObject("source");
+    String format = readSourceFormat(properties);
+PropertyReader source = properties.readObject("source");
     List<String> names = List.copyOf(sourceTypes.keySet());
     ExternalSource.Type type = sourceTypes.get(source.readChoice("type", names, ""));
     if (type != null) {
@@ -145,16 +148,15 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   @Override
-  public BiFunction<String, byte[], DecodedMessage> createMessageDecoder(
+  public MessageDecoder createMessageDecoder(
       JsonNode ingestor, Schema schema) {
     JsonNode source = ingestor.path("source");
     MessageDecoders decoders =
         new MessageDecoders(ingestor, ingestor.path("format").asString("json"), schema);
     ExternalSource parsed = readSource("", source);
     RepetitionFilter repetitions = new RepetitionFilter(schema, parsed.identity(), decoders);
-    return (location, payload) ->
-        repetitions.selectNewRows(
-            decoders.decodeMessage(payload, parsed.findLocationFields(location, schema)));
+    FramedDecoder decoder = new FramedDecoder(decoders, parsed.createSchemaCache(schema, context.secrets()));
+return (location, key, payload) -> repetitions.selectNewRows(decoder.decodeMessage(decoder.prepareDeadLetter(payload, key), parsed.findLocationFields(location, schema)));
   }
 
   @Override
@@ -187,10 +189,10 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     if (!problems.isEmpty()) {
       return problems;
     }
-    AccessSettings access = AccessSettings.read(properties);
+    
     return context
         .checker()
-        .runCheck(source, () -> parsed.checkAccess(access.resolveCredentials(context.secrets())));
+        .runCheck(source, () -> parsed.checkAccess(context.secrets()));
   }
 
   @Override
@@ -237,7 +239,21 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     Transport.stopThreads(context.threads());
   }
 
-  private SinkType getSinkType(JsonNode sink) {
+  private static String readSourceFormat(PropertyReader ingestor) {
+if (ingestor.readValue("source").has("schemaRegistry")) {
+if (ingestor.readValue("format").isMissingNode()) {
+ingestor.addProblem("format", "Required with schemaRegistry: one of " + RegistrySettings.FORMATS);
+}
+return ingestor.readChoice("format", RegistrySettings.FORMATS, "json");
+}
+if (ingestor.readValue("format").asString("").equals("protobuf")) {
+ingestor.addProblem("format", "The format protobuf needs a Kafka source with schemaRegistry");
+return "json";
+}
+return ingestor.readChoice("format", Formats.getNames(), "json");
+}
+
+private SinkType getSinkType(JsonNode sink) {
     return Objects.requireNonNull(
         findSinkType(sink.path("type").asString("")), "Unknown sink.type");
   }

@@ -1,5 +1,8 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.connectors.SecretResolver;
+import org.jspecify.annotations.Nullable;
+import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.core.Problem;
@@ -40,9 +43,12 @@ public interface ExternalSource {
   String getSubscription();
 
   /** Checks this source against the external system. It may block until that answers. */
-  List<Problem> checkAccess(Credentials credentials) throws Exception;
+  List<Problem> checkAccess(SecretResolver secrets) throws Exception;
 
-  SessionThread.Body createReader(SourceConnection.Context context);
+  SessionThread.Body createReader(SourceConnection.Context context, SecretResolver secrets);
+
+/** Returns null if the messages refer to no schema registry. */
+default @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) { return null; }
 
   /** Acknowledges what this source appended before its removal. It may be repeated. */
   void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.core.format.MessageKeys;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
@@ -29,7 +30,12 @@ public final class MessageDecoders {
   private static final int DECODER_BYTES = 1024;
 
   private final String format;
-  private final Schema schema;
+  /** The format of a payload after any transcoding. */
+private final String payloadFormat;
+
+private final Schema schema;
+private final DecodeOptions mergedOptions;
+private final @Nullable MessageKeys keys;
   private final Map<String, String> options;
   private final Map<String, String> ingestorOptions;
   private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
@@ -39,11 +45,32 @@ public final class MessageDecoders {
    */
   public MessageDecoders(JsonNode ingestor, String format, Schema schema) {
     this.format = format;
-    this.schema = schema;
+    
     ingestorOptions = IngestorOptions.readOptions(ingestor.path("options"));
     options = IngestorOptions.readOptions(ingestor.path("source").path("options"));
-    getDecoder(Map.of());
-  }
+boolean hasRegistry = ingestor.path("source").has("schemaRegistry");
+payloadFormat = hasRegistry ? "json" : format;
+if (hasRegistry) {
+// A registry's compatibility rules assume that a reader skips the fields that it lacks.
+ingestorOptions.putIfAbsent("ignoreUnknown", "true");
+// A transcoded decimal has a point, which this option could turn into digit grouping.
+ingestorOptions.remove("decimal");
+options.remove("decimal");
+}
+mergedOptions = IngestorOptions.mergeOptions(ingestorOptions, options, payloadFormat, Set.of());
+String keyField = ingestor.path("source").path("keyField").asString("");
+keys = schema.indexOf(keyField) < 0 ? null : new MessageKeys(schema, keyField, mergedOptions);
+this.schema = keys == null ? schema : keys.createPayloadSchema();
+ingestorOptions.remove("constant." + keyField);
+getDecoder(Map.of());
+}
+
+String getFormat() { return format; }
+
+/** Returns null without {@code keyField}, which the decoders of this class leave optional. */
+@Nullable MessageKeys getKeys() { return keys; }
+
+boolean hasRecordsPath() { return mergedOptions.arrays().recordsPath() != null; }
 
   /** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
   public Batch decodeMessage(byte[] payload, Map<String, String> fieldValues) {
@@ -60,8 +87,7 @@ public final class MessageDecoders {
 
   /** Returns the zone in which two different local times may be decoded to one instant, or null. */
   @Nullable ZoneId findAmbiguousZone() {
-    DecodeOptions parsed = IngestorOptions.mergeOptions(ingestorOptions, options, format, Set.of());
-    return parsed.repeatedHour() == null ? null : parsed.timeZone();
+    return mergedOptions.repeatedHour() == null ? null : mergedOptions.timeZone();
   }
 
   private int getMaxCachedCount() {
@@ -72,10 +98,10 @@ public final class MessageDecoders {
   private Decoder createDecoder(Map<String, String> fieldValues) {
     Map<String, String> all = new TreeMap<>(options);
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
-    return Formats.getByName(format)
+    return Formats.getByName(payloadFormat)
         .createDecoder(
             schema,
-            IngestorOptions.mergeOptions(ingestorOptions, all, format, fieldValues.keySet())
+            IngestorOptions.mergeOptions(ingestorOptions, all, payloadFormat, fieldValues.keySet())
                 .withFieldNameFallback());
   }
 }

@@ -28,7 +28,7 @@ public final class SessionSource implements SourceConnection {
     SourceMemory.addSources(1);
     opened.thread.start(session -> {
       SessionThread.Body body =
-          Objects.requireNonNullElseGet(opened.reader, () -> source.createReader(context));
+          Objects.requireNonNullElseGet(opened.reader, () -> source.createReader(context, server.secrets()));
       opened.reader = body;
       body.runSession(session);
     });

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.connector.SourceConnection;
@@ -40,7 +41,10 @@ public final class SourceWriter<M> {
   private static final int MAX_SUBMISSION_LETTER_LENGTH = 4 << 20;
   private static final int MAX_PENDING_BYTES = 12 << 20;
   private static final int MAX_JOINED_MESSAGE_BYTES = 4 << 10;
-  private static final int RUN_BYTES = 128 << 10;
+  /** What a shorter message counts towards a run, since a binary one grows when transcoded. */
+private static final int MIN_JOINED_MESSAGE_BYTES = 128;
+
+private static final int RUN_BYTES = 128 << 10;
   private static final int LETTER_OVERHEAD_BYTES = 256;
 
   /**
@@ -48,18 +52,17 @@ public final class SourceWriter<M> {
    */
   private static final int MAX_ERROR_LENGTH = 600;
 
-  /** Consecutive JSON messages that are decoded as one text. */
-  private record Run<M>(List<M> messages, CompletableFuture<Batch> batch) {}
+  /** Consecutive messages that are decoded as one text. */
+  private record Run<M>(List<M> messages, List<FramedDecoder.Message> prepared, CompletableFuture<@Nullable Batch> batch) {}
 
   /** A message whose decoded form needs a {@link DecodeReservation}. */
-  private record Deferred<M>(M message, Map<String, String> fieldValues) {}
+  private record Deferred<M>(M message, FramedDecoder.Message prepared, Map<String, String> fieldValues) {}
 
   private final SourceConnection.Context context;
   private final Function<M, byte[]> payloadGetter;
   private final Function<M, String> locationGetter;
   private final Function<M, PacketHeader> headerGetter;
-  private final MessageDecoders decoders;
-  private final boolean isJson;
+  private final FramedDecoder decoder;
   private final @Nullable IdentityHasher hasher;
   private final MessageFilter recentMessages;
   private final Semaphore window = new Semaphore(SourceConnection.MAX_PENDING_SUBMISSION_COUNT);
@@ -67,7 +70,8 @@ public final class SourceWriter<M> {
   private final List<SourceConnection.Undecodable> undecodables = new ArrayList<>();
 
   private final List<Run<M>> runs = new ArrayList<>();
-  private final OutputBuffer joinedPayloads = new OutputBuffer();
+  private List<FramedDecoder.Message> joinedPayloads = new ArrayList<>();
+private int joinedBytes;
   private List<M> joinedMessages = new ArrayList<>();
   private final AtomicLong redeliveryCount = new AtomicLong();
   private long sizeBytes;
@@ -98,7 +102,7 @@ public final class SourceWriter<M> {
       Function<M, byte[]> payloadGetter,
       Function<M, String> locationGetter,
       Function<M, PacketHeader> headerGetter) {
-    this(context, identityFields, payloadGetter, locationGetter, headerGetter, 0);
+    this(context, identityFields, payloadGetter, locationGetter, headerGetter, 0, null);
   }
 
   /** Creates a writer that expects redeliveries only from the broker session {@code sessionId}. */
@@ -108,14 +112,14 @@ public final class SourceWriter<M> {
       Function<M, byte[]> payloadGetter,
       Function<M, String> locationGetter,
       Function<M, PacketHeader> headerGetter,
-      long sessionId) {
+      long sessionId, @Nullable SchemaCache schemas) {
     this.context = context;
     this.payloadGetter = payloadGetter;
     this.locationGetter = locationGetter;
     this.headerGetter = headerGetter;
     String format = context.ingestor().path("format").asString("json");
-    isJson = format.equals("json");
-    decoders = new MessageDecoders(context.ingestor(), format, context.schema());
+    MessageDecoders decoders = new MessageDecoders(context.ingestor(), format, context.schema());
+decoder = new FramedDecoder(decoders, schemas);
     hasher =
         identityFields.isEmpty()
             ? null
@@ -148,8 +152,14 @@ public final class SourceWriter<M> {
   }
 
   /** Adds a message whose records take {@code fieldValues} for the fields that they lack. */
-  public void addMessage(M message, Map<String, String> fieldValues) {
-    decodeDeferredMessage();
+  public void addMessage(M message, Map<String, String> fieldValues) { addMessage(message, fieldValues, null); }
+
+/**
+ * Adds a message whose {@code key} fills the source's {@code keyField}.
+ *
+ * @throws SchemaCache.UnavailableException if the message must be added again
+ */
+public void addMessage(M message, Map<String, String> fieldValues, byte @Nullable [] key) { decodeDeferredMessage();
     byte[] payload = payloadGetter.apply(message);
     if (hasher != null
         && !recentMessages.addMessage(
@@ -160,26 +170,24 @@ public final class SourceWriter<M> {
     if (payload.length == 0) {
       return;
     }
-    // "}\n{" is invalid inside a JSON value, so no valid text joins two such messages into one.
-    if (isJson
-        && fieldValues.isEmpty()
-        && payload.length <= MAX_JOINED_MESSAGE_BYTES
-        && payload[0] == '{'
-        && payload[payload.length - 1] == '}') {
+    FramedDecoder.Message prepared = decoder.prepareMessage(payload, key);
+long maxRowCount = fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES ? decoder.countRowsInRun(prepared) : 0;
+if (maxRowCount > 0) {
       joinedMessages.add(message);
       // Only an MQTT topic can be longer than the overhead.
       int locationLength = hasher == null ? 0 : locationGetter.apply(message).length();
       maxLetterLength += LETTER_OVERHEAD_BYTES + MAX_ERROR_LENGTH + locationLength;
-      joinedPayloads.writeBytes(payload);
-      joinedPayloads.writeByte('\n');
+      joinedPayloads.add(prepared);
+joinedBytes += Math.max(payload.length, MIN_JOINED_MESSAGE_BYTES);
+int rowBytes = Long.BYTES * context.schema().size() + (key == null ? 0 : key.length);
       sizeBytes +=
-          Math.max(payload.length, countObjects(payload) * Long.BYTES * context.schema().size());
-      if (joinedPayloads.size() >= RUN_BYTES) {
+          Math.max(payload.length, maxRowCount * rowBytes);
+      if (joinedBytes >= RUN_BYTES) {
         startRun(ForkJoinPool.commonPool());
       }
     } else {
       decodeJoinedMessages();
-      decodeMessage(message, fieldValues, !SourceMemory.hasRoomForAnyMessage());
+      decodeMessage(message, prepared, fieldValues, !SourceMemory.hasRoomForAnyMessage());
     }
   }
 
@@ -324,14 +332,6 @@ public final class SourceWriter<M> {
     session.waitFor(durable);
   }
 
-  /** Returns an upper bound of the rows of a JSON message. */
-  private static long countObjects(byte[] payload) {
-    long count = 0;
-    for (byte next : payload) {
-      count += next == '{' ? 1 : 0;
-    }
-    return count;
-  }
 
   private void discardMessages() {
     recentMessages.discardPendingHashes();
@@ -339,21 +339,18 @@ public final class SourceWriter<M> {
     undecodables.clear();
     runs.clear();
     deferred = null;
-    joinedMessages.clear();
-    joinedPayloads.reset();
+    joinedMessages.clear(); joinedPayloads.clear(); joinedBytes = 0;
     sizeBytes = 0;
     maxLetterLength = 0;
   }
 
   private void startRun(Executor executor) {
-    byte[] text = joinedPayloads.toByteArray();
-    Decoder decoder = decoders.getDecoder(Map.of());
-    runs.add(
-        new Run<>(
-            joinedMessages, CompletableFuture.supplyAsync(() -> decoder.decode(text), executor)));
-    joinedMessages = new ArrayList<>();
-    joinedPayloads.reset();
-  }
+List<FramedDecoder.Message> prepared = joinedPayloads;
+runs.add(new Run<>(joinedMessages, prepared, CompletableFuture.<@Nullable Batch>supplyAsync(() -> decoder.decodeRun(prepared), executor)));
+joinedMessages = new ArrayList<>();
+joinedPayloads = new ArrayList<>();
+joinedBytes = 0;
+}
 
   /** A run that fails is decoded again message by message, to find those that are invalid. */
   private void decodeJoinedMessages() {
@@ -361,35 +358,32 @@ public final class SourceWriter<M> {
       startRun(Runnable::run);
     }
     for (Run<M> run : runs) {
-      try {
-        batches.add(run.batch.join());
-      } catch (CompletionException _) {
-        run.messages.forEach(message -> decodeMessage(message, Map.of(), false));
-      }
+      Batch batch = run.batch.exceptionally(_ -> null).join();
+if (batch != null) { batches.add(batch); continue; }
+for (int index = 0; index < run.messages.size(); index++) {
+decodeMessage(run.messages.get(index), run.prepared.get(index), Map.of(), false);
+}
     }
     runs.clear();
   }
 
   private void decodeDeferredMessage() {
     if (deferred != null) {
-      decodeMessage(deferred.message, deferred.fieldValues, false);
+      decodeMessage(deferred.message, deferred.prepared, deferred.fieldValues, false);
       deferred = null;
     }
   }
 
-  private void decodeMessage(M message, Map<String, String> fieldValues, boolean mayDefer) {
+  private void decodeMessage(M message, FramedDecoder.Message prepared, Map<String, String> fieldValues, boolean mayDefer) {
     byte[] payload = payloadGetter.apply(message);
     int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
     try {
       checkSize(messageBytes);
       Batch batch =
           mayDefer
-              ? decoders
-                  .getDecoder(fieldValues)
-                  .tryDecode(payload, 0, payload.length, MAX_SUBMISSION_BYTES)
-              : decoders.decodeMessage(payload, fieldValues);
+              ? decoder.tryDecodeMessage(prepared, fieldValues, MAX_SUBMISSION_BYTES) : decoder.decodeMessage(prepared, fieldValues);
       if (batch == null) {
-        deferred = new Deferred<>(message, fieldValues);
+        deferred = new Deferred<>(message, prepared, fieldValues);
         return;
       }
       batches.add(batch);
@@ -403,6 +397,11 @@ public final class SourceWriter<M> {
               .put("location", location)
               .put("sizeBytes", messageBytes)
               .put("base64", Base64.getEncoder().encodeToString(kept));
+byte[] key = prepared.key();
+if (key != null) {
+data.put("keyBase64", Base64.getEncoder().encodeToString(key));
+sizeBytes += 2L * key.length;
+}
       undecodables.add(
           new SourceConnection.Undecodable(
               shortenError(String.valueOf(e.getMessage())), data.toString()));

@@ -29,7 +29,7 @@ class TopicIdObserverTest {
       throws Exception {
     Uuid formerId = Uuid.randomUuid();
     var topics = Map.of("t", new TopicDescription("t", false, List.of(), Set.of(), formerId));
-    TopicIdObserver observer = new TopicIdObserver();
+    TopicIdObserver observer = new TopicIdObserver(false);
     try (var consumer =
         new KafkaConsumer<>(
             Map.of("bootstrap.servers", "127.0.0.1:" + LoopbackPorts.reservePort()),

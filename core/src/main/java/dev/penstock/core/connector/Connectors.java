@@ -123,7 +123,7 @@ public interface Connectors {
    * would, and applies its {@code identity} across calls. It is not thread-safe, and throws {@code
    * FormatException}.
    */
-  default BiFunction<String, byte[], DecodedMessage> createMessageDecoder(
+  default MessageDecoder createMessageDecoder(
       JsonNode ingestor, Schema schema) {
     throw new UnsupportedOperationException("No source types");
   }

@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,7 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The values in the first bytes of a JSON input, by their paths, such as {@code energy.total}. */
 final class JsonSample {
-  private static final int MAX_ARRAY_LENGTH = 16;
+  
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -26,12 +27,13 @@ final class JsonSample {
 
   private final Map<String, List<JsonNode>> values = new LinkedHashMap<>();
   private final List<JsonNode> objects = new ArrayList<>();
-  private final Set<String> indexedPaths = new LinkedHashSet<>();
+  private final String recordsPath;
+private final Set<String> indexedPaths = new LinkedHashSet<>();
   private final Set<String> textPaths = new LinkedHashSet<>();
 
   /** Reads {@code sample}, whose last record may be truncated unless it is {@code complete}. */
-  JsonSample(byte[] sample, int start, boolean complete) {
-    byte[] data = NonFiniteTokens.normalizeTokens(sample, start, sample.length);
+  JsonSample(byte[] sample, int start, boolean complete, @Nullable String requestedPath) { byte[] data = NonFiniteTokens.normalizeTokens(sample, start, sample.length);
+if (!complete) { data = SampleArrays.closeFirstObject(MAPPER, data); }
     try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readValues(data)) {
       while (iterator.hasNextValue()) {
         JsonNode object = iterator.nextValue();
@@ -48,8 +50,16 @@ final class JsonSample {
                     objects.size() + 1, FormatException.escapeControls(e.getOriginalMessage())));
       }
     }
-    addMembers("", objects);
-  }
+    recordsPath = requestedPath == null ? SampleArrays.findRecordsPath(objects) : requestedPath;
+if (!recordsPath.isEmpty()) {
+List<JsonNode> records = SampleArrays.expandRecords(objects, recordsPath);
+objects.clear();
+objects.addAll(records);
+}
+addMembers("", objects); }
+
+/** Returns the path of the array whose elements are the records, or an empty string. */
+String getRecordsPath() { return recordsPath; }
 
   /** Returns the values that are not null. */
   Map<String, List<JsonNode>> getValues() {
@@ -91,7 +101,7 @@ final class JsonSample {
     } else if (members.stream().allMatch(JsonNode::isEmpty)
         || members.stream()
             .anyMatch(member ->
-                !member.isContainer() || (member.isArray() && member.size() > MAX_ARRAY_LENGTH))) {
+                !member.isContainer() || (member.isArray() && member.size() > SampleArrays.MAX_INDEXED_LENGTH))) {
       textPaths.add(path);
       values.put(
           path,

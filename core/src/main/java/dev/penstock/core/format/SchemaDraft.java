@@ -28,9 +28,7 @@ public record SchemaDraft(
     selected.remove("ignoreUnknown");
     selected
         .entrySet()
-        .removeIf(option ->
-            option
-                .getValue()
+        .removeIf(option -> !option.getKey().equals("recordsPath") && option .getValue()
                 .matches(option.getKey().startsWith("column.") ? "#\\d.*" : "[A-Z_]+"));
     return selected;
   }

@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import org.jspecify.annotations.Nullable;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -56,14 +57,16 @@ public final class SchemaInference {
    * @throws FormatException if the sample has no records, or the format is neither CSV nor JSON
    */
   public static SchemaDraft inferSchema(
-      Format format, byte[] sample, boolean complete, boolean hasHeader) {
-    SchemaInference inference = new SchemaInference();
+      Format format, byte[] sample, boolean complete, boolean hasHeader) { return inferSchema(format, sample, complete, hasHeader, null); }
+
+/** A {@code recordsPath} is inferred if it is null, and not used if it is empty. */
+public static SchemaDraft inferSchema(Format format, byte[] sample, boolean complete, boolean hasHeader, @Nullable String recordsPath) { SchemaInference inference = new SchemaInference();
     Bytes.refuseUtf16(sample, 0, sample.length);
     int start = Bytes.skipByteOrderMark(sample, 0, sample.length);
     int rowCount =
         switch (format.getName()) {
           case "csv" -> inference.inferCsv(CsvSample.read(sample, start, complete), hasHeader);
-          case "json" -> inference.inferJson(new JsonSample(sample, start, complete));
+          case "json" -> inference.inferJson(new JsonSample(sample, start, complete, recordsPath));
           default -> throw new FormatException("Expected csv or json: format=" + format.getName());
         };
     if (rowCount == 0) {
@@ -101,6 +104,7 @@ public final class SchemaInference {
   }
 
   private int inferJson(JsonSample sample) {
+if (!sample.getRecordsPath().isEmpty()) { options.put("recordsPath", sample.getRecordsPath()); }
     if (sample.getValues().size() > MAX_FIELD_COUNT) {
       throw new FormatException(
           "The records have fieldCount=%d distinct names, above the limit of %d"
@@ -113,12 +117,12 @@ public final class SchemaInference {
     for (String path : sample.getTextPaths()) {
       options.put("nestedAsStrings", "true");
       warnings.add(
-          "%s is kept as JSON text, because it is long, empty or of varying type. The option recordsPath makes a record of each element of an array."
+          "%s is kept as JSON text, because it is long, empty or of varying type. --records-path makes a record of each element of an array."
               .formatted(FormatException.quote(path)));
     }
     for (String path : sample.getIndexedPaths()) {
       warnings.add(
-          "%s has fields for the indexes in the sample, so a longer array is refused. The option recordsPath makes a record of each element."
+          "%s has fields for the indexes in the sample, so a longer array is refused. --records-path makes a record of each element."
               .formatted(FormatException.quote(path)));
     }
     return sample.getRowCount();

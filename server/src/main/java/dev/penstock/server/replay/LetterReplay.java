@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import dev.penstock.core.connector.MessageDecoder;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
@@ -82,7 +83,7 @@ final class LetterReplay {
   private final Schema schema;
   private final Decoder decoder;
   private final Decoder projectingDecoder;
-  private final @Nullable BiFunction<String, byte[], DecodedMessage> messageDecoder;
+  private final @Nullable MessageDecoder messageDecoder;
   private final Function<FlowNode, Junction> junctions;
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
@@ -143,7 +144,7 @@ final class LetterReplay {
   static boolean describesMessage(String dataJson) {
     JsonNode data = JsonMapper.shared().readTree(dataJson);
     return data.has("location")
-        && List.of("location", "sizeBytes", "base64").containsAll(data.propertyNames());
+        && List.of("location", "sizeBytes", "base64", "keyBase64").containsAll(data.propertyNames());
   }
 
   private @Nullable Letter parseLetter(RecordFailure failure) {
@@ -184,7 +185,7 @@ final class LetterReplay {
   }
 
   static DecodedMessage decodeMessage(
-      @Nullable BiFunction<String, byte[], DecodedMessage> messageDecoder, JsonNode description)
+      @Nullable MessageDecoder messageDecoder, JsonNode description)
       throws FormatException {
     if (!description.path("base64").isString()) {
       throw new FormatException("the letter reports a loss, and holds no record");
@@ -198,7 +199,8 @@ final class LetterReplay {
       throw new FormatException(
           "the letter holds only %d of sizeBytes=%d".formatted(payload.length, sizeBytes));
     }
-    return messageDecoder.apply(description.path("location").asString(), payload);
+    JsonNode key = description.path("keyBase64");
+return messageDecoder.decodeMessage(description.path("location").asString(), key.isString() ? Base64.getDecoder().decode(key.asString()) : null, payload);
   }
 
   /**

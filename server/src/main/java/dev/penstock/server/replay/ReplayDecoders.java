@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import dev.penstock.core.connector.MessageDecoder;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.DecodedMessage;
 import dev.penstock.core.data.RecordFailure;
@@ -60,9 +61,9 @@ public final class ReplayDecoders {
     private final long startOffset;
     private final long nextOffset;
     private final String firstLetterId;
-    private final Map<String, BiFunction<String, byte[], DecodedMessage>> inheritedDecoders =
+    private final Map<String, MessageDecoder> inheritedDecoders =
         new HashMap<>();
-    private final Map<String, BiFunction<String, byte[], DecodedMessage>> decodersByDefinition =
+    private final Map<String, MessageDecoder> decodersByDefinition =
         new HashMap<>();
 
     private Page(String nodeId, long startOffset, Inspector.DeadLetterPage content) {
@@ -73,12 +74,12 @@ public final class ReplayDecoders {
     }
 
     /** Returns the decoder of the source of {@code node}, or null if it has none. */
-    @Nullable BiFunction<String, byte[], DecodedMessage> findDecoder(GraphNode node) {
+    @Nullable MessageDecoder findDecoder(GraphNode node) {
       JsonNode definition = JsonMapper.shared().readTree(node.definitionJson());
       if (!definition.path("source").isObject()) {
         return null;
       }
-      BiFunction<String, byte[], DecodedMessage> decoder =
+      MessageDecoder decoder =
           inheritedDecoders.remove(node.definitionJson());
       if (decoder == null) {
         decoder = connectors.createMessageDecoder(definition, node.outputSchema());
@@ -90,7 +91,7 @@ public final class ReplayDecoders {
       return decoder;
     }
 
-    private void decodeEarlierLetters(BiFunction<String, byte[], DecodedMessage> decoder) {
+    private void decodeEarlierLetters(MessageDecoder decoder) {
       for (long offset = 0, previousOffset = -1;
           offset < startOffset && offset > previousOffset; ) {
         Inspector.DeadLetterPage earlier = letters.readPage(nodeId, offset);

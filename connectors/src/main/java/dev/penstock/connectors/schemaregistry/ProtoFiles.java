@@ -1,0 +1,171 @@
+package dev.penstock.connectors.schemaregistry;
+
+import com.google.protobuf.AnyProto;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DurationProto;
+import com.google.protobuf.EmptyProto;
+import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.StructProto;
+import com.google.protobuf.TimestampProto;
+import com.google.protobuf.WrappersProto;
+import com.squareup.wire.Syntax;
+import com.squareup.wire.schema.Field;
+import com.squareup.wire.schema.Location;
+import com.squareup.wire.schema.ProtoType;
+import com.squareup.wire.schema.internal.parser.EnumElement;
+import com.squareup.wire.schema.internal.parser.FieldElement;
+import com.squareup.wire.schema.internal.parser.MessageElement;
+import com.squareup.wire.schema.internal.parser.OneOfElement;
+import com.squareup.wire.schema.internal.parser.ProtoFileElement;
+import com.squareup.wire.schema.internal.parser.ProtoParser;
+import com.squareup.wire.schema.internal.parser.TypeElement;
+import dev.penstock.core.format.FormatException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds descriptors from the {@code .proto} text that a registry returns, which protobuf-java
+ * cannot parse. Options, services and extensions are omitted, so an import that only defines
+ * options need not be registered.
+ */
+final class ProtoFiles {
+  /** Serializers do not register these imports. */
+  private static final List<FileDescriptor> WELL_KNOWN_FILES =
+      List.of(
+          AnyProto.getDescriptor(),
+          DurationProto.getDescriptor(),
+          EmptyProto.getDescriptor(),
+          FieldMaskProto.getDescriptor(),
+          StructProto.getDescriptor(),
+          TimestampProto.getDescriptor(),
+          WrappersProto.getDescriptor());
+
+  private static final Map<String, String> COMMON_FILES =
+      Map.of(
+          "confluent/type/decimal.proto",
+          "package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
+          "google/type/date.proto",
+          "package google.type; message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
+          "google/type/timeofday.proto",
+          "package google.type; message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }",
+          "google/type/latlng.proto",
+          "package google.type; message LatLng { double latitude = 1; double longitude = 2; }",
+          "google/type/money.proto",
+          "package google.type; message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }");
+
+  private final Map<String, FileDescriptor> filesByName = new HashMap<>();
+
+  private ProtoFiles() {}
+
+  static FileDescriptor parseSchema(RegisteredSchema schema) {
+    ProtoFiles files = new ProtoFiles();
+    WELL_KNOWN_FILES.forEach(file -> files.filesByName.put(file.getName(), file));
+    COMMON_FILES.forEach((name, text) -> files.addFile(name, "syntax = \"proto3\"; " + text));
+    schema.references().forEach(files::addFile);
+    return files.buildFile("schema.proto", schema.text());
+  }
+
+  private void addFile(String name, String text) {
+    if (!filesByName.containsKey(name)) {
+      filesByName.put(name, buildFile(name, text));
+    }
+  }
+
+  private FileDescriptor buildFile(String name, String text) {
+    ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
+    FileDescriptorProto.Builder file =
+        FileDescriptorProto.newBuilder()
+            .setName(name)
+            .setSyntax(parsed.getSyntax() == Syntax.PROTO_3 ? "proto3" : "proto2")
+            .addAllDependency(filesByName.keySet());
+    if (parsed.getPackageName() != null) {
+      file.setPackage(parsed.getPackageName());
+    }
+    DescriptorProto.Builder types = convertTypes(parsed.getTypes());
+    file.addAllMessageType(types.getNestedTypeList()).addAllEnumType(types.getEnumTypeList());
+    try {
+      return FileDescriptor.buildFrom(
+          file.build(), filesByName.values().toArray(FileDescriptor[]::new));
+    } catch (DescriptorValidationException e) {
+      throw new FormatException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns an unnamed message in which {@code types} are nested. */
+  private static DescriptorProto.Builder convertTypes(List<TypeElement> types) {
+    DescriptorProto.Builder parent = DescriptorProto.newBuilder();
+    for (TypeElement type : types) {
+      if (type instanceof MessageElement message) {
+        parent.addNestedType(convertMessage(message));
+      } else if (type instanceof EnumElement enumeration) {
+        EnumDescriptorProto.Builder converted = parent.addEnumTypeBuilder().setName(type.getName());
+        enumeration
+            .getConstants()
+            .forEach(constant ->
+                converted.addValueBuilder().setName(constant.getName()).setNumber(constant.getTag()));
+      }
+    }
+    return parent;
+  }
+
+  private static DescriptorProto convertMessage(MessageElement element) {
+    DescriptorProto.Builder message =
+        convertTypes(element.getNestedTypes()).setName(element.getName());
+    for (OneOfElement oneOf : element.getOneOfs()) {
+      int index = message.getOneofDeclCount();
+      message.addOneofDeclBuilder().setName(oneOf.getName());
+      oneOf.getFields().forEach(field -> addField(message, field).setOneofIndex(index));
+    }
+    for (FieldElement field : element.getFields()) {
+      FieldDescriptorProto.Builder added = addField(message, field);
+      if (field.getLabel() == Field.Label.OPTIONAL) {
+        // A descriptor of proto3 expresses presence as a oneof of one field.
+        added.setOneofIndex(message.getOneofDeclCount());
+        message.addOneofDeclBuilder().setName("_" + field.getName());
+      }
+    }
+    return message.build();
+  }
+
+  private static FieldDescriptorProto.Builder addField(
+      DescriptorProto.Builder message, FieldElement element) {
+    FieldDescriptorProto.Builder field =
+        message.addFieldBuilder().setName(element.getName()).setNumber(element.getTag());
+    ProtoType type = ProtoType.get(element.getType());
+    if (type.isMap()) {
+      DescriptorProto.Builder entry =
+          message.addNestedTypeBuilder().setName("_" + element.getName() + "Entry");
+      entry.getOptionsBuilder().setMapEntry(true);
+      setType(entry.addFieldBuilder().setName("key").setNumber(1), type.getKeyType());
+      setType(entry.addFieldBuilder().setName("value").setNumber(2), type.getValueType());
+      field.setTypeName(entry.getName());
+    } else {
+      setType(field, type);
+    }
+    if (type.isMap() || element.getLabel() == Field.Label.REPEATED) {
+      field.setLabel(FieldDescriptorProto.Label.LABEL_REPEATED);
+    }
+    if (element.getDefaultValue() != null) {
+      field.setDefaultValue(element.getDefaultValue());
+    }
+    return field;
+  }
+
+  private static void setType(FieldDescriptorProto.Builder field, @Nullable ProtoType type) {
+    if (Objects.requireNonNull(type).isScalar()) {
+      field.setType(
+          FieldDescriptorProto.Type.valueOf("TYPE_" + type.toString().toUpperCase(Locale.ROOT)));
+    } else {
+      field.setTypeName(type.toString());
+    }
+  }
+}

@@ -1,0 +1,362 @@
+package dev.penstock.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.penstock.connectors.schemaregistry.RegistryClient;
+import dev.penstock.connectors.schemaregistry.RegistrySettings;
+import dev.penstock.connectors.schemaregistry.SchemaCache;
+import dev.penstock.core.connector.MessageDecoder;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.JsonText;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Kafka messages with keys and registered schemas, from a stub of the registry's REST API. */
+class RegistryDecodingTest {
+  private static final String AVRO_READING =
+      """
+      {'type':'record','name':'Reading','fields':[{'name':'meter','type':'string'},
+        {'name':'time','type':{'type':'long','logicalType':'timestamp-micros'}},
+        {'name':'tags','type':{'type':'map','values':'string'}},
+        {'name':'previous','type':['null','Reading']},
+        {'name':'values','type':{'type':'array','items':{'type':'record','name':'Value',
+          'fields':[{'name':'wh','type':'double'}]}}}]}
+      """;
+  private static final String AVRO_VALUE =
+      "{'meter':'m','time':1500000,'tags':{'site':'s'},'previous':null,'values':[{'wh':1.5},{'wh':2}]}";
+  private static final String PROTO_READING =
+      """
+      syntax = "proto3";
+      package grid.v1;
+      import "google/protobuf/timestamp.proto";
+      import "confluent/meta.proto";
+      import "common/value.proto";
+      option java_package = "com.example";
+      enum Unused { UNUSED = 0; }
+      message Other {}
+      message Outer {
+        message Reading {
+          string meter = 1 [(confluent.field_meta) = {doc: "The id"}];
+          google.protobuf.Timestamp time = 2;
+          map<string, string> tags = 3;
+          Reading previous = 4;
+          repeated .common.Value values = 5;
+          reserved 6;
+        }
+      }
+      """;
+  private static final String PROTO_VALUE =
+      "040200 0a016d 1208 0801 1080cab5ee01 1a09 0a0473697465 120173"
+          + " 2a09 09000000000000f83f 2a09 090000000000000040";
+  private static final String READING_FIELDS = "meter:string time:timestamp tags_site:string wh:double";
+
+  @TempDir Path directory;
+  private final Map<String, Object> bodiesByPath = new ConcurrentHashMap<>();
+  private volatile int forcedStatus;
+  private volatile String authorization;
+  private HttpServer server;
+  private SinkFixture fixture;
+  private String registryProperties = "";
+  private int schemaCount;
+
+  @BeforeEach
+  void startRegistry() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          authorization = exchange.getRequestHeaders().getFirst("Authorization");
+          Object body = bodiesByPath.get(exchange.getRequestURI().getRawPath());
+          exchange.sendResponseHeaders(forcedStatus != 0 ? forcedStatus : body == null ? 404 : 200, 0);
+          JsonMapper.shared()
+              .writeValue(
+                  exchange.getResponseBody(),
+                  forcedStatus != 0 ? "" : body == null ? Map.of("error_code", 40403) : body);
+        });
+    server.start();
+    fixture = new SinkFixture(directory);
+  }
+
+  @AfterEach
+  void stopRegistry() {
+    fixture.close();
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'long' | -9223372036854775808 | int | -9223372036854775808
+          'int' | 7 | double | 7.0
+          'float' | 0.5 | double | 0.5
+          'double' | 1.7976931348623157E308 | double | 1.7976931348623157E308
+          'boolean' | true | bool | true
+          'string' | 'é\\'\\\\\\n' | string | 'é\\'\\\\\\n'
+          'bytes' | '\\u00ff' | bytes | '/w=='
+          ['null','int'] | null | int? | null
+          ['null','int'] | {'int':3} | int? | 3
+          {'type':'enum','name':'E','symbols':['A','B']} | 'B' | string | 'B'
+          {'type':'bytes','logicalType':'decimal','precision':9,'scale':3} | '\\u0004\\u00d2' | double | 1.234
+          {'type':'long','logicalType':'timestamp-millis'} | -1 | timestamp | '1969-12-31T23:59:59.999Z'
+          {'type':'long','logicalType':'timestamp-nanos'} | 1 | timestamp | '1970-01-01T00:00:00.000000001Z'
+          {'type':'long','logicalType':'local-timestamp-millis'} | 7200000 | timestamp | '1970-01-01T01:00:00Z'
+          {'type':'int','logicalType':'date'} | 2 | timestamp | '1970-01-02T23:00:00Z'
+          """)
+  void convertsAvroValues(String type, String value, String fieldType, String expected)
+      throws IOException {
+    byte[] message =
+        encodeAvro("{'type':'record','name':'R','fields':[{'name':'v','type':" + type + "}]}", "{'v':" + value + "}");
+    MessageDecoder decoder =
+        createDecoder("avro", "v:" + fieldType, ",'options':{'timeZone':'+01:00','decimal':'comma'}");
+    assertThat(decodeRows(decoder, null, message)).isEqualTo("{'v':" + expected + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          3 | int32 v = 1; | `` | int | 0
+          3 | optional int32 v = 1; | `` | int? | null
+          3 | optional int32 v = 1; | 0800 | int? | 0
+          3 | oneof o { int32 v = 1; int32 w = 2; } | 0801 1001 | int? | null
+          2 | optional int32 v = 1 [default = 5]; | `` | int | 5
+          2 | required string v = 1; | 0a0161 | string | 'a'
+          3 | sint64 v = 1; | 0803 | int | -2
+          3 | uint32 v = 1; | 08ffffffff0f | int | 4294967295
+          3 | enum E { A = 0; B = 1; } E v = 1; | 0801 | string | 'B'
+          3 | enum E { A = 0; } E v = 1; | 0807 | string | '7'
+          3 | google.protobuf.Int32Value v = 1; | 0a00 | int? | 0
+          3 | confluent.type.Decimal v = 1; | 0a06 0a0204d2 1802 | string | '12.34'
+          3 | google.type.Date v = 1; | 0a07 08ea0f 1003 1802 | string | '2026-03-02'
+          3 | repeated int32 v = 1; | 0a020102 0803 | string | '[1,2,3]'
+          """)
+  void convertsProtobufValues(int syntax, String field, String hex, String fieldType, String expected) {
+    int id = registerSchema("PROTOBUF", "syntax = 'proto%d'; message M { %s }".formatted(syntax, field));
+    MessageDecoder decoder =
+        createDecoder("protobuf", "v:" + fieldType, ",'options':{'nestedAsStrings':true}");
+    assertThat(decodeRows(decoder, null, frameHex(id, "00" + hex))).isEqualTo("{'v':" + expected + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"avro", "protobuf"})
+  void readsNestedValuesAndRefusesCorruptOnesWithFormatErrors(String format) throws IOException {
+    registerSubject("common%2Fvalue.proto", "syntax = 'proto3'; package common; message Value { double wh = 1; }");
+    byte[] message =
+        format.equals("avro")
+            ? encodeAvro(AVRO_READING, AVRO_VALUE)
+            : frameHex(registerSchema("PROTOBUF", PROTO_READING, "common/value.proto"), PROTO_VALUE);
+    MessageDecoder decoder = createDecoder(format, READING_FIELDS, ",'options':{'recordsPath':'values'}");
+
+    String prefix = "{'meter':'m','time':'1970-01-01T00:00:01.500Z','tags_site':'s','wh':";
+    assertThat(decodeRows(decoder, null, message)).isEqualTo(prefix + "1.5} " + prefix + "2.0}");
+
+    Random random = new Random(1);
+    int refusedCount = 0;
+    for (int trial = 0; trial < 5000; trial++) {
+      byte[] corrupt = Arrays.copyOf(message, message.length - random.nextInt(3));
+      for (int count = 0; count < 3; count++) {
+        corrupt[random.nextInt(5, corrupt.length)] = (byte) random.nextInt();
+      }
+      try {
+        decoder.decodeMessage("", null, corrupt);
+      } catch (FormatException _) {
+        refusedCount++;
+      }
+    }
+    assertThat(refusedCount).isGreaterThan(2500);
+  }
+
+  @Test
+  void readsEveryVersionOfAnEvolvingSchema() throws IOException {
+    MessageDecoder decoder = createDecoder("avro", "wh:double phase:string?", "");
+    String start = "{'type':'record','name':'R','fields':[";
+    byte[] first = encodeAvro(start + "{'name':'wh','type':'int'}]}", "{'wh':1}");
+    byte[] second =
+        encodeAvro(
+            start + "{'name':'added','type':'int'},{'name':'phase','type':'string'},"
+                + "{'name':'energy','aliases':['wh'],'type':'double'}]}",
+            "{'added':9,'phase':'a','energy':2.5}");
+
+    assertThat(decodeRows(decoder, null, first)).isEqualTo("{'wh':1.0,'phase':null}");
+    assertThat(decodeRows(decoder, null, second)).isEqualTo("{'wh':2.5,'phase':'a'}");
+    MessageDecoder strict = createDecoder("avro", "wh:double phase:string?", ",'options':{'ignoreUnknown':false}");
+    assertThatThrownBy(() -> decodeRows(strict, null, second)).hasMessageContaining("'added'");
+  }
+
+  @Test
+  void resolvesTransitiveAvroReferences() {
+    registerSubject("g.Unit", "{'type':'enum','name':'g.Unit','symbols':['WH','KWH']}");
+    registerSubject("g.Energy", "{'type':'record','name':'g.Energy','fields':[{'name':'unit','type':'Unit'}]}", "g.Unit");
+    int id = registerSchema("AVRO", "['g.Unit','g.Energy']", "g.Energy", "g.Unit");
+    assertThat(decodeRows(createDecoder("avro", "unit:string", ""), null, frameHex(id, "0202")))
+        .isEqualTo("{'unit':'KWH'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'type':'array','items':'null'} | 80a8d6b907 | (?i)too large|exceed
+          'string' | feffffff0f | truncated
+          'R' | 00 | nested too deeply
+          'int' | 0000 | bytes follow
+          'Missing' | 00 | Cannot read schemaId=1
+          """)
+  void refusesAnInvalidAvroMessage(String type, String hex, String expected) {
+    int id = registerSchema("AVRO", "{'type':'record','name':'R','fields':[{'name':'v','type':" + type + "}]}");
+    assertThatThrownBy(() -> decodeRows(createDecoder("avro", "v:int", ""), null, frameHex(id, hex)))
+        .isInstanceOf(FormatException.class)
+        .hasMessageFindingMatch(expected);
+  }
+
+  @Test
+  void fillsTheKeyFieldOfRecordsThatLackIt() throws IOException {
+    MessageDecoder decoder = createDecoder("json", "meter:int", ",'keyField':'meter'");
+    int id = registerSchema("JSON", "{}");
+    byte[] message = frameBytes(id, "{} {\"meter\":8}".getBytes(StandardCharsets.UTF_8));
+    String keySchema =
+        "{'type':'record','name':'K','fields':[{'name':'site','type':'int'},{'name':'meter','type':'long'}]}";
+
+    for (byte[] key : List.of(new byte[] {'7'}, encodeAvro("'long'", "7"), encodeAvro(keySchema, "{'site':1,'meter':7}"))) {
+      assertThat(decodeRows(decoder, key, message)).isEqualTo("{'meter':7} {'meter':8}");
+    }
+    assertThatThrownBy(() -> decodeRows(decoder, null, message)).hasMessageContaining("has no key");
+    assertThatThrownBy(() -> decodeRows(decoder, new byte[] {'x'}, message))
+        .hasMessage("keyField 'meter', key 'x': expected type int");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200", "302", "401", "403", "404", "429", "500"})
+  void blamesNoMessageForAnAnswerThatIsNotAboutItsId(int status) {
+    forcedStatus = status;
+    SchemaCache cache = new SchemaCache(readSettings(), new SecretResolver("", directory), Set.of());
+    cache.skipReplicationDelay();
+    assertThatThrownBy(() -> cache.resolveTranscoder(frameHex(1, "00"), "avro"))
+        .isInstanceOf(SchemaCache.UnavailableException.class)
+        .cause()
+        .hasMessageContaining("status=" + status);
+  }
+
+  @Test
+  void sendsTheCurrentCredentials() throws IOException {
+    SecretResolver secrets = new SecretResolver("", directory);
+    Files.writeString(directory.resolve("secret"), "p");
+    registryProperties = ",'username':'u','password':{'file':'secret'}";
+    assertThat(RegistryClient.checkAccess(readSettings(), secrets)).isEmpty();
+    assertThat(authorization).isEqualTo("Basic dTpw");
+
+    Files.writeString(directory.resolve("secret"), "rotated");
+    registryProperties = ",'token':{'file':'secret'}";
+    forcedStatus = 401;
+    assertThat(RegistryClient.checkAccess(readSettings(), secrets)).hasSize(1);
+    assertThat(authorization).isEqualTo("Bearer rotated");
+  }
+
+  private RegistrySettings readSettings() {
+    return RegistrySettings.read(PropertyReader.of(createIngestor("avro", "").path("source")));
+  }
+
+  private JsonNode createIngestor(String format, String sourceProperties) {
+    return SinkFixture.parseJson(
+        """
+        {'format':'%s','source':{'type':'kafka','brokers':['127.0.0.1:1'],'topics':['t'],
+          'schemaRegistry':{'url':'http://127.0.0.1:%d/'%s}%s}}
+        """
+            .formatted(format, server.getAddress().getPort(), registryProperties, sourceProperties));
+  }
+
+  private MessageDecoder createDecoder(String format, String fields, String sourceProperties) {
+    Schema schema =
+        new Schema(
+            Stream.of(fields.split(" ", -1))
+                .map(field -> field.split("[:?]", -1))
+                .map(parts -> new Field(parts[0], FieldType.valueOf(parts[1].toUpperCase(Locale.ROOT)), parts.length > 2))
+                .toList());
+    JsonNode ingestor = createIngestor(format, sourceProperties);
+    assertThat(fixture.registry.validateSource(ingestor, schema)).isEmpty();
+    return fixture.registry.createMessageDecoder(ingestor, schema);
+  }
+
+  private static String decodeRows(MessageDecoder decoder, byte[] key, byte[] message) {
+    Batch batch = decoder.decodeMessage("", key, message).batch();
+    return IntStream.range(0, batch.rowCount())
+        .mapToObj(row -> JsonText.formatRow(batch, row).replace('"', '\''))
+        .collect(Collectors.joining(" "));
+  }
+
+  private int registerSchema(String type, String text, String... references) {
+    bodiesByPath.put("/schemas/ids/" + ++schemaCount, createBody(type, text, references));
+    return schemaCount;
+  }
+
+  private void registerSubject(String subject, String text, String... references) {
+    bodiesByPath.put("/subjects/" + subject + "/versions/1", createBody("", text, references));
+  }
+
+  private static Object createBody(String type, String text, String... references) {
+    return Map.of(
+        "schemaType", type,
+        "schema", text.replace('\'', '"'),
+        "references", Stream.of(references).map(name -> Map.of("name", name, "subject", name, "version", 1)).toList());
+  }
+
+  private byte[] encodeAvro(String schemaText, String json) throws IOException {
+    var schema = new org.apache.avro.Schema.Parser().parse(schemaText.replace('\'', '"'));
+    Object value =
+        new GenericDatumReader<>(schema)
+            .read(null, DecoderFactory.get().jsonDecoder(schema, json.replace('\'', '"')));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    new GenericDatumWriter<>(schema).write(value, EncoderFactory.get().directBinaryEncoder(output, null));
+    return frameBytes(registerSchema("AVRO", schemaText), output.toByteArray());
+  }
+
+  private static byte[] frameHex(int schemaId, String hex) {
+    return frameBytes(schemaId, HexFormat.of().parseHex(hex.replace(" ", "")));
+  }
+
+  private static byte[] frameBytes(int schemaId, byte[] body) {
+    return ByteBuffer.allocate(5 + body.length).put((byte) 0).putInt(schemaId).put(body).array();
+  }
+}
