@@ -1,5 +1,16 @@
 package dev.penstock.testing.connector;
 
+import java.time.Instant;
+import java.util.HashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.DecoderFactory;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.TimestampProto;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import dev.penstock.connectors.SecretResolver;
@@ -69,7 +80,9 @@ class ConnectorBenchmark {
     long runTrial(String name) throws Exception;
   }
 
-  private interface Action {
+  private interface PayloadDecoder { Object decodePayload(byte[] payload) throws Exception; }
+
+private interface Action {
     void run() throws Exception;
   }
 
@@ -120,13 +133,57 @@ class ConnectorBenchmark {
       compareTrials(
           "Kafka source",
           count,
-          _ -> measureNanos(() -> consumeMessages(broker, count)),
-          group -> readRecords(group, source, count));
+          _ -> measureNanos(() -> consumeMessages(broker, count, payload -> payload)),
+          group -> readRecords(group, "json", source, count));
     }
   }
 
-  @Test
-  void measureMqtt() throws Exception {
+  /** Here the bare client also decodes each message, with the format's library and on its thread. */
+@ParameterizedTest
+@ValueSource(strings = {"json", "avro", "protobuf"})
+void measureKafkaFormat(String format) throws Exception {
+int count = 4_000_000;
+try (KafkaBroker broker = new KafkaBroker("-Xmx1g"); RegistryServer schemas = new RegistryServer()) {
+String avroSchema = RegistryServer.readExample("reading.avsc");
+int avroId = schemas.registerSchema("avro", "AVRO", avroSchema);
+int protoId = schemas.registerSchema("proto", "PROTOBUF", RegistryServer.readExample("reading.proto"));
+Random random = new Random(1);
+List<Message> messages = new ArrayList<>();
+for (int number = 0; number < count / 4; number++) {
+byte[] key = ("meter-" + (int) Math.pow(10_000, random.nextDouble())).getBytes(StandardCharsets.UTF_8);
+byte[] payload = switch (format) {
+case "avro" -> RegistryServer.encodeAvro(avroId, number);
+case "protobuf" -> RegistryServer.encodeProtobuf(protoId, number);
+default -> JsonMapper.shared().writeValueAsBytes(Map.of("time", Instant.ofEpochSecond(1_800_000_000L + number), "wh", number, "voltage", 220 + number % 200 / 10.0));
+};
+messages.add(new Message(key, null, payload));
+}
+for (int copy = 0; copy < 4; copy++) { produceMessages(broker, "input", messages); }
+Map<String, Object> source = new HashMap<>(Map.of("type", "kafka", "topics", List.of("input"), "keyField", "meter"));
+source.put("brokers", List.of(ExternalServer.HOST + ":" + broker.plainPort));
+if (!format.equals("json")) { source.put("schemaRegistry", Map.of("url", schemas.url)); }
+PayloadDecoder decoder = createBareDecoder(format, avroSchema);
+compareTrials("Kafka source, " + format, count, _ -> measureNanos(() -> consumeMessages(broker, count, decoder)), group -> readRecords(group, format, source, count));
+}}
+
+private static PayloadDecoder createBareDecoder(String format, String avroSchema) throws Exception {
+if (format.equals("json")) { return JsonMapper.shared()::readTree; }
+if (format.equals("avro")) {
+var reader = new GenericDatumReader<>(new org.apache.avro.Schema.Parser().parse(avroSchema));
+return payload -> reader.read(null, DecoderFactory.get().binaryDecoder(payload, 5, payload.length - 5, null));
+}
+String file = """
+        syntax: 'proto3' dependency: 'google/protobuf/timestamp.proto'
+        message_type { name: 'Reading'
+          field { name: 'time' number: 1 type_name: '.google.protobuf.Timestamp' }
+          field { name: 'wh' number: 2 type: TYPE_INT64 }
+          field { name: 'voltage' number: 3 type: TYPE_DOUBLE } }
+        """;
+var type = FileDescriptor.buildFrom(TextFormat.parse(file, FileDescriptorProto.class), new FileDescriptor[] {TimestampProto.getDescriptor()}).findMessageTypeByName("Reading");
+return payload -> DynamicMessage.newBuilder(type).mergeFrom(payload, 6, payload.length - 6).build();
+}
+
+@Test void measureMqtt() throws Exception {
     List<Records> records = createRecords(100_000);
     List<Message> messages = encodeMessages(records);
     List<byte[]> payloads = messages.stream().map(Message::payload).toList();
@@ -169,7 +226,7 @@ class ConnectorBenchmark {
                     name,
                     "identity",
                     List.of("meter", "time"));
-            return readRecords(name, source, messages.size());
+            return readRecords(name, "json", source, messages.size());
           });
     }
   }
@@ -274,7 +331,7 @@ class ConnectorBenchmark {
     });
   }
 
-  private long readRecords(String nodeId, Map<String, Object> source, int count) throws Exception {
+  private long readRecords(String nodeId, String format, Map<String, Object> source, int count) throws Exception {
     AtomicLong remainingCount = new AtomicLong(count);
     CountDownLatch done = new CountDownLatch(1);
     Consumer<SourceConnection.Submission> output =
@@ -285,7 +342,7 @@ class ConnectorBenchmark {
             done.countDown();
           }
         };
-    JsonNode ingestor = JsonMapper.shared().valueToTree(Map.of("source", source));
+    JsonNode ingestor = JsonMapper.shared().valueToTree(Map.of("source", source, "format", format));
     return measureNanos(() -> {
       SourceConnection connection =
           registry.openSource(
@@ -307,20 +364,20 @@ class ConnectorBenchmark {
       try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(config)) {
         for (Message message : messages) {
           var record = new ProducerRecord<>(topic, message.key, message.payload);
-          record.headers().add("_id", message.id);
+          if (message.id != null) { record.headers().add("_id", message.id); }
           var _ = producer.send(record);
         }
       }
     });
   }
 
-  private static void consumeMessages(KafkaBroker broker, int count) {
+  private static void consumeMessages(KafkaBroker broker, int count, PayloadDecoder decoder) throws Exception {
     Map<String, Object> config = broker.createConsumerConfig();
     config.putAll(Map.of("max.poll.records", 8192, "receive.buffer.bytes", -1));
     KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(config);
     consumer.assign(IntStream.range(0, 3).mapToObj(i -> new TopicPartition("input", i)).toList());
     for (int received = 0; received < count; ) {
-      received += consumer.poll(Duration.ofSeconds(1)).count();
+      for (var message : consumer.poll(Duration.ofSeconds(1))) { received += decoder.decodePayload(message.value()) == null ? 0 : 1; }
     }
     Thread.startVirtualThread(consumer::close);
   }
