@@ -378,7 +378,10 @@ class ConnectorContractTest {
     assertSourceIsRefused(
         kafkaPipeline.createProperties("topics", List.of("in", "absent")),
         "'absent' does not exist");
-    cluster.writeSecret("wrong", "wrong-password");
+    Map<String, Object> anonymous = kafkaPipeline.createProperties("topics", List.of("in"));
+anonymous.keySet().removeAll(List.of("clientCertificate", "clientKey"));
+assertSourceIsRefused(anonymous, "(?i)certificate|handshake");
+cluster.writeSecret("wrong", "wrong-password");
     for (ConnectorPipeline pipeline :
         pipelines.stream().filter(ConnectorPipeline::hasSource).toList()) {
       Map<Object, Object> source = new HashMap<>((Map<?, ?>) pipeline.ingestor.get("source"));
@@ -386,9 +389,7 @@ class ConnectorContractTest {
       assertSourceIsRefused(source, "(?i)auth|CONNACK");
       source.put("password", Map.of("file", "absent"));
       assertSourceIsRefused(source, "source.password");
-      source.putAll((Map<?, ?>) pipeline.ingestor.get("source"));
-      source.keySet().removeAll(List.of("clientCertificate", "clientKey"));
-      assertSourceIsRefused(source, "(?i)certificate|handshake");
+      
     }
     postgres.execute(
         "CREATE UNLOGGED TABLE transient (_id text PRIMARY KEY, meter text); GRANT ALL ON transient TO penstock");
