@@ -36,7 +36,7 @@ public record SecretResolver(String environmentPrefix, @Nullable Path directory)
     return value;
   }
 
-private String readVariable(String name) {
+  private String readVariable(String name) {
     if (environmentPrefix.isEmpty() || !name.startsWith(environmentPrefix)) {
       throw new IllegalArgumentException(
           "The environment variable %s does not start with the prefix '%s'"

@@ -47,13 +47,13 @@ final class MosquittoProcess implements AutoCloseable {
   }
 
   /** Lets a broker with {@code persistence} save its sessions first. */
-void restartGracefully() throws IOException {
-process.destroy();
-process.onExit().join();
-restartProcess();
-}
+  void restartGracefully() throws IOException {
+    process.destroy();
+    process.onExit().join();
+    restartProcess();
+  }
 
-int getPort() {
+  int getPort() {
     return port;
   }
 

@@ -10,9 +10,7 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import com.sun.management.ThreadMXBean;
 import dev.penstock.connectors.mqtt.MqttSource;
-import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.SourceMemory;
-import dev.penstock.connectors.tls.TlsCredentials;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
@@ -71,7 +69,7 @@ class MosquittoTest {
   private SinkFixture fixture;
   private String sourceProperties = "";
   private String topicPattern = "in";
-private String identityField = "value";
+  private String identityField = "value";
   private SourceConnection latestSource;
   private long[] storedHashes = new long[0];
   private final Map<String, Long> positions = new ConcurrentHashMap<>();
@@ -595,7 +593,9 @@ private String identityField = "value";
     CountDownLatch finished = new CountDownLatch(1);
     var state =
         new SourceConnection.FinalState(
-            "north.in", createIngestor(version), Map.copyOf(positions),
+            "north.in",
+            createIngestor(version),
+            Map.copyOf(positions),
             hashes,
             update -> CompletableFuture.runAsync(() -> positions.putAll(update)));
     resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
@@ -684,105 +684,128 @@ private String identityField = "value";
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"message_size_limit 5000", "max_packet_size 5000", "message_size_limit 5000\nuse_username_as_clientid true"})
-void rejectsAnOversizedRecordOfAStoredVersion3SinkWithoutASizeLimit(String settings) throws Exception {
-startBrokerWithRules("topic write out", settings);
-SinkConnection sink = openSinkWithProperties("'topic':'out','version':'3.1.1'");
+  @ValueSource(
+      strings = {
+        "message_size_limit 5000",
+        "max_packet_size 5000",
+        "message_size_limit 5000\nuse_username_as_clientid true"
+      })
+  void rejectsAnOversizedRecordOfAStoredVersion3SinkWithoutASizeLimit(String settings)
+      throws Exception {
+    startBrokerWithRules("topic write out", settings);
+    SinkConnection sink = openSinkWithProperties("'topic':'out','version':'3.1.1'");
 
-assertThat(sendNote(sink, "a", 6000)).hasSize(1);
-assertThat(sendNote(sink, "a", 4000)).isEmpty();
-assertThat(sendNote(sink, "a", 1)).isEmpty();
-assertThat(sendNote(sink, "a", 5000)).hasSize(1);
-}
+    assertThat(sendNote(sink, "a", 6000)).hasSize(1);
+    assertThat(sendNote(sink, "a", 4000)).isEmpty();
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    assertThat(sendNote(sink, "a", 5000)).hasSize(1);
+  }
 
-/** The stored messages have the identifiers and bytes of the new ones. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void deliversARepeatedChangeOfOneIdentityUnlessDropIsDeclared(boolean isRemoved) throws Exception {
-startBroker("");
-identityField = "meter";
-appendValues("5", 5L, 7L);
-broker.restartProcess();
-subscribeClient("meters", "in").disconnect();
-publishMessages(Flowable.just(5L, 7L).map(value -> createMessage(value, false)));
-openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
-broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m2,");
-latestSource.close();
-broker.waitForLog("Received DISCONNECT from meters\n", 2);
-publishValues(9, 10);
-if (isRemoved) { finishSource("5", storedHashes); }
+  /** The stored messages have the identifiers and bytes of the new ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversARepeatedChangeOfOneIdentityUnlessDropIsDeclared(boolean isRemoved)
+      throws Exception {
+    startBroker("");
+    identityField = "meter";
+    appendValues("5", 5L, 7L);
+    broker.restartProcess();
+    subscribeClient("meters", "in").disconnect();
+    publishMessages(Flowable.just(5L, 7L).map(value -> createMessage(value, false)));
+    openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m2,");
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 2);
+    publishValues(9, 10);
+    if (isRemoved) {
+      finishSource("5", storedHashes);
+    }
 
-BlockingQueue<Object> values = openSource("5");
+    BlockingQueue<Object> values = openSource("5");
 
-await().until(() -> values.contains(9L));
-assertThat(values).containsExactly(5L, 7L, 9L);
-assertThat(latestSource.getWarning()).contains("'redelivery'");
-}
+    await().until(() -> values.contains(9L));
+    assertThat(values).containsExactly(5L, 7L, 9L);
+    assertThat(latestSource.getWarning()).contains("'redelivery'");
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void dropsMoreRedeliveriesThanTheWindowOfVersion3(boolean failsOver) throws Exception {
-startBroker("user %s\npersistence true\npersistence_location %s/".formatted(System.getProperty("user.name"), directory));
-appendValues("5", LongStream.range(0, 100).boxed().toArray(Long[]::new));
-// This recreates the session in the state in which none of those PUBACKs has arrived.
-broker.restartProcess();
-subscribeClient("meters", "in").disconnect();
-publishValues(0, 100);
-openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
-broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m100,");
-latestSource.close();
-broker.waitForLog("Received DISCONNECT from meters\n", 2);
-broker.restartGracefully();
-publishValues(1000, 1001);
-if (failsOver) { failAfterStoringUndecidedMessages(21); }
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsMoreRedeliveriesThanTheWindowOfVersion3(boolean failsOver) throws Exception {
+    startBroker(
+        "user %s\npersistence true\npersistence_location %s/"
+            .formatted(System.getProperty("user.name"), directory));
+    appendValues("5", LongStream.range(0, 100).boxed().toArray(Long[]::new));
+    // This recreates the session in the state in which none of those PUBACKs has arrived.
+    broker.restartProcess();
+    subscribeClient("meters", "in").disconnect();
+    publishValues(0, 100);
+    openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m100,");
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 2);
+    broker.restartGracefully();
+    publishValues(1000, 1001);
+    if (failsOver) {
+      failAfterStoringUndecidedMessages(21);
+    }
 
-assertThat(openSource("3.1.1").take()).isEqualTo(1000L);
-await().until(() -> countUndecidedMessages() == 0);
-}
+    assertThat(openSource("3.1.1").take()).isEqualTo(1000L);
+    await().until(() -> countUndecidedMessages() == 0);
+  }
 
-@Test
-void deliversAcknowledgedUndecidedMessagesAfterAFailoverIfTheyAreNew() throws Exception {
-startBroker("");
-appendValues("3.1.1", LongStream.range(0, 300).boxed().toArray(Long[]::new));
-broker.restartProcess();
-subscribeClient("meters", "in").disconnect();
-publishValues(0, 20);
-openSourceWithoutAcknowledgements("3.1.1", new CopyOnWriteArrayList<>());
-broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m20,");
-latestSource.close();
-broker.waitForLog("Received DISCONNECT from meters\n", 2);
-openSource("3.1.1", submission -> {
-if (submission.parts().isEmpty()) {
-positions.putAll(submission.positions());
-submission.onDurable().run();
-}});
-broker.waitForLog("Received PUBACK from meters", 20);
-latestSource.close();
-broker.waitForLog("Received DISCONNECT from meters\n", 3);
-publishValues(20, 21);
+  @Test
+  void deliversAcknowledgedUndecidedMessagesAfterAFailoverIfTheyAreNew() throws Exception {
+    startBroker("");
+    appendValues("3.1.1", LongStream.range(0, 300).boxed().toArray(Long[]::new));
+    broker.restartProcess();
+    subscribeClient("meters", "in").disconnect();
+    publishValues(0, 20);
+    openSourceWithoutAcknowledgements("3.1.1", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m20,");
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 2);
+    openSource(
+        "3.1.1",
+        submission -> {
+          if (submission.parts().isEmpty()) {
+            positions.putAll(submission.positions());
+            submission.onDurable().run();
+          }
+        });
+    broker.waitForLog("Received PUBACK from meters", 20);
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 3);
+    publishValues(20, 21);
 
-BlockingQueue<Object> values = openSource("3.1.1");
+    BlockingQueue<Object> values = openSource("3.1.1");
 
-await().until(() -> values.contains(20L));
-assertThat(values).containsExactlyElementsOf(LongStream.range(0, 21).boxed().toList());
-}
+    await().until(() -> values.contains(20L));
+    assertThat(values).containsExactlyElementsOf(LongStream.range(0, 21).boxed().toList());
+  }
 
-/** The last of the messages are stored, but not acknowledged. */
-private void failAfterStoringUndecidedMessages(int minCount) {
-openSource("3.1.1", submission -> {
-positions.putAll(submission.positions());
-if (countUndecidedMessages() < minCount) { submission.onDurable().run(); }
-});
-await().until(() -> countUndecidedMessages() >= minCount);
-latestSource.close();
-broker.waitForLog("Received DISCONNECT from meters\n");
-}
+  /** The last of the messages are stored, but not acknowledged. */
+  private void failAfterStoringUndecidedMessages(int minCount) {
+    openSource(
+        "3.1.1",
+        submission -> {
+          positions.putAll(submission.positions());
+          if (countUndecidedMessages() < minCount) {
+            submission.onDurable().run();
+          }
+        });
+    await().until(() -> countUndecidedMessages() >= minCount);
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n");
+  }
 
-private long countUndecidedMessages() {
-return positions.entrySet().stream().filter(entry -> entry.getKey().startsWith("mqtt-undecided") && entry.getValue() >= 0).count();
-}
+  private long countUndecidedMessages() {
+    return positions.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith("mqtt-undecided") && entry.getValue() >= 0)
+        .count();
+  }
 
-@Test void warnsOfAStoredVersion3SinkWithoutASizeLimit() throws Exception {
+  @Test
+  void warnsOfAStoredVersion3SinkWithoutASizeLimit() throws Exception {
     startBroker("");
     SinkConnection sink = openSinkWithProperties("'topic':'out','version':'3.1.1'");
 
@@ -1012,7 +1035,8 @@ return positions.entrySet().stream().filter(entry -> entry.getKey().startsWith("
          'source': {'type': 'mqtt', 'address': '%s', 'version': '%s', 'topics': ['%s'],
           'identity': ['%s'], 'clientId': 'meters', 'username': 'meters'%s}}
         """
-            .formatted(broker.getAddress(), version, topicPattern, identityField, sourceProperties));
+            .formatted(
+                broker.getAddress(), version, topicPattern, identityField, sourceProperties));
   }
 
   private List<Problem> checkSource(String version) throws Exception {

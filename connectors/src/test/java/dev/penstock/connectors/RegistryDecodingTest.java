@@ -83,7 +83,8 @@ class RegistryDecodingTest {
   private static final String PROTO_VALUE =
       "040200 0a016d 1208 0801 1080cab5ee01 1a09 0a0473697465 120173"
           + " 2a09 09000000000000f83f 2a09 090000000000000040";
-  private static final String READING_FIELDS = "meter:string time:timestamp tags_site:string wh:double";
+  private static final String READING_FIELDS =
+      "meter:string time:timestamp tags_site:string wh:double";
 
   @TempDir Path directory;
   private final Map<String, Object> bodiesByPath = new ConcurrentHashMap<>();
@@ -102,7 +103,8 @@ class RegistryDecodingTest {
         exchange -> {
           authorization = exchange.getRequestHeaders().getFirst("Authorization");
           Object body = bodiesByPath.get(exchange.getRequestURI().getRawPath());
-          exchange.sendResponseHeaders(forcedStatus != 0 ? forcedStatus : body == null ? 404 : 200, 0);
+          exchange.sendResponseHeaders(
+              forcedStatus != 0 ? forcedStatus : body == null ? 404 : 200, 0);
           JsonMapper.shared()
               .writeValue(
                   exchange.getResponseBody(),
@@ -143,9 +145,12 @@ class RegistryDecodingTest {
   void convertsAvroValues(String type, String value, String fieldType, String expected)
       throws IOException {
     byte[] message =
-        encodeAvro("{'type':'record','name':'R','fields':[{'name':'v','type':" + type + "}]}", "{'v':" + value + "}");
+        encodeAvro(
+            "{'type':'record','name':'R','fields':[{'name':'v','type':" + type + "}]}",
+            "{'v':" + value + "}");
     MessageDecoder decoder =
-        createDecoder("avro", "v:" + fieldType, ",'options':{'timeZone':'+01:00','decimal':'comma'}");
+        createDecoder(
+            "avro", "v:" + fieldType, ",'options':{'timeZone':'+01:00','decimal':'comma'}");
     assertThat(decodeRows(decoder, null, message)).isEqualTo("{'v':" + expected + "}");
   }
 
@@ -170,22 +175,29 @@ class RegistryDecodingTest {
           3 | google.type.Date v = 1; | 0a07 08ea0f 1003 1802 | string | '2026-03-02'
           3 | repeated int32 v = 1; | 0a020102 0803 | string | '[1,2,3]'
           """)
-  void convertsProtobufValues(int syntax, String field, String hex, String fieldType, String expected) {
-    int id = registerSchema("PROTOBUF", "syntax = 'proto%d'; message M { %s }".formatted(syntax, field));
+  void convertsProtobufValues(
+      int syntax, String field, String hex, String fieldType, String expected) {
+    int id =
+        registerSchema("PROTOBUF", "syntax = 'proto%d'; message M { %s }".formatted(syntax, field));
     MessageDecoder decoder =
         createDecoder("protobuf", "v:" + fieldType, ",'options':{'nestedAsStrings':true}");
-    assertThat(decodeRows(decoder, null, frameHex(id, "00" + hex))).isEqualTo("{'v':" + expected + "}");
+    assertThat(decodeRows(decoder, null, frameHex(id, "00" + hex)))
+        .isEqualTo("{'v':" + expected + "}");
   }
 
   @ParameterizedTest
   @CsvSource({"avro", "protobuf"})
   void readsNestedValuesAndRefusesCorruptOnesWithFormatErrors(String format) throws IOException {
-    registerSubject("common%2Fvalue.proto", "syntax = 'proto3'; package common; message Value { double wh = 1; }");
+    registerSubject(
+        "common%2Fvalue.proto",
+        "syntax = 'proto3'; package common; message Value { double wh = 1; }");
     byte[] message =
         format.equals("avro")
             ? encodeAvro(AVRO_READING, AVRO_VALUE)
-            : frameHex(registerSchema("PROTOBUF", PROTO_READING, "common/value.proto"), PROTO_VALUE);
-    MessageDecoder decoder = createDecoder(format, READING_FIELDS, ",'options':{'recordsPath':'values'}");
+            : frameHex(
+                registerSchema("PROTOBUF", PROTO_READING, "common/value.proto"), PROTO_VALUE);
+    MessageDecoder decoder =
+        createDecoder(format, READING_FIELDS, ",'options':{'recordsPath':'values'}");
 
     String prefix = "{'meter':'m','time':'1970-01-01T00:00:01.500Z','tags_site':'s','wh':";
     assertThat(decodeRows(decoder, null, message)).isEqualTo(prefix + "1.5} " + prefix + "2.0}");
@@ -213,20 +225,25 @@ class RegistryDecodingTest {
     byte[] first = encodeAvro(start + "{'name':'wh','type':'int'}]}", "{'wh':1}");
     byte[] second =
         encodeAvro(
-            start + "{'name':'added','type':'int'},{'name':'phase','type':'string'},"
+            start
+                + "{'name':'added','type':'int'},{'name':'phase','type':'string'},"
                 + "{'name':'energy','aliases':['wh'],'type':'double'}]}",
             "{'added':9,'phase':'a','energy':2.5}");
 
     assertThat(decodeRows(decoder, null, first)).isEqualTo("{'wh':1.0,'phase':null}");
     assertThat(decodeRows(decoder, null, second)).isEqualTo("{'wh':2.5,'phase':'a'}");
-    MessageDecoder strict = createDecoder("avro", "wh:double phase:string?", ",'options':{'ignoreUnknown':false}");
+    MessageDecoder strict =
+        createDecoder("avro", "wh:double phase:string?", ",'options':{'ignoreUnknown':false}");
     assertThatThrownBy(() -> decodeRows(strict, null, second)).hasMessageContaining("'added'");
   }
 
   @Test
   void resolvesTransitiveAvroReferences() {
     registerSubject("g.Unit", "{'type':'enum','name':'g.Unit','symbols':['WH','KWH']}");
-    registerSubject("g.Energy", "{'type':'record','name':'g.Energy','fields':[{'name':'unit','type':'Unit'}]}", "g.Unit");
+    registerSubject(
+        "g.Energy",
+        "{'type':'record','name':'g.Energy','fields':[{'name':'unit','type':'Unit'}]}",
+        "g.Unit");
     int id = registerSchema("AVRO", "['g.Unit','g.Energy']", "g.Energy", "g.Unit");
     assertThat(decodeRows(createDecoder("avro", "unit:string", ""), null, frameHex(id, "0202")))
         .isEqualTo("{'unit':'KWH'}");
@@ -245,8 +262,11 @@ class RegistryDecodingTest {
           'Missing' | 00 | Cannot read schemaId=1
           """)
   void refusesAnInvalidAvroMessage(String type, String hex, String expected) {
-    int id = registerSchema("AVRO", "{'type':'record','name':'R','fields':[{'name':'v','type':" + type + "}]}");
-    assertThatThrownBy(() -> decodeRows(createDecoder("avro", "v:int", ""), null, frameHex(id, hex)))
+    int id =
+        registerSchema(
+            "AVRO", "{'type':'record','name':'R','fields':[{'name':'v','type':" + type + "}]}");
+    assertThatThrownBy(
+            () -> decodeRows(createDecoder("avro", "v:int", ""), null, frameHex(id, hex)))
         .isInstanceOf(FormatException.class)
         .hasMessageFindingMatch(expected);
   }
@@ -259,7 +279,11 @@ class RegistryDecodingTest {
     String keySchema =
         "{'type':'record','name':'K','fields':[{'name':'site','type':'int'},{'name':'meter','type':'long'}]}";
 
-    for (byte[] key : List.of(new byte[] {'7'}, encodeAvro("'long'", "7"), encodeAvro(keySchema, "{'site':1,'meter':7}"))) {
+    for (byte[] key :
+        List.of(
+            new byte[] {'7'},
+            encodeAvro("'long'", "7"),
+            encodeAvro(keySchema, "{'site':1,'meter':7}"))) {
       assertThat(decodeRows(decoder, key, message)).isEqualTo("{'meter':7} {'meter':8}");
     }
     assertThatThrownBy(() -> decodeRows(decoder, null, message)).hasMessageContaining("has no key");
@@ -271,7 +295,8 @@ class RegistryDecodingTest {
   @CsvSource({"200", "302", "401", "403", "404", "429", "500"})
   void blamesNoMessageForAnAnswerThatIsNotAboutItsId(int status) {
     forcedStatus = status;
-    SchemaCache cache = new SchemaCache(readSettings(), new SecretResolver("", directory), Set.of());
+    SchemaCache cache =
+        new SchemaCache(readSettings(), new SecretResolver("", directory), Set.of());
     cache.skipReplicationDelay();
     assertThatThrownBy(() -> cache.resolveTranscoder(frameHex(1, "00"), "avro"))
         .isInstanceOf(SchemaCache.UnavailableException.class)
@@ -304,7 +329,8 @@ class RegistryDecodingTest {
         {'format':'%s','source':{'type':'kafka','brokers':['127.0.0.1:1'],'topics':['t'],
           'schemaRegistry':{'url':'http://127.0.0.1:%d/'%s}%s}}
         """
-            .formatted(format, server.getAddress().getPort(), registryProperties, sourceProperties));
+            .formatted(
+                format, server.getAddress().getPort(), registryProperties, sourceProperties));
   }
 
   private MessageDecoder createDecoder(String format, String fields, String sourceProperties) {
@@ -312,7 +338,11 @@ class RegistryDecodingTest {
         new Schema(
             Stream.of(fields.split(" ", -1))
                 .map(field -> field.split("[:?]", -1))
-                .map(parts -> new Field(parts[0], FieldType.valueOf(parts[1].toUpperCase(Locale.ROOT)), parts.length > 2))
+                .map(parts ->
+                    new Field(
+                        parts[0],
+                        FieldType.valueOf(parts[1].toUpperCase(Locale.ROOT)),
+                        parts.length > 2))
                 .toList());
     JsonNode ingestor = createIngestor(format, sourceProperties);
     assertThat(fixture.registry.validateSource(ingestor, schema)).isEmpty();
@@ -339,7 +369,10 @@ class RegistryDecodingTest {
     return Map.of(
         "schemaType", type,
         "schema", text.replace('\'', '"'),
-        "references", Stream.of(references).map(name -> Map.of("name", name, "subject", name, "version", 1)).toList());
+        "references",
+            Stream.of(references)
+                .map(name -> Map.of("name", name, "subject", name, "version", 1))
+                .toList());
   }
 
   private byte[] encodeAvro(String schemaText, String json) throws IOException {
@@ -348,7 +381,8 @@ class RegistryDecodingTest {
         new GenericDatumReader<>(schema)
             .read(null, DecoderFactory.get().jsonDecoder(schema, json.replace('\'', '"')));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    new GenericDatumWriter<>(schema).write(value, EncoderFactory.get().directBinaryEncoder(output, null));
+    new GenericDatumWriter<>(schema)
+        .write(value, EncoderFactory.get().directBinaryEncoder(output, null));
     return frameBytes(registerSchema("AVRO", schemaText), output.toByteArray());
   }
 

@@ -54,13 +54,25 @@ public record SecretBinding(String property, JsonNode reference, JsonNode endpoi
     values.remove("headers");
     connector.path("headers").forEachEntry((name, value) -> values.put("headers." + name, value));
     List<JsonNode> endpoints = listEndpoints(connector);
-    Stream<SecretBinding> own = values.entrySet().stream()
-        .filter(entry -> entry.getValue().has("env") || entry.getValue().has("file"))
-        .flatMap(entry ->
-            endpoints.stream()
-                .map(endpoint -> new SecretBinding(entry.getKey(), entry.getValue(), endpoint)));
-JsonNode registry = connector.get("schemaRegistry");
-return registry == null ? own.toList() : Stream.concat(own, findInConnector(registry).stream().map(binding -> new SecretBinding("schemaRegistry." + binding.property, binding.reference, binding.endpoint))).toList();
+    Stream<SecretBinding> own =
+        values.entrySet().stream()
+            .filter(entry -> entry.getValue().has("env") || entry.getValue().has("file"))
+            .flatMap(entry ->
+                endpoints.stream()
+                    .map(
+                        endpoint -> new SecretBinding(entry.getKey(), entry.getValue(), endpoint)));
+    JsonNode registry = connector.get("schemaRegistry");
+    return registry == null
+        ? own.toList()
+        : Stream.concat(
+                own,
+                findInConnector(registry).stream()
+                    .map(binding ->
+                        new SecretBinding(
+                            "schemaRegistry." + binding.property,
+                            binding.reference,
+                            binding.endpoint)))
+            .toList();
   }
 
   /** A named subscription may be that of another client, so it is an endpoint of its own. */

@@ -11,7 +11,17 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SourceLogic {
   /** These decide only how the source connects, so they apply at once. */
   private static final List<String> ACCESS_PROPERTIES =
-      List.of("tls", "trustedCertificates", "clientCertificate", "clientKey", "clientKeyPassword", "sasl", "username", "password", "timeout", "version");
+      List.of(
+          "tls",
+          "trustedCertificates",
+          "clientCertificate",
+          "clientKey",
+          "clientKeyPassword",
+          "sasl",
+          "username",
+          "password",
+          "timeout",
+          "version");
 
   private SourceLogic() {}
 
@@ -45,9 +55,13 @@ public final class SourceLogic {
     if (!source.path("options").isEmpty()) {
       logic.set("options", GraphJson.sortProperties(source.path("options")));
     }
-    if (source.has("keyField")) { logic.set("keyField", source.get("keyField")); }
-if (source.has("schemaRegistry")) { logic.put("schemaRegistry", source.path("schemaRegistry").path("url").asString("")); }
-if (source.has("identity")) {
+    if (source.has("keyField")) {
+      logic.set("keyField", source.get("keyField"));
+    }
+    if (source.has("schemaRegistry")) {
+      logic.put("schemaRegistry", source.path("schemaRegistry").path("url").asString(""));
+    }
+    if (source.has("identity")) {
       logic.set("identity", source.get("identity"));
     }
     // The first filter that matches a message fills its fields, so the whole list counts.

@@ -57,8 +57,12 @@ public final class SchemaCommand {
         description = "Take the first CSV row as the header, even if it looks like a record.")
     private boolean hasHeader;
 
-@Option(names = "--records-path", paramLabel = "PATH", description = "The JSON array whose elements are the records, or '' for none. Default: the only array of objects that is long or varies in length.")
-private @Nullable String recordsPath;
+    @Option(
+        names = "--records-path",
+        paramLabel = "PATH",
+        description =
+            "The JSON array whose elements are the records, or '' for none. Default: the only array of objects that is long or varies in length.")
+    private @Nullable String recordsPath;
 
     @Override
     public Integer call() throws IOException {

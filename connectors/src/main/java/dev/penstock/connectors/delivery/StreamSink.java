@@ -2,7 +2,6 @@ package dev.penstock.connectors.delivery;
 
 import dev.penstock.client.protocol.FairExecutor;
 import dev.penstock.client.protocol.Transport;
-import dev.penstock.connectors.Secret;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.SinkStream;
 import dev.penstock.connectors.SinkType;
@@ -258,7 +257,9 @@ public abstract class StreamSink implements SinkStream {
     Thread.startVirtualThread(() -> {
       try {
         Map<String, String> values = new TreeMap<>();
-        source.secrets().forEach((name, secret) -> values.put(name, secrets.resolveSingleLine(secret)));
+        source
+            .secrets()
+            .forEach((name, secret) -> values.put(name, secrets.resolveSingleLine(secret)));
         TlsCredentials resolved = source.tls().resolveCredentials(secrets);
         SslContext tls =
             source.tls().enabled() && (knownTls == null || !resolved.equals(knownTlsCredentials))
@@ -271,7 +272,6 @@ public abstract class StreamSink implements SinkStream {
       }
     });
   }
-
 
   private void finishLoading(
       int version,

@@ -6,7 +6,8 @@ import java.net.URI;
 import java.net.URISyntaxException;
 
 /** The parts of a URL. */
-public record HttpTarget(boolean tls, InetSocketAddress address, String authority, String pathAndQuery) {
+public record HttpTarget(
+    boolean tls, InetSocketAddress address, String authority, String pathAndQuery) {
   /** Throws {@link IllegalArgumentException}, without quoting a URL that may hold a password. */
   public static HttpTarget parse(String url) {
     URI uri;

@@ -75,7 +75,8 @@ final class KafkaReader implements SessionThread.Body {
   /** Whether the previous session ended while it had a reservation of {@link FetchMemory}. */
   private boolean hasDiscardedFetch;
 
-  KafkaReader(KafkaSource settings, SourceConnection.Context context, @Nullable SchemaCache schemas) {
+  KafkaReader(
+      KafkaSource settings, SourceConnection.Context context, @Nullable SchemaCache schemas) {
     settingsUpdate =
         FormerClusters.createUpdate(
             settings, context.ingestor().path("source"), context.positions());
@@ -87,7 +88,9 @@ final class KafkaReader implements SessionThread.Body {
             List.of(),
             message -> Objects.requireNonNullElse(message.value(), NO_BYTES),
             message -> message.topic() + "/" + message.partition() + "@" + message.offset(),
-            TruncatingRecordIterator::readHeader, 0, schemas);
+            TruncatingRecordIterator::readHeader,
+            0,
+            schemas);
   }
 
   @Override
@@ -400,13 +403,17 @@ final class KafkaReader implements SessionThread.Body {
       for (TopicPartition partition : polled.partitions()) {
         List<ConsumerRecord<byte[], byte[]>> messages = polled.records(partition);
         for (int index = 0; index < messages.size(); index++) {
-ConsumerRecord<byte[], byte[]> message = messages.get(index);
-try { writer.addMessage(message, Map.of(), message.key()); } catch (SchemaCache.UnavailableException e) {
-if (index > 0) { offsets.put(partition, getNextOffset(messages.get(index - 1))); }
-submitOffsets(offsets);
-offsets.clear();
-session.retryAction(e, () -> writer.addMessage(message, Map.of(), message.key()));
-}
+          ConsumerRecord<byte[], byte[]> message = messages.get(index);
+          try {
+            writer.addMessage(message, Map.of(), message.key());
+          } catch (SchemaCache.UnavailableException e) {
+            if (index > 0) {
+              offsets.put(partition, getNextOffset(messages.get(index - 1)));
+            }
+            submitOffsets(offsets);
+            offsets.clear();
+            session.retryAction(e, () -> writer.addMessage(message, Map.of(), message.key()));
+          }
           if (writer.isFull()) {
             offsets.put(partition, getNextOffset(message));
             submitOffsets(offsets);

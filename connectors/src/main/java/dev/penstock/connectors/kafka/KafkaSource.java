@@ -1,44 +1,57 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.connectors.SecretResolver;
-import org.jspecify.annotations.Nullable;
-import dev.penstock.connectors.schemaregistry.SchemaCache;
-import dev.penstock.connectors.schemaregistry.RegistrySettings;
-import dev.penstock.connectors.schemaregistry.RegistryClient;
-import dev.penstock.core.data.Schema;
-import dev.penstock.core.data.Field;
-import java.util.stream.Collectors;
 import dev.penstock.connectors.PropertyReader;
-import dev.penstock.connectors.session.AccessSettings.Credentials;
+import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.schemaregistry.RegistryClient;
+import dev.penstock.connectors.schemaregistry.RegistrySettings;
+import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code source: {type: kafka, brokers: [...], topics: [...]}}. It loads no class of the client.
  */
 public record KafkaSource(
-    KafkaSettings cluster, List<String> topics, String group, boolean startsAtEnd, @Nullable String keyField, @Nullable RegistrySettings registry)
+    KafkaSettings cluster,
+    List<String> topics,
+    String group,
+    boolean startsAtEnd,
+    @Nullable String keyField,
+    @Nullable RegistrySettings registry)
     implements ExternalSource {
   public static KafkaSource read(PropertyReader source, String nodeId) {
     return new KafkaSource(
         KafkaSettings.read(source),
         source.readList("topics", KafkaSettings::checkTopic),
         source.readName("group", "penstock." + nodeId),
-        source.readChoice("start", List.of("earliest", "latest"), "earliest").equals("latest"), source.readString("keyField"), RegistrySettings.read(source)); }
+        source.readChoice("start", List.of("earliest", "latest"), "earliest").equals("latest"),
+        source.readString("keyField"),
+        RegistrySettings.read(source));
+  }
 
-@Override
-public void validateSchema(PropertyReader source, Schema schema) {
-if (keyField != null && schema.indexOf(keyField) < 0) {
-source.addProblem("keyField", "'%s' is not a field of the schema".formatted(keyField));
-}}
+  @Override
+  public void validateSchema(PropertyReader source, Schema schema) {
+    if (keyField != null && schema.indexOf(keyField) < 0) {
+      source.addProblem("keyField", "'%s' is not a field of the schema".formatted(keyField));
+    }
+  }
 
-@Override
-public @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) {
-return registry == null ? null : new SchemaCache(registry, secrets, schema.fields().stream().map(Field::name).collect(Collectors.toSet()));
-}
+  @Override
+  public @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) {
+    return registry == null
+        ? null
+        : new SchemaCache(
+            registry,
+            secrets,
+            schema.fields().stream().map(Field::name).collect(Collectors.toSet()));
+  }
 
   @Override
   public String getSubscription() {
@@ -47,8 +60,11 @@ return registry == null ? null : new SchemaCache(registry, secrets, schema.field
 
   @Override
   public List<Problem> checkAccess(SecretResolver secrets) throws Exception {
-List<Problem> problems = TopicChecks.checkSource(this, cluster.access().resolveCredentials(secrets));
-return problems.isEmpty() && registry != null ? RegistryClient.checkAccess(registry, secrets) : problems;
+    List<Problem> problems =
+        TopicChecks.checkSource(this, cluster.access().resolveCredentials(secrets));
+    return problems.isEmpty() && registry != null
+        ? RegistryClient.checkAccess(registry, secrets)
+        : problems;
   }
 
   @Override

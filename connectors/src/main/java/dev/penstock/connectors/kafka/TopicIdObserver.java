@@ -1,6 +1,5 @@
 package dev.penstock.connectors.kafka;
 
-import org.apache.kafka.common.utils.Utils;
 import dev.penstock.core.format.MessageKeys;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * its key deserializer. Thread-safe.
  */
 final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceListener {
-  
 
   private record TopicId(String topic, Uuid id) {}
 
@@ -32,9 +31,11 @@ final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceList
 
   private final boolean readsKeys;
 
-TopicIdObserver(boolean readsKeys) { this.readsKeys = readsKeys; }
+  TopicIdObserver(boolean readsKeys) {
+    this.readsKeys = readsKeys;
+  }
 
-/** Must precede the assignment of a partition. */
+  /** Must precede the assignment of a partition. */
   void attachConsumer(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
     metadata = (Metadata) DecompressionLimit.readConsumerField(consumer, "metadata");
   }
@@ -71,11 +72,15 @@ TopicIdObserver(boolean readsKeys) { this.readsKeys = readsKeys; }
   }
 
   @Override
-  public byte[] deserialize(String topic, byte[] key) { return key;
+  public byte[] deserialize(String topic, byte[] key) {
+    return key;
   }
 
   /** Copies no unused key, and of an oversized one only enough to recognize it. */
   @Override
-  public byte @Nullable [] deserialize(String topic, Headers headers, ByteBuffer key) { return readsKeys ? Utils.toArray(key, Math.min(key.remaining(), MessageKeys.MAX_KEY_BYTES + 1)) : null;
+  public byte @Nullable [] deserialize(String topic, Headers headers, ByteBuffer key) {
+    return readsKeys
+        ? Utils.toArray(key, Math.min(key.remaining(), MessageKeys.MAX_KEY_BYTES + 1))
+        : null;
   }
 }

@@ -1,8 +1,8 @@
 package dev.penstock.connectors.kafka;
 
-import dev.penstock.core.format.MessageKeys;
 import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SourceWriter;
+import dev.penstock.core.format.MessageKeys;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -90,10 +90,10 @@ final class TruncatingRecordIterator implements CloseableIterator<Record> {
     long timestampDelta = ByteUtils.readVarlong(input);
     int offsetDelta = ByteUtils.readVarint(input);
     int keyLength = ByteUtils.readVarint(input);
-int keyBytes = Math.max(0, keyLength);
-byte[] keptKey = input.readNBytes(Math.min(keyBytes, MessageKeys.MAX_KEY_BYTES + 1));
-input.skipNBytes(keyBytes - keptKey.length);
-ByteBuffer key = keyLength < 0 ? null : ByteBuffer.wrap(keptKey);
+    int keyBytes = Math.max(0, keyLength);
+    byte[] keptKey = input.readNBytes(Math.min(keyBytes, MessageKeys.MAX_KEY_BYTES + 1));
+    input.skipNBytes(keyBytes - keptKey.length);
+    ByteBuffer key = keyLength < 0 ? null : ByteBuffer.wrap(keptKey);
     int valueBytes = Math.max(0, ByteUtils.readVarint(input));
     int keptBytes = Math.min(valueBytes, SourceWriter.MAX_MESSAGE_BYTES);
     ByteBuffer value = ByteBuffer.allocate(keptBytes);
@@ -111,7 +111,8 @@ ByteBuffer key = keyLength < 0 ? null : ByteBuffer.wrap(keptKey);
     Header[] headers = {new RecordHeader(OMITTED_BYTES_HEADER, omitted)};
     var record =
         new ByteArrayOutputStream(
-            DefaultRecord.sizeInBytes(offsetDelta, timestampDelta, keptKey.length, keptBytes, headers));
+            DefaultRecord.sizeInBytes(
+                offsetDelta, timestampDelta, keptKey.length, keptBytes, headers));
     DefaultRecord.writeTo(
         new DataOutputStream(record), offsetDelta, timestampDelta, key, value.flip(), headers);
     return ByteBuffer.wrap(record.toByteArray());

@@ -2,9 +2,9 @@ package dev.penstock.connectors.mqtt;
 
 import dev.penstock.connectors.session.MessageDecoders;
 import dev.penstock.connectors.session.RepetitionFilter;
-import dev.penstock.core.format.FormatException;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.FormatException;
 import java.util.Collection;
 import tools.jackson.databind.JsonNode;
 

@@ -1,28 +1,15 @@
 package dev.penstock.connectors.mqtt;
 
-import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
-import dev.penstock.connectors.session.MessageFilter;
-import dev.penstock.connectors.session.PacketHeader;
-import dev.penstock.connectors.session.SessionThread;
-import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.connectors.session.SourceMemory;
-import dev.penstock.connectors.session.SourceWriter;
-import dev.penstock.core.connector.SourceConnection;
-import dev.penstock.core.data.Schema;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Hands one connection's messages to the session thread. When full, it blocks the I/O thread. */
@@ -37,79 +24,83 @@ final class MqttInbox {
 
   private record Queued(Received message, int costBytes) {}
 
-private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
-    private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
-    final LagTracker lag;
-private final UndecidedMessages undecided;
+  private final BlockingQueue<Queued> queue = new LinkedBlockingQueue<>();
+  private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
+  final LagTracker lag;
+  private final UndecidedMessages undecided;
 
-/** The undecided messages of earlier connections, which precede all others. */
-private final Queue<Received> restored;
+  /** The undecided messages of earlier connections, which precede all others. */
+  private final Queue<Received> restored;
 
-/** Whether the broker may send restored messages again, because it missed their PUBACKs. */
-private boolean expectsCopies;
+  /** Whether the broker may send restored messages again, because it missed their PUBACKs. */
+  private boolean expectsCopies;
 
-    private volatile boolean closed;
+  private volatile boolean closed;
 
-    /** The messages that the session thread has taken and not yet added to the writer. */
-    final List<Received> previewed = new ArrayList<>();
+  /** The messages that the session thread has taken and not yet added to the writer. */
+  final List<Received> previewed = new ArrayList<>();
 
-/** The length of the prefix of {@link #previewed} that is durable. */
-int storedCount;
+  /** The length of the prefix of {@link #previewed} that is durable. */
+  int storedCount;
 
-MqttInbox(boolean isVersion5, UndecidedMessages undecided) {
-lag = new LagTracker(isVersion5);
-this.undecided = new UndecidedMessages(undecided.getPositions());
-restored = new ArrayDeque<>(undecided.listMessages());
-restored.forEach(_ -> lag.recordReception());
-expectsCopies = !restored.isEmpty();
-}
+  MqttInbox(boolean isVersion5, UndecidedMessages undecided) {
+    lag = new LagTracker(isVersion5);
+    this.undecided = new UndecidedMessages(undecided.getPositions());
+    restored = new ArrayDeque<>(undecided.listMessages());
+    restored.forEach(_ -> lag.recordReception());
+    expectsCopies = !restored.isEmpty();
+  }
 
-boolean isEmpty() { return queue.isEmpty() && previewed.isEmpty() && restored.isEmpty(); }
+  boolean isEmpty() {
+    return queue.isEmpty() && previewed.isEmpty() && restored.isEmpty();
+  }
 
-    void addMessage(Received message) {
-      if (!closed) {
-        int costBytes = getCostBytes(message);
-        if (!freeBytes.tryAcquire(costBytes)) {
-          freeBytes.acquireUninterruptibly(costBytes);
-          lag.recordLag();
-        }
-        lag.recordReception();
-        queue.add(new Queued(message, costBytes));
+  void addMessage(Received message) {
+    if (!closed) {
+      int costBytes = getCostBytes(message);
+      if (!freeBytes.tryAcquire(costBytes)) {
+        freeBytes.acquireUninterruptibly(costBytes);
+        lag.recordLag();
       }
-    }
-
-    @Nullable Received takeMessage(long timeoutMillis) throws InterruptedException {
-if (!restored.isEmpty()) { return restored.remove(); }
-Received next = pollQueue(timeoutMillis);
-while (expectsCopies && next != null && undecided.containsMessage(next)) {
-next.acknowledger().run();
-lag.recordAcknowledgements(1);
-next = pollQueue(timeoutMillis);
-}
-expectsCopies &= next == null || next.header().packetId() == 0;
-return next;
-}
-
-private @Nullable Received pollQueue(long timeoutMillis) throws InterruptedException {
-      Queued next = queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
-      if (next == null) {
-        return null;
-      }
-      freeBytes.release(next.costBytes());
-      return next.message();
-    }
-
-    /** Later messages are dropped unacknowledged, so the broker sends them again. */
-    void close() {
-      closed = true;
-      freeBytes.release(MAX_QUEUED_BYTES);
-    }
-
-    /** A smaller share of memory makes each byte cost more. */
-    static int getCostBytes(Received message) {
-      long heapBytes =
-          message.payload().length + 2L * message.topic().toString().length() + OBJECT_BYTES;
-      long scaledBytes = heapBytes * MAX_QUEUED_BYTES / SourceMemory.scaleLimit(MAX_QUEUED_BYTES);
-      return (int) Math.min(MAX_QUEUED_BYTES, scaledBytes + MESSAGE_OVERHEAD_BYTES - OBJECT_BYTES);
+      lag.recordReception();
+      queue.add(new Queued(message, costBytes));
     }
   }
+
+  @Nullable Received takeMessage(long timeoutMillis) throws InterruptedException {
+    if (!restored.isEmpty()) {
+      return restored.remove();
+    }
+    Received next = pollQueue(timeoutMillis);
+    while (expectsCopies && next != null && undecided.containsMessage(next)) {
+      next.acknowledger().run();
+      lag.recordAcknowledgements(1);
+      next = pollQueue(timeoutMillis);
+    }
+    expectsCopies &= next == null || next.header().packetId() == 0;
+    return next;
+  }
+
+  private @Nullable Received pollQueue(long timeoutMillis) throws InterruptedException {
+    Queued next = queue.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+    if (next == null) {
+      return null;
+    }
+    freeBytes.release(next.costBytes());
+    return next.message();
+  }
+
+  /** Later messages are dropped unacknowledged, so the broker sends them again. */
+  void close() {
+    closed = true;
+    freeBytes.release(MAX_QUEUED_BYTES);
+  }
+
+  /** A smaller share of memory makes each byte cost more. */
+  static int getCostBytes(Received message) {
+    long heapBytes =
+        message.payload().length + 2L * message.topic().toString().length() + OBJECT_BYTES;
+    long scaledBytes = heapBytes * MAX_QUEUED_BYTES / SourceMemory.scaleLimit(MAX_QUEUED_BYTES);
+    return (int) Math.min(MAX_QUEUED_BYTES, scaledBytes + MESSAGE_OVERHEAD_BYTES - OBJECT_BYTES);
+  }
+}

@@ -6,22 +6,15 @@ import dev.penstock.connectors.session.MessageFilter;
 import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.connectors.session.SessionThread.Session;
-import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * ingestor's positions list the session's subscriptions, which a broker does not reveal.
  */
 final class MqttReader implements SessionThread.Body {
-/** A pause in the redeliveries after which the broker may be waiting for an acknowledgement. */
-private static final long WINDOW_WAIT_MILLIS = 10;
+  /** A pause in the redeliveries after which the broker may be waiting for an acknowledgement. */
+  private static final long WINDOW_WAIT_MILLIS = 10;
 
-private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
+  private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
 
   /** The session may have the filter. A removed one stays so, since its messages may be queued. */
   private static final long REQUESTED = 0;
@@ -53,8 +46,8 @@ private static final int MAX_SUBMISSION_MESSAGE_COUNT = 2048;
   private final String dropPositionName;
   private final SourceWriter<Received> writer;
   private final UndecidedMessages undecided;
-private final AmbiguityDetector ambiguity;
-private final String positionPrefix;
+  private final AmbiguityDetector ambiguity;
+  private final String positionPrefix;
   private final Map<String, Long> statesByFilter = new TreeMap<>();
 
   /** Every filter that the source or its predecessors have requested. */
@@ -78,8 +71,8 @@ private final String positionPrefix;
 
   MqttReader(MqttSource settings, SourceConnection.Context context) {
     this.settings = settings;
-undecided = new UndecidedMessages(context.positions());
-ambiguity = new AmbiguityDetector(settings, context.ingestor(), context.schema());
+    undecided = new UndecidedMessages(context.positions());
+    ambiguity = new AmbiguityDetector(settings, context.ingestor(), context.schema());
     List<TopicPattern> all =
         settings.topics().stream().map(topic -> new TopicPattern(topic, context.schema())).toList();
     filters = all.stream().map(TopicPattern::getFilter).distinct().toList();
@@ -95,7 +88,9 @@ ambiguity = new AmbiguityDetector(settings, context.ingestor(), context.schema()
             settings.identity(),
             Received::payload,
             message -> message.topic().toString(),
-            Received::header, settings.hashSession(), null);
+            Received::header,
+            settings.hashSession(),
+            null);
     writer.getMessageFilter().setDropsRedeliveries(settings.dropsRedeliveries());
     positionPrefix = "mqtt\n" + settings.clientId() + "\n";
     context
@@ -124,10 +119,10 @@ ambiguity = new AmbiguityDetector(settings, context.ingestor(), context.schema()
     // The commit comes first, so a deposed primary never takes the session from its successor.
     commitSubscriptions(session);
     if (!undecided.isEmpty()) {
-// The previous session may have ended before it submitted them.
-writer.commitPositions(session, undecided.getPositions());
-}
-MqttInbox inbox = new MqttInbox(settings.broker().isVersion5(), undecided);
+      // The previous session may have ended before it submitted them.
+      writer.commitPositions(session, undecided.getPositions());
+    }
+    MqttInbox inbox = new MqttInbox(settings.broker().isVersion5(), undecided);
     MqttLink link =
         MqttLink.create(settings.broker(), settings.clientId(), session.getCredentials());
     try (link) {
@@ -202,7 +197,8 @@ MqttInbox inbox = new MqttInbox(settings.broker().isVersion5(), undecided);
 
   /** The broker's answers may follow queued messages, so those are read meanwhile. */
   private void waitForSubscriptions(
-      Session session, MqttLink link, MqttInbox inbox, CompletableFuture<?> answers) throws Exception {
+      Session session, MqttLink link, MqttInbox inbox, CompletableFuture<?> answers)
+      throws Exception {
     while (!answers.isDone()) {
       submitMessages(session, link, inbox);
     }
@@ -270,13 +266,16 @@ MqttInbox inbox = new MqttInbox(settings.broker().isVersion5(), undecided);
       next = isFull ? null : takeMessage(session, link, inbox, 0);
     }
     if (!messages.isEmpty()) {
-List<Runnable> acknowledgers = messages.stream().map(Received::acknowledger).toList();
-Map<String, Long> removals = undecided.createRemovals(messages);
-writer.submitMessages(session, removals,
+      List<Runnable> acknowledgers = messages.stream().map(Received::acknowledger).toList();
+      Map<String, Long> removals = undecided.createRemovals(messages);
+      writer.submitMessages(
+          session,
+          removals,
           () -> {
             inbox.lag.recordAcknowledgements(acknowledgers.size());
-            acknowledgeMessages(acknowledgers); });
-undecided.applyRemovals(removals);
+            acknowledgeMessages(acknowledgers);
+          });
+      undecided.applyRemovals(removals);
       writer.waitForCapacity(session);
     }
   }
@@ -290,8 +289,8 @@ undecided.applyRemovals(removals);
     MessageFilter filter = writer.getMessageFilter();
     Received next = inbox.previewed.isEmpty() ? inbox.takeMessage(timeoutMillis) : null;
     long costBytes = 0;
-boolean hadRedeliveries = filter.hasPreviewedRedeliveries();
-while (next != null) {
+    boolean hadRedeliveries = filter.hasPreviewedRedeliveries();
+    while (next != null) {
       inbox.previewed.add(next);
       if (settings.isPacketIdProbe(next)) {
         PacketHeader header = next.header();
@@ -307,39 +306,58 @@ while (next != null) {
       boolean isFull = costBytes >= MqttInbox.MAX_QUEUED_BYTES;
       costBytes += MqttInbox.getCostBytes(next);
       next = isFull ? null : inbox.takeMessage(WINDOW_WAIT_MILLIS);
-if (next == null && !isFull) {
-boolean exceedsStorage = !settings.broker().isVersion5() && !tryStorePreviewed(session, inbox);
-next = waitForRedelivery(session, link, inbox);
-isFull = exceedsStorage && !undecided.isEmpty();
-}
-if (next == null) { filter.finishPreview(isFull); }
-}
-if (!hadRedeliveries && filter.hasPreviewedRedeliveries() && ambiguity.isAmbiguous(inbox.previewed.stream().filter(message -> filter.matchesStored(message.topic().toString(), message.payload(), message.header())).toList())) {
-filter.finishPreview(false);
-session.reportWarning(AmbiguityDetector.WARNING, WARNING_DURATION);
-}
+      if (next == null && !isFull) {
+        boolean exceedsStorage =
+            !settings.broker().isVersion5() && !tryStorePreviewed(session, inbox);
+        next = waitForRedelivery(session, link, inbox);
+        isFull = exceedsStorage && !undecided.isEmpty();
+      }
+      if (next == null) {
+        filter.finishPreview(isFull);
+      }
+    }
+    if (!hadRedeliveries
+        && filter.hasPreviewedRedeliveries()
+        && ambiguity.isAmbiguous(
+            inbox.previewed.stream()
+                .filter(message ->
+                    filter.matchesStored(
+                        message.topic().toString(), message.payload(), message.header()))
+                .toList())) {
+      filter.finishPreview(false);
+      session.reportWarning(AmbiguityDetector.WARNING, WARNING_DURATION);
+    }
     return inbox.previewed.isEmpty() ? null : inbox.previewed.removeFirst();
   }
 
   /**
- * Stores and acknowledges the previewed messages, so that a broker whose window is full sends the
- * next ones. MQTT 3.1.1 cannot ask for a larger window. Returns false if they are too large.
- */
-private boolean tryStorePreviewed(Session session, MqttInbox inbox) throws Exception {
-List<Received> messages = inbox.previewed.subList(inbox.storedCount, inbox.previewed.size());
-List<Received> added = messages.stream().filter(message -> message.header().isDuplicate() && !undecided.containsMessage(message)).toList();
-if (!added.isEmpty()) {
-Map<String, Long> positions = undecided.addMessages(added);
-if (positions.isEmpty()) { return false; }
-writer.commitPositions(session, positions);
-added.forEach(message -> message.acknowledger().run());
-messages.replaceAll(message -> message.header().isDuplicate() ? new Received(message.topic(), message.payload(), message.header(), () -> {}) : message);
-}
-inbox.storedCount = inbox.previewed.size();
-return true;
-}
+   * Stores and acknowledges the previewed messages, so that a broker whose window is full sends the
+   * next ones. MQTT 3.1.1 cannot ask for a larger window. Returns false if they are too large.
+   */
+  private boolean tryStorePreviewed(Session session, MqttInbox inbox) throws Exception {
+    List<Received> messages = inbox.previewed.subList(inbox.storedCount, inbox.previewed.size());
+    List<Received> added =
+        messages.stream()
+            .filter(
+                message -> message.header().isDuplicate() && !undecided.containsMessage(message))
+            .toList();
+    if (!added.isEmpty()) {
+      Map<String, Long> positions = undecided.addMessages(added);
+      if (positions.isEmpty()) {
+        return false;
+      }
+      writer.commitPositions(session, positions);
+      added.forEach(message -> message.acknowledger().run());
+      messages.replaceAll(message ->
+          message.header().isDuplicate()
+              ? new Received(message.topic(), message.payload(), message.header(), () -> {})
+              : message);
+    }
+    inbox.storedCount = inbox.previewed.size();
+    return true;
+  }
 
-/** Returns null only if the broker answers a request and sends no message, so not in a stall. */
+  /** Returns null only if the broker answers a request and sends no message, so not in a stall. */
   private @Nullable Received waitForRedelivery(Session session, MqttLink link, MqttInbox inbox)
       throws Exception {
     Received next = inbox.takeMessage(SessionThread.POLL_MILLIS);
@@ -411,5 +429,4 @@ return true;
     Thread.startVirtualThread(
         () -> Transport.tryExecute(Runnable::run, () -> acknowledgers.forEach(Runnable::run)));
   }
-
 }

@@ -1,12 +1,8 @@
 package dev.penstock.connectors.mqtt;
 
-import dev.penstock.connectors.SecretResolver;
-import java.util.stream.Stream;
-import java.util.Objects;
-import javax.net.ssl.SSLException;
-import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.MessageFilter;
@@ -19,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -26,7 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 
 /**
  * {@code source: {type: mqtt, address: host:port, topics: [...], identity: [...]}}.
@@ -125,7 +123,7 @@ public record MqttSource(
    */
   @Override
   public List<Problem> checkAccess(SecretResolver secrets) throws Exception {
-Credentials credentials = broker.access().resolveCredentials(secrets);
+    Credentials credentials = broker.access().resolveCredentials(secrets);
     return checkClientId(CHECK_CLIENT_ID, credentials).isEmpty()
         ? List.of()
         : checkClientId(clientId, credentials);
@@ -145,8 +143,9 @@ Credentials credentials = broker.access().resolveCredentials(secrets);
     }
     MessageFilter filter = MessageFilter.createForRemoval(state.messageHashes(), hashSession());
     filter.setDropsRedeliveries(dropsRedeliveries);
-    AmbiguityDetector ambiguity = new AmbiguityDetector(this, state.ingestor(), state.parseSchema());
-List<MqttLink.Received> matches = new ArrayList<>();
+    AmbiguityDetector ambiguity =
+        new AmbiguityDetector(this, state.ingestor(), state.parseSchema());
+    List<MqttLink.Received> matches = new ArrayList<>();
     AtomicLong matchCount = new AtomicLong();
     AtomicLong newCount = new AtomicLong();
     CompletableFuture<Boolean> startsWithNewMessage = new CompletableFuture<>();
@@ -162,9 +161,12 @@ List<MqttLink.Received> matches = new ArrayList<>();
                   matchCount.incrementAndGet();
                   matches.add(message);
                   if (!filter.isPreviewPending() && !startsWithNewMessage.isDone()) {
-                    if (ambiguity.isAmbiguous(matches)) { startsWithNewMessage.complete(true); } else {
-matches.forEach(match -> match.acknowledger().run());
-matches.clear(); }
+                    if (ambiguity.isAmbiguous(matches)) {
+                      startsWithNewMessage.complete(true);
+                    } else {
+                      matches.forEach(match -> match.acknowledger().run());
+                      matches.clear();
+                    }
                   }
                 } else if (matchCount.get() == 0 || !matches.isEmpty()) {
                   startsWithNewMessage.complete(true);
@@ -239,7 +241,8 @@ matches.clear(); }
         return List.of();
       } catch (ExecutionException e) {
         if (link.isAccessDenied(e.getCause())
-            || Stream.iterate(e.getCause(), Objects::nonNull, Throwable::getCause).anyMatch(SSLException.class::isInstance)) {
+            || Stream.iterate(e.getCause(), Objects::nonNull, Throwable::getCause)
+                .anyMatch(SSLException.class::isInstance)) {
           return List.of(
               new Problem("source", SessionThread.describeFailure(e, credentials.password())));
         }

@@ -1,8 +1,8 @@
 package dev.penstock.connectors.mqtt;
 
-import dev.penstock.connectors.PropertyReader;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAckReasonCode;
+import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread.Session;
@@ -26,66 +26,75 @@ final class MqttWriter implements SessionSink.Writer {
   private static final Duration WARNING_DURATION = Duration.ofHours(1);
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
-private final Session session;
-private final MqttSettings settings;
-private final DropMonitor drops;
-private final int maxMessageBytes;
-private final boolean lacksSizeLimit;
-private final String topic;
-private final boolean needsSubscriber;
-private MqttLink link;
-private boolean lacksVersion5;
+  private final Session session;
+  private final MqttSettings settings;
+  private final DropMonitor drops;
+  private final int maxMessageBytes;
+  private final boolean lacksSizeLimit;
+  private final String topic;
+  private final boolean needsSubscriber;
+  private MqttLink link;
+  private boolean lacksVersion5;
 
-/** The largest payload of this session. A restarted broker may have another limit. */
-private int acceptedBytes;
+  /** The largest payload of this session. A restarted broker may have another limit. */
+  private int acceptedBytes;
 
-MqttWriter(Session session, DropMonitor drops) throws Exception {
-this.session = session;
-this.drops = drops;
-PropertyReader properties = session.getProperties();
-settings = MqttSettings.read(properties);
-maxMessageBytes = MqttSinkType.readMaxMessageBytes(properties);
-lacksSizeLimit = MqttSinkType.lacksSizeLimit(properties);
-topic = properties.readValue("topic").asString();
-needsSubscriber = settings.isVersion5() && !properties.readBoolean("allowNoSubscriber");
-link = openLink(settings.isVersion5());
-if (lacksSizeLimit) {
-session.reportWarning(MqttSinkType.MISSING_SIZE_LIMIT, WARNING_DURATION);
-}
-}
+  MqttWriter(Session session, DropMonitor drops) throws Exception {
+    this.session = session;
+    this.drops = drops;
+    PropertyReader properties = session.getProperties();
+    settings = MqttSettings.read(properties);
+    maxMessageBytes = MqttSinkType.readMaxMessageBytes(properties);
+    lacksSizeLimit = MqttSinkType.lacksSizeLimit(properties);
+    topic = properties.readValue("topic").asString();
+    needsSubscriber = settings.isVersion5() && !properties.readBoolean("allowNoSubscriber");
+    link = openLink(settings.isVersion5());
+    if (lacksSizeLimit) {
+      session.reportWarning(MqttSinkType.MISSING_SIZE_LIMIT, WARNING_DURATION);
+    }
+  }
 
-private MqttLink openLink(boolean isVersion5) throws Exception {
-MqttLink opened = MqttLink.create(new MqttSettings(settings.address(), isVersion5, settings.access()), MqttLink.generateClientId(), session.getCredentials());
-try {
-session.waitFor(opened.startTransientConnection());
-} catch (Exception e) {
-opened.close();
-throw e;
-}
-drops.watchLink(opened, session);
-return opened;
-}
+  private MqttLink openLink(boolean isVersion5) throws Exception {
+    MqttLink opened =
+        MqttLink.create(
+            new MqttSettings(settings.address(), isVersion5, settings.access()),
+            MqttLink.generateClientId(),
+            session.getCredentials());
+    try {
+      session.waitFor(opened.startTransientConnection());
+    } catch (Exception e) {
+      opened.close();
+      throw e;
+    }
+    drops.watchLink(opened, session);
+    return opened;
+  }
 
-/**
- * A stored 3.1.1 sink without {@code maxMessageBytes} publishes in MQTT 5, which has refusals, until
- * the broker has accepted a payload of {@code sizeBytes}.
- */
-private void selectVersion(int sizeBytes) throws Exception {
-boolean needsVersion5 = sizeBytes > acceptedBytes && !lacksVersion5;
-if (needsVersion5 == (link instanceof Mqtt5Link)) { return; }
-// The broker may allow no further connection.
-link.close();
-session.waitFor(link.getDisconnection());
-try {
-link = openLink(needsVersion5);
-} catch (ExecutionException e) {
-if (!(e.getCause() instanceof Mqtt5ConnAckException refusal) || refusal.getMqttMessage().getReasonCode() != Mqtt5ConnAckReasonCode.UNSUPPORTED_PROTOCOL_VERSION) {
-throw new IOException("Cannot reconnect to find the broker's size limit; set maxMessageBytes", e.getCause());
-}
-lacksVersion5 = true;
-link = openLink(false);
-}
-}
+  /**
+   * A stored 3.1.1 sink without {@code maxMessageBytes} publishes in MQTT 5, which has refusals,
+   * until the broker has accepted a payload of {@code sizeBytes}.
+   */
+  private void selectVersion(int sizeBytes) throws Exception {
+    boolean needsVersion5 = sizeBytes > acceptedBytes && !lacksVersion5;
+    if (needsVersion5 == (link instanceof Mqtt5Link)) {
+      return;
+    }
+    // The broker may allow no further connection.
+    link.close();
+    session.waitFor(link.getDisconnection());
+    try {
+      link = openLink(needsVersion5);
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof Mqtt5ConnAckException refusal)
+          || refusal.getMqttMessage().getReasonCode()
+              != Mqtt5ConnAckReasonCode.UNSUPPORTED_PROTOCOL_VERSION) {
+        throw new IOException(
+            "Cannot reconnect to find the broker's size limit; set maxMessageBytes", e.getCause());
+      }
+      lacksVersion5 = true;
+      link = openLink(false);
+    }
+  }
 
   @Override
   public void writeChunk(Chunk chunk) throws Exception {
@@ -108,10 +117,14 @@ link = openLink(false);
                     .formatted(message.payload().length, maxMessageBytes)));
       }
     }
-    int sizeBytes = messages.stream().mapToInt(outgoing -> outgoing.payload().length).max().orElse(0);
-if (lacksSizeLimit) { selectVersion(sizeBytes); }
-try { session.waitFor(link.publishMessages(messages, needsSubscriber));
-acceptedBytes = Math.max(acceptedBytes, sizeBytes);
+    int sizeBytes =
+        messages.stream().mapToInt(outgoing -> outgoing.payload().length).max().orElse(0);
+    if (lacksSizeLimit) {
+      selectVersion(sizeBytes);
+    }
+    try {
+      session.waitFor(link.publishMessages(messages, needsSubscriber));
+      acceptedBytes = Math.max(acceptedBytes, sizeBytes);
     } catch (ExecutionException e) {
       Throwable cause = ReasonCodes.addReason(Objects.requireNonNullElse(e.getCause(), e));
       if (link.isRejection(e.getCause())) {
@@ -121,8 +134,7 @@ acceptedBytes = Math.max(acceptedBytes, sizeBytes);
       String advice =
           link instanceof Mqtt3Link && link.isDisconnected()
               ? " of up to sizeBytes=%d; if this repeats, check maxMessageBytes and the user's permissions"
-                  .formatted(
-                      sizeBytes)
+                  .formatted(sizeBytes)
               : "";
       throw new IOException("Cannot publish " + chunk.describeRecords() + advice, cause);
     }

@@ -1,8 +1,5 @@
 package dev.penstock.connectors.registry;
 
-import dev.penstock.connectors.schemaregistry.RegistrySettings;
-import dev.penstock.core.connector.MessageDecoder;
-import dev.penstock.connectors.session.FramedDecoder;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.ExternalChecker;
 import dev.penstock.connectors.PropertyReader;
@@ -18,14 +15,15 @@ import dev.penstock.connectors.nativesink.NativeSinkType;
 import dev.penstock.connectors.parquet.ParquetEncoder;
 import dev.penstock.connectors.postgres.PostgresSinkType;
 import dev.penstock.connectors.s3.S3SinkType;
-import dev.penstock.connectors.session.AccessSettings;
+import dev.penstock.connectors.schemaregistry.RegistrySettings;
 import dev.penstock.connectors.session.ExternalSource;
+import dev.penstock.connectors.session.FramedDecoder;
 import dev.penstock.connectors.session.MessageDecoders;
 import dev.penstock.connectors.session.RepetitionFilter;
 import dev.penstock.connectors.session.SessionSource;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
-import dev.penstock.core.connector.DecodedMessage;
+import dev.penstock.core.connector.MessageDecoder;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
@@ -39,7 +37,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -115,7 +112,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     List<Problem> problems = new ArrayList<>();
     PropertyReader properties = new PropertyReader(ingestor, "", problems);
     String format = readSourceFormat(properties);
-PropertyReader source = properties.readObject("source");
+    PropertyReader source = properties.readObject("source");
     List<String> names = List.copyOf(sourceTypes.keySet());
     ExternalSource.Type type = sourceTypes.get(source.readChoice("type", names, ""));
     if (type != null) {
@@ -148,15 +145,19 @@ PropertyReader source = properties.readObject("source");
   }
 
   @Override
-  public MessageDecoder createMessageDecoder(
-      JsonNode ingestor, Schema schema) {
+  public MessageDecoder createMessageDecoder(JsonNode ingestor, Schema schema) {
     JsonNode source = ingestor.path("source");
     MessageDecoders decoders =
         new MessageDecoders(ingestor, ingestor.path("format").asString("json"), schema);
     ExternalSource parsed = readSource("", source);
     RepetitionFilter repetitions = new RepetitionFilter(schema, parsed.identity(), decoders);
-    FramedDecoder decoder = new FramedDecoder(decoders, parsed.createSchemaCache(schema, context.secrets()));
-return (location, key, payload) -> repetitions.selectNewRows(decoder.decodeMessage(decoder.prepareDeadLetter(payload, key), parsed.findLocationFields(location, schema)));
+    FramedDecoder decoder =
+        new FramedDecoder(decoders, parsed.createSchemaCache(schema, context.secrets()));
+    return (location, key, payload) ->
+        repetitions.selectNewRows(
+            decoder.decodeMessage(
+                decoder.prepareDeadLetter(payload, key),
+                parsed.findLocationFields(location, schema)));
   }
 
   @Override
@@ -189,10 +190,8 @@ return (location, key, payload) -> repetitions.selectNewRows(decoder.decodeMessa
     if (!problems.isEmpty()) {
       return problems;
     }
-    
-    return context
-        .checker()
-        .runCheck(source, () -> parsed.checkAccess(context.secrets()));
+
+    return context.checker().runCheck(source, () -> parsed.checkAccess(context.secrets()));
   }
 
   @Override
@@ -240,20 +239,21 @@ return (location, key, payload) -> repetitions.selectNewRows(decoder.decodeMessa
   }
 
   private static String readSourceFormat(PropertyReader ingestor) {
-if (ingestor.readValue("source").has("schemaRegistry")) {
-if (ingestor.readValue("format").isMissingNode()) {
-ingestor.addProblem("format", "Required with schemaRegistry: one of " + RegistrySettings.FORMATS);
-}
-return ingestor.readChoice("format", RegistrySettings.FORMATS, "json");
-}
-if (ingestor.readValue("format").asString("").equals("protobuf")) {
-ingestor.addProblem("format", "The format protobuf needs a Kafka source with schemaRegistry");
-return "json";
-}
-return ingestor.readChoice("format", Formats.getNames(), "json");
-}
+    if (ingestor.readValue("source").has("schemaRegistry")) {
+      if (ingestor.readValue("format").isMissingNode()) {
+        ingestor.addProblem(
+            "format", "Required with schemaRegistry: one of " + RegistrySettings.FORMATS);
+      }
+      return ingestor.readChoice("format", RegistrySettings.FORMATS, "json");
+    }
+    if (ingestor.readValue("format").asString("").equals("protobuf")) {
+      ingestor.addProblem("format", "The format protobuf needs a Kafka source with schemaRegistry");
+      return "json";
+    }
+    return ingestor.readChoice("format", Formats.getNames(), "json");
+  }
 
-private SinkType getSinkType(JsonNode sink) {
+  private SinkType getSinkType(JsonNode sink) {
     return Objects.requireNonNull(
         findSinkType(sink.path("type").asString("")), "Unknown sink.type");
   }

@@ -42,7 +42,8 @@ final class AvroTranscoder implements Transcoder {
   AvroTranscoder(RegisteredSchema schema, Set<String> ingestorFields) {
     this.ingestorFields = ingestorFields;
     // The registry has accepted the schema, perhaps with an older and less strict parser.
-    Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     schema.references().values().stream().distinct().forEach(parser::parse);
     root = createCopier(parser.parse(schema.text()));
   }
@@ -81,7 +82,8 @@ final class AvroTranscoder implements Transcoder {
             byte[] utf8 = readBytes(input, input.readLong());
             output.writeString(utf8, utf8.length);
           };
-      case ENUM -> (input, output) -> output.writeString(schema.getEnumSymbols().get(input.readEnum()));
+      case ENUM ->
+          (input, output) -> output.writeString(schema.getEnumSymbols().get(input.readEnum()));
       case BYTES, FIXED -> createBytesCopier(schema, logicalType.equals("decimal"));
       case UNION -> {
         List<ValueCopier> branches = schema.getTypes().stream().map(this::createCopier).toList();
@@ -150,14 +152,16 @@ final class AvroTranscoder implements Transcoder {
   private static ValueCopier createIntegerCopier(String logicalType) {
     ChronoUnit unit = TIMESTAMP_UNITS.get(logicalType.replaceFirst("^local-", ""));
     if (logicalType.equals("date")) {
-      return (input, output) -> output.writeString(LocalDate.ofEpochDay(input.readLong()).toString());
+      return (input, output) ->
+          output.writeString(LocalDate.ofEpochDay(input.readLong()).toString());
     } else if (unit == null) {
       return (input, output) -> output.writeInt(input.readLong());
     } else if (logicalType.startsWith("local-")) {
       LocalDateTime epoch = LocalDateTime.ofInstant(Instant.EPOCH, ZoneOffset.UTC);
       return (input, output) -> output.writeString(epoch.plus(input.readLong(), unit).toString());
     }
-    return (input, output) -> Transcoder.writeInstant(Instant.EPOCH.plus(input.readLong(), unit), output);
+    return (input, output) ->
+        Transcoder.writeInstant(Instant.EPOCH.plus(input.readLong(), unit), output);
   }
 
   private static ValueCopier createBytesCopier(Schema schema, boolean isDecimal) {

@@ -111,7 +111,10 @@ final class ProtoFiles {
         enumeration
             .getConstants()
             .forEach(constant ->
-                converted.addValueBuilder().setName(constant.getName()).setNumber(constant.getTag()));
+                converted
+                    .addValueBuilder()
+                    .setName(constant.getName())
+                    .setNumber(constant.getTag()));
       }
     }
     return parent;

@@ -80,12 +80,16 @@ final class ProtobufTranscoder implements Transcoder {
           (message, output) ->
               Transcoder.writeInstant(
                   Instant.ofEpochSecond(
-                      (Long) message.getField(fields.get(0)), (Integer) message.getField(fields.get(1))),
+                      (Long) message.getField(fields.get(0)),
+                      (Integer) message.getField(fields.get(1))),
                   output);
       case "google.type.Date" ->
           (message, output) ->
               output.writeString(
-                  String.format(Locale.ROOT, "%04d-%02d-%02d", fields.stream().map(message::getField).toArray()));
+                  String.format(
+                      Locale.ROOT,
+                      "%04d-%02d-%02d",
+                      fields.stream().map(message::getField).toArray()));
       case "confluent.type.Decimal" ->
           (message, output) ->
               Transcoder.writeDecimal(
@@ -112,7 +116,8 @@ final class ProtobufTranscoder implements Transcoder {
     writersByType.put(type, writer); // Its fields may refer to it.
     for (FieldDescriptor field : type.getFields()) {
       byte[] name = JsonWriter.encodeName(field.getName());
-      ValueWriter value = field.isRepeated() ? createCollectionWriter(field) : createValueWriter(field);
+      ValueWriter value =
+          field.isRepeated() ? createCollectionWriter(field) : createValueWriter(field);
       boolean hasDefault = !field.hasPresence() || field.hasDefaultValue();
       members.add((message, output) -> {
         if (hasDefault || message.hasField(field)) {
@@ -160,7 +165,9 @@ final class ProtobufTranscoder implements Transcoder {
           (value, output) -> {
             EnumValueDescriptor constant = (EnumValueDescriptor) value;
             output.writeString(
-                constant.getIndex() < 0 ? Integer.toString(constant.getNumber()) : constant.getName());
+                constant.getIndex() < 0
+                    ? Integer.toString(constant.getNumber())
+                    : constant.getName());
           };
       case MESSAGE, GROUP -> {
         MessageWriter nested = createMessageWriter(field.getMessageType());

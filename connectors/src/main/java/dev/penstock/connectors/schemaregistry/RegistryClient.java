@@ -95,7 +95,8 @@ public final class RegistryClient implements AutoCloseable {
       String name = reference.path("name").asString("");
       if (visitedNames.add(name)) {
         if (visitedNames.size() > MAX_REFERENCE_COUNT) {
-          throw new FormatException("it has more than %d references".formatted(MAX_REFERENCE_COUNT));
+          throw new FormatException(
+              "it has more than %d references".formatted(MAX_REFERENCE_COUNT));
         }
         String subject =
             URLEncoder.encode(reference.path("subject").asString(""), StandardCharsets.UTF_8);
@@ -128,7 +129,9 @@ public final class RegistryClient implements AutoCloseable {
     try {
       HttpResponse<byte[]> response =
           client
-              .sendAsync(request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES))
+              .sendAsync(
+                  request.build(),
+                  BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES))
               .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
       return new Response(response.statusCode(), parseBody(response.body()));
     } catch (ExecutionException e) {
@@ -155,6 +158,8 @@ public final class RegistryClient implements AutoCloseable {
       String pair = settings.username() + ":" + secrets.resolveSecret(settings.password());
       return "Basic " + Base64.getEncoder().encodeToString(pair.getBytes(StandardCharsets.UTF_8));
     }
-    return settings.token() == null ? null : "Bearer " + secrets.resolveSingleLine(settings.token());
+    return settings.token() == null
+        ? null
+        : "Bearer " + secrets.resolveSingleLine(settings.token());
   }
 }

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param url has no trailing slash
  */
 public record RegistrySettings(
-    String url, TlsSettings tls, String username, @Nullable Secret password, @Nullable Secret token) {
+    String url,
+    TlsSettings tls,
+    String username,
+    @Nullable Secret password,
+    @Nullable Secret token) {
   /** The formats of registered schemas. */
   public static final List<String> FORMATS = List.of("avro", "protobuf", "json");
 

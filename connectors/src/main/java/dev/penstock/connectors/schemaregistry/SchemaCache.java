@@ -34,7 +34,8 @@ public final class SchemaCache {
    * @param format null if the transcoder always throws
    * @param expiryNanos null unless the id was unknown
    */
-  private record Entry(@Nullable String format, Transcoder transcoder, @Nullable Long expiryNanos) {}
+  private record Entry(
+      @Nullable String format, Transcoder transcoder, @Nullable Long expiryNanos) {}
 
   private final RegistrySettings settings;
   private final SecretResolver secrets;
@@ -42,16 +43,19 @@ public final class SchemaCache {
   private final Int2ObjectHashMap<Entry> entriesById = new Int2ObjectHashMap<>();
   private long delayStartNanos = System.nanoTime() - DELAY_INTERVAL_NANOS;
 
-  public SchemaCache(RegistrySettings settings, SecretResolver secrets, Set<String> ingestorFields) {
+  public SchemaCache(
+      RegistrySettings settings, SecretResolver secrets, Set<String> ingestorFields) {
     this.settings = settings;
     this.secrets = secrets;
     this.ingestorFields = ingestorFields;
   }
 
   /** Makes the next unknown id invalid at once, because its message is old. */
-public void skipReplicationDelay() { delayStartNanos = System.nanoTime() - REPLICATION_NANOS; }
+  public void skipReplicationDelay() {
+    delayStartNanos = System.nanoTime() - REPLICATION_NANOS;
+  }
 
-public static boolean hasHeader(byte[] message) {
+  public static boolean hasHeader(byte[] message) {
     return message.length >= Transcoder.HEADER_LENGTH && message[0] == 0 && message[1] >= 0;
   }
 
@@ -79,7 +83,8 @@ public static boolean hasHeader(byte[] message) {
     return format == null || entry.format == null || format.equals(entry.format)
         ? entry.transcoder
         : createFailure(
-            "The ingestor has format=%s, but schemaId=%d is of %s".formatted(format, schemaId, entry.format));
+            "The ingestor has format=%s, but schemaId=%d is of %s"
+                .formatted(format, schemaId, entry.format));
   }
 
   private Entry loadEntry(int schemaId) {
@@ -107,7 +112,8 @@ public static boolean hasHeader(byte[] message) {
       case "protobuf" -> new ProtobufTranscoder(schema);
       case "json" ->
           (message, output) ->
-              output.writeLiteral(message, Transcoder.HEADER_LENGTH, message.length - Transcoder.HEADER_LENGTH);
+              output.writeLiteral(
+                  message, Transcoder.HEADER_LENGTH, message.length - Transcoder.HEADER_LENGTH);
       default -> throw new FormatException("its type is not one of " + RegistrySettings.FORMATS);
     };
   }

@@ -1,16 +1,15 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.connectors.SecretResolver;
-import org.jspecify.annotations.Nullable;
-import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.PropertyReader;
-import dev.penstock.connectors.session.AccessSettings.Credentials;
+import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An ingestor's parsed {@code source}. Thread-safe; see {@link Connectors} for the contracts. */
 public interface ExternalSource {
@@ -47,8 +46,10 @@ public interface ExternalSource {
 
   SessionThread.Body createReader(SourceConnection.Context context, SecretResolver secrets);
 
-/** Returns null if the messages refer to no schema registry. */
-default @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) { return null; }
+  /** Returns null if the messages refer to no schema registry. */
+  default @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) {
+    return null;
+  }
 
   /** Acknowledges what this source appended before its removal. It may be repeated. */
   void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)

@@ -1,6 +1,5 @@
 package dev.penstock.connectors.session;
 
-import java.util.concurrent.TimeUnit;
 import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.schemaregistry.Transcoder;
 import dev.penstock.core.data.Batch;
@@ -14,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class FramedDecoder {
   private static final byte[] NO_BYTES = {};
-private static final long REPLAY_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long REPLAY_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A message whose decoding needs no further request to the registry. */
   public record Message(
@@ -39,8 +39,8 @@ private static final long REPLAY_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
   private final @Nullable SchemaCache schemas;
   private final @Nullable MessageKeys keys;
   private final boolean isJson;
-private @Nullable String registryError;
-private long registryErrorNanos;
+  private @Nullable String registryError;
+  private long registryErrorNanos;
 
   public FramedDecoder(MessageDecoders decoders, @Nullable SchemaCache schemas) {
     this.decoders = decoders;
@@ -59,26 +59,34 @@ private long registryErrorNanos;
         payload,
         schemas.resolveTranscoder(payload, decoders.getFormat()),
         key,
-        key != null && keys != null && keys.getField().type() != FieldType.BYTES && SchemaCache.hasHeader(key)
+        key != null
+                && keys != null
+                && keys.getField().type() != FieldType.BYTES
+                && SchemaCache.hasHeader(key)
             ? schemas.resolveTranscoder(key, null)
             : null);
   }
 
   /**
- * Like {@link #prepareMessage}, for a replay, which counts an unavailable registry as the failure of
- * that letter. The letters of the next seconds then fail without waiting for it.
- */
-public Message prepareDeadLetter(byte[] payload, byte @Nullable [] key) {
-if (registryError == null || System.nanoTime() - registryErrorNanos > REPLAY_BACKOFF_NANOS) {
-try { if (schemas != null) { schemas.skipReplicationDelay(); }
-return prepareMessage(payload, key); } catch (SchemaCache.UnavailableException e) {
-registryError = SessionThread.describeFailure(e, "");
-registryErrorNanos = System.nanoTime();
-}}
-throw new FormatException(registryError);
-}
+   * Like {@link #prepareMessage}, for a replay, which counts an unavailable registry as the failure
+   * of that letter. The letters of the next seconds then fail without waiting for it.
+   */
+  public Message prepareDeadLetter(byte[] payload, byte @Nullable [] key) {
+    if (registryError == null || System.nanoTime() - registryErrorNanos > REPLAY_BACKOFF_NANOS) {
+      try {
+        if (schemas != null) {
+          schemas.skipReplicationDelay();
+        }
+        return prepareMessage(payload, key);
+      } catch (SchemaCache.UnavailableException e) {
+        registryError = SessionThread.describeFailure(e, "");
+        registryErrorNanos = System.nanoTime();
+      }
+    }
+    throw new FormatException(registryError);
+  }
 
-/** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
+  /** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
   public Batch decodeMessage(Message message, Map<String, String> fieldValues) {
     return bindMessage(message, fieldValues).decodeWithinLimits(NO_BYTES, 0, 0);
   }
@@ -162,13 +170,15 @@ throw new FormatException(registryError);
       OutputBuffer text = new OutputBuffer(2 * message.key.length);
       message.keyTranscoder.writeJson(message.key, new JsonWriter(text));
       JsonNode key = JsonMapper.shared().readTree(text.getArray(), 0, text.size());
-      JsonNode value = !key.isObject() ? key : key.size() == 1 ? key.iterator().next() : key.path(name);
+      JsonNode value =
+          !key.isObject() ? key : key.size() == 1 ? key.iterator().next() : key.path(name);
       if (!value.isValueNode()) {
         throw new FormatException("it has no single value, and none of that name");
       }
       return value.isNull() ? null : value.asString().getBytes(StandardCharsets.UTF_8);
     } catch (FormatException | JacksonException e) {
-      throw new FormatException("Cannot read keyField '%s' from the key: %s".formatted(name, e.getMessage()));
+      throw new FormatException(
+          "Cannot read keyField '%s' from the key: %s".formatted(name, e.getMessage()));
     }
   }
 }

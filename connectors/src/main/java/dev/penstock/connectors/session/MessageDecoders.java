@@ -1,12 +1,12 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.core.format.MessageKeys;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.IngestorOptions;
+import dev.penstock.core.format.MessageKeys;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,12 +30,13 @@ public final class MessageDecoders {
   private static final int DECODER_BYTES = 1024;
 
   private final String format;
-  /** The format of a payload after any transcoding. */
-private final String payloadFormat;
 
-private final Schema schema;
-private final DecodeOptions mergedOptions;
-private final @Nullable MessageKeys keys;
+  /** The format of a payload after any transcoding. */
+  private final String payloadFormat;
+
+  private final Schema schema;
+  private final DecodeOptions mergedOptions;
+  private final @Nullable MessageKeys keys;
   private final Map<String, String> options;
   private final Map<String, String> ingestorOptions;
   private final Map<Map<String, String>, Decoder> decodersByValues = new HashMap<>();
@@ -45,32 +46,38 @@ private final @Nullable MessageKeys keys;
    */
   public MessageDecoders(JsonNode ingestor, String format, Schema schema) {
     this.format = format;
-    
+
     ingestorOptions = IngestorOptions.readOptions(ingestor.path("options"));
     options = IngestorOptions.readOptions(ingestor.path("source").path("options"));
-boolean hasRegistry = ingestor.path("source").has("schemaRegistry");
-payloadFormat = hasRegistry ? "json" : format;
-if (hasRegistry) {
-// A registry's compatibility rules assume that a reader skips the fields that it lacks.
-ingestorOptions.putIfAbsent("ignoreUnknown", "true");
-// A transcoded decimal has a point, which this option could turn into digit grouping.
-ingestorOptions.remove("decimal");
-options.remove("decimal");
-}
-mergedOptions = IngestorOptions.mergeOptions(ingestorOptions, options, payloadFormat, Set.of());
-String keyField = ingestor.path("source").path("keyField").asString("");
-keys = schema.indexOf(keyField) < 0 ? null : new MessageKeys(schema, keyField, mergedOptions);
-this.schema = keys == null ? schema : keys.createPayloadSchema();
-ingestorOptions.remove("constant." + keyField);
-getDecoder(Map.of());
-}
+    boolean hasRegistry = ingestor.path("source").has("schemaRegistry");
+    payloadFormat = hasRegistry ? "json" : format;
+    if (hasRegistry) {
+      // A registry's compatibility rules assume that a reader skips the fields that it lacks.
+      ingestorOptions.putIfAbsent("ignoreUnknown", "true");
+      // A transcoded decimal has a point, which this option could turn into digit grouping.
+      ingestorOptions.remove("decimal");
+      options.remove("decimal");
+    }
+    mergedOptions = IngestorOptions.mergeOptions(ingestorOptions, options, payloadFormat, Set.of());
+    String keyField = ingestor.path("source").path("keyField").asString("");
+    keys = schema.indexOf(keyField) < 0 ? null : new MessageKeys(schema, keyField, mergedOptions);
+    this.schema = keys == null ? schema : keys.createPayloadSchema();
+    ingestorOptions.remove("constant." + keyField);
+    getDecoder(Map.of());
+  }
 
-String getFormat() { return format; }
+  String getFormat() {
+    return format;
+  }
 
-/** Returns null without {@code keyField}, which the decoders of this class leave optional. */
-@Nullable MessageKeys getKeys() { return keys; }
+  /** Returns null without {@code keyField}, which the decoders of this class leave optional. */
+  @Nullable MessageKeys getKeys() {
+    return keys;
+  }
 
-boolean hasRecordsPath() { return mergedOptions.arrays().recordsPath() != null; }
+  boolean hasRecordsPath() {
+    return mergedOptions.arrays().recordsPath() != null;
+  }
 
   /** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
   public Batch decodeMessage(byte[] payload, Map<String, String> fieldValues) {

@@ -157,14 +157,16 @@ public final class MessageFilter {
   }
 
   /** Returns whether the preview has ended with redeliveries, and no new message has followed. */
-public boolean hasPreviewedRedeliveries() { return isPreviewFinished && previewSequence >= 0 && firstNewSequence < 0; }
+  public boolean hasPreviewedRedeliveries() {
+    return isPreviewFinished && previewSequence >= 0 && firstNewSequence < 0;
+  }
 
-/** Returns whether the message has all the marks of a redelivery. */
-public boolean matchesStored(String location, byte[] payload, PacketHeader header) {
-return header.isDuplicate() && isStored(hasher.hashMessage(location, payload), header);
-}
+  /** Returns whether the message has all the marks of a redelivery. */
+  public boolean matchesStored(String location, byte[] payload, PacketHeader header) {
+    return header.isDuplicate() && isStored(hasher.hashMessage(location, payload), header);
+  }
 
-public void finishPreview(boolean hasRedeliveries) {
+  public void finishPreview(boolean hasRedeliveries) {
     isPreviewFinished = true;
     if (!hasRedeliveries) {
       endRedeliveries();

@@ -17,7 +17,7 @@ public final class RepetitionFilter {
 
   private boolean hasChangedReading;
 
-public RepetitionFilter(Schema schema, List<String> identityFields, MessageDecoders decoders) {
+  public RepetitionFilter(Schema schema, List<String> identityFields, MessageDecoders decoders) {
     hasher =
         identityFields.isEmpty()
             ? null
@@ -38,9 +38,11 @@ public RepetitionFilter(Schema schema, List<String> identityFields, MessageDecod
   }
 
   /** Returns whether a row has differed from an earlier one with its identity. */
-public boolean hasChangedReading() { return hasChangedReading; }
+  public boolean hasChangedReading() {
+    return hasChangedReading;
+  }
 
-private boolean addRow(long content, long identity) {
+  private boolean addRow(long content, long identity) {
     if (content == 0 && identity == 0) {
       return true;
     }

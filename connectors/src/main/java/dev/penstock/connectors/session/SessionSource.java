@@ -28,7 +28,8 @@ public final class SessionSource implements SourceConnection {
     SourceMemory.addSources(1);
     opened.thread.start(session -> {
       SessionThread.Body body =
-          Objects.requireNonNullElseGet(opened.reader, () -> source.createReader(context, server.secrets()));
+          Objects.requireNonNullElseGet(
+              opened.reader, () -> source.createReader(context, server.secrets()));
       opened.reader = body;
       body.runSession(session);
     });

@@ -302,16 +302,24 @@ public final class SessionThread {
     }
 
     /** Repeats {@code action}, which has thrown {@code failure}, while it throws that type. */
-public void retryAction(RuntimeException failure, Runnable action) {
-for (RuntimeException latest = failure; ; ) {
-reportFailure(latest);
-checkCurrent();
-try { action.run(); reportSuccess(); return; } catch (RuntimeException e) {
-if (!failure.getClass().isInstance(e)) { throw e; }
-latest = e;
-}}}
+    public void retryAction(RuntimeException failure, Runnable action) {
+      for (RuntimeException latest = failure; ; ) {
+        reportFailure(latest);
+        checkCurrent();
+        try {
+          action.run();
+          reportSuccess();
+          return;
+        } catch (RuntimeException e) {
+          if (!failure.getClass().isInstance(e)) {
+            throw e;
+          }
+          latest = e;
+        }
+      }
+    }
 
-/** Shows {@code failure} in the status, and sleeps for the backoff. */
+    /** Shows {@code failure} in the status, and sleeps for the backoff. */
     public void reportFailure(Throwable failure) {
       error = describeFailure(failure, getPassword());
       waitForBackoff();

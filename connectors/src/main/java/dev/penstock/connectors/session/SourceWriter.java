@@ -1,13 +1,11 @@
 package dev.penstock.connectors.session;
 
-import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.client.protocol.Share;
+import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
-import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.FormatException;
-import dev.penstock.core.format.OutputBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -41,10 +38,11 @@ public final class SourceWriter<M> {
   private static final int MAX_SUBMISSION_LETTER_LENGTH = 4 << 20;
   private static final int MAX_PENDING_BYTES = 12 << 20;
   private static final int MAX_JOINED_MESSAGE_BYTES = 4 << 10;
-  /** What a shorter message counts towards a run, since a binary one grows when transcoded. */
-private static final int MIN_JOINED_MESSAGE_BYTES = 128;
 
-private static final int RUN_BYTES = 128 << 10;
+  /** What a shorter message counts towards a run, since a binary one grows when transcoded. */
+  private static final int MIN_JOINED_MESSAGE_BYTES = 128;
+
+  private static final int RUN_BYTES = 128 << 10;
   private static final int LETTER_OVERHEAD_BYTES = 256;
 
   /**
@@ -53,10 +51,14 @@ private static final int RUN_BYTES = 128 << 10;
   private static final int MAX_ERROR_LENGTH = 600;
 
   /** Consecutive messages that are decoded as one text. */
-  private record Run<M>(List<M> messages, List<FramedDecoder.Message> prepared, CompletableFuture<@Nullable Batch> batch) {}
+  private record Run<M>(
+      List<M> messages,
+      List<FramedDecoder.Message> prepared,
+      CompletableFuture<@Nullable Batch> batch) {}
 
   /** A message whose decoded form needs a {@link DecodeReservation}. */
-  private record Deferred<M>(M message, FramedDecoder.Message prepared, Map<String, String> fieldValues) {}
+  private record Deferred<M>(
+      M message, FramedDecoder.Message prepared, Map<String, String> fieldValues) {}
 
   private final SourceConnection.Context context;
   private final Function<M, byte[]> payloadGetter;
@@ -71,7 +73,7 @@ private static final int RUN_BYTES = 128 << 10;
 
   private final List<Run<M>> runs = new ArrayList<>();
   private List<FramedDecoder.Message> joinedPayloads = new ArrayList<>();
-private int joinedBytes;
+  private int joinedBytes;
   private List<M> joinedMessages = new ArrayList<>();
   private final AtomicLong redeliveryCount = new AtomicLong();
   private long sizeBytes;
@@ -112,14 +114,15 @@ private int joinedBytes;
       Function<M, byte[]> payloadGetter,
       Function<M, String> locationGetter,
       Function<M, PacketHeader> headerGetter,
-      long sessionId, @Nullable SchemaCache schemas) {
+      long sessionId,
+      @Nullable SchemaCache schemas) {
     this.context = context;
     this.payloadGetter = payloadGetter;
     this.locationGetter = locationGetter;
     this.headerGetter = headerGetter;
     String format = context.ingestor().path("format").asString("json");
     MessageDecoders decoders = new MessageDecoders(context.ingestor(), format, context.schema());
-decoder = new FramedDecoder(decoders, schemas);
+    decoder = new FramedDecoder(decoders, schemas);
     hasher =
         identityFields.isEmpty()
             ? null
@@ -152,14 +155,17 @@ decoder = new FramedDecoder(decoders, schemas);
   }
 
   /** Adds a message whose records take {@code fieldValues} for the fields that they lack. */
-  public void addMessage(M message, Map<String, String> fieldValues) { addMessage(message, fieldValues, null); }
+  public void addMessage(M message, Map<String, String> fieldValues) {
+    addMessage(message, fieldValues, null);
+  }
 
-/**
- * Adds a message whose {@code key} fills the source's {@code keyField}.
- *
- * @throws SchemaCache.UnavailableException if the message must be added again
- */
-public void addMessage(M message, Map<String, String> fieldValues, byte @Nullable [] key) { decodeDeferredMessage();
+  /**
+   * Adds a message whose {@code key} fills the source's {@code keyField}.
+   *
+   * @throws SchemaCache.UnavailableException if the message must be added again
+   */
+  public void addMessage(M message, Map<String, String> fieldValues, byte @Nullable [] key) {
+    decodeDeferredMessage();
     byte[] payload = payloadGetter.apply(message);
     if (hasher != null
         && !recentMessages.addMessage(
@@ -171,17 +177,19 @@ public void addMessage(M message, Map<String, String> fieldValues, byte @Nullabl
       return;
     }
     FramedDecoder.Message prepared = decoder.prepareMessage(payload, key);
-long maxRowCount = fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES ? decoder.countRowsInRun(prepared) : 0;
-if (maxRowCount > 0) {
+    long maxRowCount =
+        fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES
+            ? decoder.countRowsInRun(prepared)
+            : 0;
+    if (maxRowCount > 0) {
       joinedMessages.add(message);
       // Only an MQTT topic can be longer than the overhead.
       int locationLength = hasher == null ? 0 : locationGetter.apply(message).length();
       maxLetterLength += LETTER_OVERHEAD_BYTES + MAX_ERROR_LENGTH + locationLength;
       joinedPayloads.add(prepared);
-joinedBytes += Math.max(payload.length, MIN_JOINED_MESSAGE_BYTES);
-int rowBytes = Long.BYTES * context.schema().size() + (key == null ? 0 : key.length);
-      sizeBytes +=
-          Math.max(payload.length, maxRowCount * rowBytes);
+      joinedBytes += Math.max(payload.length, MIN_JOINED_MESSAGE_BYTES);
+      int rowBytes = Long.BYTES * context.schema().size() + (key == null ? 0 : key.length);
+      sizeBytes += Math.max(payload.length, maxRowCount * rowBytes);
       if (joinedBytes >= RUN_BYTES) {
         startRun(ForkJoinPool.commonPool());
       }
@@ -332,25 +340,31 @@ int rowBytes = Long.BYTES * context.schema().size() + (key == null ? 0 : key.len
     session.waitFor(durable);
   }
 
-
   private void discardMessages() {
     recentMessages.discardPendingHashes();
     batches.clear();
     undecodables.clear();
     runs.clear();
     deferred = null;
-    joinedMessages.clear(); joinedPayloads.clear(); joinedBytes = 0;
+    joinedMessages.clear();
+    joinedPayloads.clear();
+    joinedBytes = 0;
     sizeBytes = 0;
     maxLetterLength = 0;
   }
 
   private void startRun(Executor executor) {
-List<FramedDecoder.Message> prepared = joinedPayloads;
-runs.add(new Run<>(joinedMessages, prepared, CompletableFuture.<@Nullable Batch>supplyAsync(() -> decoder.decodeRun(prepared), executor)));
-joinedMessages = new ArrayList<>();
-joinedPayloads = new ArrayList<>();
-joinedBytes = 0;
-}
+    List<FramedDecoder.Message> prepared = joinedPayloads;
+    runs.add(
+        new Run<>(
+            joinedMessages,
+            prepared,
+            CompletableFuture.<@Nullable Batch>supplyAsync(
+                () -> decoder.decodeRun(prepared), executor)));
+    joinedMessages = new ArrayList<>();
+    joinedPayloads = new ArrayList<>();
+    joinedBytes = 0;
+  }
 
   /** A run that fails is decoded again message by message, to find those that are invalid. */
   private void decodeJoinedMessages() {
@@ -359,10 +373,13 @@ joinedBytes = 0;
     }
     for (Run<M> run : runs) {
       Batch batch = run.batch.exceptionally(_ -> null).join();
-if (batch != null) { batches.add(batch); continue; }
-for (int index = 0; index < run.messages.size(); index++) {
-decodeMessage(run.messages.get(index), run.prepared.get(index), Map.of(), false);
-}
+      if (batch != null) {
+        batches.add(batch);
+        continue;
+      }
+      for (int index = 0; index < run.messages.size(); index++) {
+        decodeMessage(run.messages.get(index), run.prepared.get(index), Map.of(), false);
+      }
     }
     runs.clear();
   }
@@ -374,14 +391,19 @@ decodeMessage(run.messages.get(index), run.prepared.get(index), Map.of(), false)
     }
   }
 
-  private void decodeMessage(M message, FramedDecoder.Message prepared, Map<String, String> fieldValues, boolean mayDefer) {
+  private void decodeMessage(
+      M message,
+      FramedDecoder.Message prepared,
+      Map<String, String> fieldValues,
+      boolean mayDefer) {
     byte[] payload = payloadGetter.apply(message);
     int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
     try {
       checkSize(messageBytes);
       Batch batch =
           mayDefer
-              ? decoder.tryDecodeMessage(prepared, fieldValues, MAX_SUBMISSION_BYTES) : decoder.decodeMessage(prepared, fieldValues);
+              ? decoder.tryDecodeMessage(prepared, fieldValues, MAX_SUBMISSION_BYTES)
+              : decoder.decodeMessage(prepared, fieldValues);
       if (batch == null) {
         deferred = new Deferred<>(message, prepared, fieldValues);
         return;
@@ -397,11 +419,11 @@ decodeMessage(run.messages.get(index), run.prepared.get(index), Map.of(), false)
               .put("location", location)
               .put("sizeBytes", messageBytes)
               .put("base64", Base64.getEncoder().encodeToString(kept));
-byte[] key = prepared.key();
-if (key != null) {
-data.put("keyBase64", Base64.getEncoder().encodeToString(key));
-sizeBytes += 2L * key.length;
-}
+      byte[] key = prepared.key();
+      if (key != null) {
+        data.put("keyBase64", Base64.getEncoder().encodeToString(key));
+        sizeBytes += 2L * key.length;
+      }
       undecodables.add(
           new SourceConnection.Undecodable(
               shortenError(String.valueOf(e.getMessage())), data.toString()));

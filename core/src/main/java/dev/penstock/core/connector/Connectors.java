@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import tools.jackson.databind.JsonNode;
 
 /** The sink and source types that a server offers. Thread-safe. */
@@ -123,8 +122,7 @@ public interface Connectors {
    * would, and applies its {@code identity} across calls. It is not thread-safe, and throws {@code
    * FormatException}.
    */
-  default MessageDecoder createMessageDecoder(
-      JsonNode ingestor, Schema schema) {
+  default MessageDecoder createMessageDecoder(JsonNode ingestor, Schema schema) {
     throw new UnsupportedOperationException("No source types");
   }
 

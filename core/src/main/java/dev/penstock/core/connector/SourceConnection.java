@@ -1,11 +1,11 @@
 package dev.penstock.core.connector;
 
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import java.util.Locale;
-import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -57,16 +57,26 @@ public interface SourceConnection {
       Map<String, Long> positions,
       long[] messageHashes,
       Function<Map<String, Long>, Future<?>> positionWriter) {
-public JsonNode getSource() { return ingestor.path("source"); }
+    public JsonNode getSource() {
+      return ingestor.path("source");
+    }
 
-public Schema parseSchema() {
-return new Schema(ingestor.path("schema").propertyStream().map(field -> parseField(field.getKey(), field.getValue().asString())).toList());
-}
+    public Schema parseSchema() {
+      return new Schema(
+          ingestor
+              .path("schema")
+              .propertyStream()
+              .map(field -> parseField(field.getKey(), field.getValue().asString()))
+              .toList());
+    }
 
-private static Field parseField(String name, String typeName) {
-return new Field(name, FieldType.valueOf(typeName.replace("?", "").toUpperCase(Locale.ROOT)), typeName.endsWith("?"));
-}
-}
+    private static Field parseField(String name, String typeName) {
+      return new Field(
+          name,
+          FieldType.valueOf(typeName.replace("?", "").toUpperCase(Locale.ROOT)),
+          typeName.endsWith("?"));
+    }
+  }
 
   /**
    * What a source starts with.

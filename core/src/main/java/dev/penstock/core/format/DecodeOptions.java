@@ -116,8 +116,9 @@ public record DecodeOptions(
     FALLBACK,
     /** Also if it is a whole second. Other recent milliseconds and microseconds are ambiguous. */
     PREFERRED,
-/** Always, so a recent time in another unit is refused. */
-EXCLUSIVE }
+    /** Always, so a recent time in another unit is refused. */
+    EXCLUSIVE
+  }
 
   /** The order of the parts of a numeric date. */
   public enum DateOrder {
@@ -208,11 +209,12 @@ EXCLUSIVE }
   }
 
   /** Returns these options for a timestamp whose protocol allows no other default unit. */
-DecodeOptions withExclusiveNanos() {
-return withEpochUnits(new EpochUnits(epochUnits.epochUnit, epochUnits.precision, NanosDefault.EXCLUSIVE));
-}
+  DecodeOptions withExclusiveNanos() {
+    return withEpochUnits(
+        new EpochUnits(epochUnits.epochUnit, epochUnits.precision, NanosDefault.EXCLUSIVE));
+  }
 
-public DecodeOptions withFieldNameFallback() {
+  public DecodeOptions withFieldNameFallback() {
     return copyOptions(epochUnits, true, rules);
   }
 

@@ -29,7 +29,7 @@ public final class InfluxWrite {
   public Decoder createDecoder(Schema schema, DecodeOptions options) {
     TargetSchema target = InfluxFormat.createTarget(schema, options);
     DecodeOptions lineOptions = options.withExclusiveNanos();
-return (data, offset, length) -> {
+    return (data, offset, length) -> {
       firstError = null;
       droppedLineCount = 0;
       Batch batch =

@@ -1,6 +1,5 @@
 package dev.penstock.core.format;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -17,7 +17,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The values in the first bytes of a JSON input, by their paths, such as {@code energy.total}. */
 final class JsonSample {
-  
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -28,12 +27,15 @@ final class JsonSample {
   private final Map<String, List<JsonNode>> values = new LinkedHashMap<>();
   private final List<JsonNode> objects = new ArrayList<>();
   private final String recordsPath;
-private final Set<String> indexedPaths = new LinkedHashSet<>();
+  private final Set<String> indexedPaths = new LinkedHashSet<>();
   private final Set<String> textPaths = new LinkedHashSet<>();
 
   /** Reads {@code sample}, whose last record may be truncated unless it is {@code complete}. */
-  JsonSample(byte[] sample, int start, boolean complete, @Nullable String requestedPath) { byte[] data = NonFiniteTokens.normalizeTokens(sample, start, sample.length);
-if (!complete) { data = SampleArrays.closeFirstObject(MAPPER, data); }
+  JsonSample(byte[] sample, int start, boolean complete, @Nullable String requestedPath) {
+    byte[] data = NonFiniteTokens.normalizeTokens(sample, start, sample.length);
+    if (!complete) {
+      data = SampleArrays.closeFirstObject(MAPPER, data);
+    }
     try (MappingIterator<JsonNode> iterator = MAPPER.readerFor(JsonNode.class).readValues(data)) {
       while (iterator.hasNextValue()) {
         JsonNode object = iterator.nextValue();
@@ -51,15 +53,18 @@ if (!complete) { data = SampleArrays.closeFirstObject(MAPPER, data); }
       }
     }
     recordsPath = requestedPath == null ? SampleArrays.findRecordsPath(objects) : requestedPath;
-if (!recordsPath.isEmpty()) {
-List<JsonNode> records = SampleArrays.expandRecords(objects, recordsPath);
-objects.clear();
-objects.addAll(records);
-}
-addMembers("", objects); }
+    if (!recordsPath.isEmpty()) {
+      List<JsonNode> records = SampleArrays.expandRecords(objects, recordsPath);
+      objects.clear();
+      objects.addAll(records);
+    }
+    addMembers("", objects);
+  }
 
-/** Returns the path of the array whose elements are the records, or an empty string. */
-String getRecordsPath() { return recordsPath; }
+  /** Returns the path of the array whose elements are the records, or an empty string. */
+  String getRecordsPath() {
+    return recordsPath;
+  }
 
   /** Returns the values that are not null. */
   Map<String, List<JsonNode>> getValues() {
@@ -101,7 +106,8 @@ String getRecordsPath() { return recordsPath; }
     } else if (members.stream().allMatch(JsonNode::isEmpty)
         || members.stream()
             .anyMatch(member ->
-                !member.isContainer() || (member.isArray() && member.size() > SampleArrays.MAX_INDEXED_LENGTH))) {
+                !member.isContainer()
+                    || (member.isArray() && member.size() > SampleArrays.MAX_INDEXED_LENGTH))) {
       textPaths.add(path);
       values.put(
           path,

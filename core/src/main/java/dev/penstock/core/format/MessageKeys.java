@@ -50,12 +50,14 @@ public final class MessageKeys {
     if (own.nulls() != null) {
       ColumnBuilder filled = new ColumnBuilder(field.type(), decoded.rowCount());
       long remainingBytes = DecodeLimit.getMaxBytes();
-for (int row = 0; row < decoded.rowCount(); row++) {
+      for (int row = 0; row < decoded.rowCount(); row++) {
         if (own.isNull(row)) {
           byte[] key = keysByRow.apply(row);
-remainingBytes -= key == null ? 0 : key.length;
-if (remainingBytes < 0) { throw new DecodeLimit.ExceededException(); }
-appendKey(key, filled);
+          remainingBytes -= key == null ? 0 : key.length;
+          if (remainingBytes < 0) {
+            throw new DecodeLimit.ExceededException();
+          }
+          appendKey(key, filled);
         } else {
           filled.appendValue(decoded.getValue(row, fieldIndex));
         }

@@ -99,14 +99,16 @@ final class SampleArrays {
     }
     String[] parts = path.split("\\.", 2);
     JsonNode member = object.path(parts[0]);
-    JsonNode removed = parts.length == 2 && member.isObject() ? removeContainer(member, parts[1]) : null;
+    JsonNode removed =
+        parts.length == 2 && member.isObject() ? removeContainer(member, parts[1]) : null;
     if (removed != null && member.isEmpty()) {
       object.asObject().remove(parts[0]);
     }
     return removed;
   }
 
-  private static void collectArrays(String prefix, JsonNode object, Map<String, List<JsonNode>> arraysByPath) {
+  private static void collectArrays(
+      String prefix, JsonNode object, Map<String, List<JsonNode>> arraysByPath) {
     object.forEachEntry((name, value) -> {
       if (!FormatException.escapeControls(name).equals(name) || name.contains(".")) {
         return;
@@ -121,6 +123,8 @@ final class SampleArrays {
 
   private static boolean holdsRecords(List<JsonNode> arrays) {
     return arrays.stream().flatMap(JsonNode::valueStream).allMatch(JsonNode::isObject)
-        && arrays.stream().anyMatch(array -> array.size() > MAX_INDEXED_LENGTH || array.size() != arrays.getFirst().size());
+        && arrays.stream()
+            .anyMatch(array ->
+                array.size() > MAX_INDEXED_LENGTH || array.size() != arrays.getFirst().size());
   }
 }

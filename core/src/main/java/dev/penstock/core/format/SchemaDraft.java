@@ -28,8 +28,11 @@ public record SchemaDraft(
     selected.remove("ignoreUnknown");
     selected
         .entrySet()
-        .removeIf(option -> !option.getKey().equals("recordsPath") && option .getValue()
-                .matches(option.getKey().startsWith("column.") ? "#\\d.*" : "[A-Z_]+"));
+        .removeIf(option ->
+            !option.getKey().equals("recordsPath")
+                && option
+                    .getValue()
+                    .matches(option.getKey().startsWith("column.") ? "#\\d.*" : "[A-Z_]+"));
     return selected;
   }
 }

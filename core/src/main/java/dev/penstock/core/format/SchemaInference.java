@@ -1,6 +1,5 @@
 package dev.penstock.core.format;
 
-import org.jspecify.annotations.Nullable;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Drafts a schema and decode options from the first bytes of a CSV or JSON input. */
@@ -57,10 +57,18 @@ public final class SchemaInference {
    * @throws FormatException if the sample has no records, or the format is neither CSV nor JSON
    */
   public static SchemaDraft inferSchema(
-      Format format, byte[] sample, boolean complete, boolean hasHeader) { return inferSchema(format, sample, complete, hasHeader, null); }
+      Format format, byte[] sample, boolean complete, boolean hasHeader) {
+    return inferSchema(format, sample, complete, hasHeader, null);
+  }
 
-/** A {@code recordsPath} is inferred if it is null, and not used if it is empty. */
-public static SchemaDraft inferSchema(Format format, byte[] sample, boolean complete, boolean hasHeader, @Nullable String recordsPath) { SchemaInference inference = new SchemaInference();
+  /** A {@code recordsPath} is inferred if it is null, and not used if it is empty. */
+  public static SchemaDraft inferSchema(
+      Format format,
+      byte[] sample,
+      boolean complete,
+      boolean hasHeader,
+      @Nullable String recordsPath) {
+    SchemaInference inference = new SchemaInference();
     Bytes.refuseUtf16(sample, 0, sample.length);
     int start = Bytes.skipByteOrderMark(sample, 0, sample.length);
     int rowCount =
@@ -104,7 +112,9 @@ public static SchemaDraft inferSchema(Format format, byte[] sample, boolean comp
   }
 
   private int inferJson(JsonSample sample) {
-if (!sample.getRecordsPath().isEmpty()) { options.put("recordsPath", sample.getRecordsPath()); }
+    if (!sample.getRecordsPath().isEmpty()) {
+      options.put("recordsPath", sample.getRecordsPath());
+    }
     if (sample.getValues().size() > MAX_FIELD_COUNT) {
       throw new FormatException(
           "The records have fieldCount=%d distinct names, above the limit of %d"

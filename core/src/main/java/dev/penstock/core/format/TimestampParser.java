@@ -72,8 +72,10 @@ final class TimestampParser {
     if (units.nanosDefault() == NanosDefault.FALLBACK) {
       return unitNanos;
     }
-    if (units.nanosDefault() == NanosDefault.EXCLUSIVE) { return 0; }
-// Recent microseconds end in nine zeros every 1,000 s, so those show no unit.
+    if (units.nanosDefault() == NanosDefault.EXCLUSIVE) {
+      return 0;
+    }
+    // Recent microseconds end in nine zeros every 1,000 s, so those show no unit.
     if (count % NANOS_PER_SECOND == 0 && unitNanos != NANOS_PER_MICROSECOND) {
       return 1;
     }

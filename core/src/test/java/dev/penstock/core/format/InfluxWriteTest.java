@@ -62,19 +62,20 @@ class InfluxWriteTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"1800000000", "1800000000000", "1800000000000000"})
-void refusesATimestampWithoutAUnitThatIsRecentInAnotherThanNanoseconds(String timestamp) {
-DecodeOptions options = DecodeOptions.DEFAULT.withDefaultNanos();
-byte[] lines = ("e kwh=1 60000000000\ne kwh=1 " + timestamp).getBytes(StandardCharsets.UTF_8);
+  @ValueSource(strings = {"1800000000", "1800000000000", "1800000000000000"})
+  void refusesATimestampWithoutAUnitThatIsRecentInAnotherThanNanoseconds(String timestamp) {
+    DecodeOptions options = DecodeOptions.DEFAULT.withDefaultNanos();
+    byte[] lines = ("e kwh=1 60000000000\ne kwh=1 " + timestamp).getBytes(StandardCharsets.UTF_8);
 
-Batch batch = write.createDecoder(SCHEMA, options).decode(lines);
+    Batch batch = write.createDecoder(SCHEMA, options).decode(lines);
 
-assertThat(batch.rowCount()).isOne();
-assertThat(batch.getValue(0, 2)).isEqualTo(60_000_000_000L);
-assertThat(write.describeDroppedLines()).contains("line 2", "1970-01", "precision", "epochUnit");
-}
+    assertThat(batch.rowCount()).isOne();
+    assertThat(batch.getValue(0, 2)).isEqualTo(60_000_000_000L);
+    assertThat(write.describeDroppedLines())
+        .contains("line 2", "1970-01", "precision", "epochUnit");
+  }
 
-private Batch decodeText(String text) {
+  private Batch decodeText(String text) {
     return write
         .createDecoder(SCHEMA, DecodeOptions.parse(Map.of("precision", "s")))
         .decode(text.getBytes(StandardCharsets.UTF_8));

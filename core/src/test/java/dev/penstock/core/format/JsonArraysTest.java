@@ -106,29 +106,37 @@ class JsonArraysTest {
         .collect(Collectors.joining("; "));
   }
 
-@ParameterizedTest
-@CsvSource(delimiter = '|', textBlock =
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
           """
           {"g":"x","r":[{"m":"a"}]} {"g":"y","r":[{"m":"b"},{"m":"c"}]} | | g m | 3
           {"t":"x","d":{"r":[]}} {"t":"x","d":{"r":[{"t":"a","e":{"wh":1}}]}} | | t d_r_t e_wh | 1
           {"g":"x","R":[1,2]} | R | g R | 2
           {"g":"x","r":[{"m":"a"}]} {"g":"x","r":[]} | '' | g r_0_m | 2
           """)
-void infersADraftThatDecodesEveryElement(String json, String recordsPath, String expectedFields, int expectedRowCount) {
-byte[] data = json.getBytes(StandardCharsets.UTF_8);
-SchemaDraft draft = SchemaInference.inferSchema(Formats.JSON, data, true, false, recordsPath);
+  void infersADraftThatDecodesEveryElement(
+      String json, String recordsPath, String expectedFields, int expectedRowCount) {
+    byte[] data = json.getBytes(StandardCharsets.UTF_8);
+    SchemaDraft draft = SchemaInference.inferSchema(Formats.JSON, data, true, false, recordsPath);
 
-assertThat(draft.schema().fields()).extracting(Field::name).containsExactly(expectedFields.split(" ", -1));
-DecodeOptions options = DecodeOptions.parse(draft.selectIngestorOptions());
-assertThat(Formats.JSON.createDecoder(draft.schema(), options).decode(data).rowCount()).isEqualTo(expectedRowCount);
-}
+    assertThat(draft.schema().fields())
+        .extracting(Field::name)
+        .containsExactly(expectedFields.split(" ", -1));
+    DecodeOptions options = DecodeOptions.parse(draft.selectIngestorOptions());
+    assertThat(Formats.JSON.createDecoder(draft.schema(), options).decode(data).rowCount())
+        .isEqualTo(expectedRowCount);
+  }
 
-@Test
-void infersFromASampleThatEndsInsideItsArray() {
-String json = "{\"tags\":[1],\"d\":{\"r\":[" + "{\"m\":\"a\",\"p\":[1]},".repeat(20) + "{\"p\":[1],\"m";
-SchemaDraft draft = SchemaInference.inferSchema(Formats.JSON, json.getBytes(StandardCharsets.UTF_8), false);
+  @Test
+  void infersFromASampleThatEndsInsideItsArray() {
+    String json =
+        "{\"tags\":[1],\"d\":{\"r\":[" + "{\"m\":\"a\",\"p\":[1]},".repeat(20) + "{\"p\":[1],\"m";
+    SchemaDraft draft =
+        SchemaInference.inferSchema(Formats.JSON, json.getBytes(StandardCharsets.UTF_8), false);
 
-assertThat(draft.options()).containsEntry("recordsPath", "d.r");
-assertThat(draft.rowCount()).isEqualTo(20);
-}
+    assertThat(draft.options()).containsEntry("recordsPath", "d.r");
+    assertThat(draft.rowCount()).isEqualTo(20);
+  }
 }

@@ -193,7 +193,8 @@ public final class SourceHandover {
         SourceConnection.FinalState state =
             new SourceConnection.FinalState(
                 source.nodeId(),
-                JsonMapper.shared().readTree(source.definitionJson()), progress.positions(),
+                JsonMapper.shared().readTree(source.definitionJson()),
+                progress.positions(),
                 progress.messageHashes(),
                 this::storePositions);
         long retentionNanos = progress.identities().length == 0 ? 0 : IDENTITY_RETENTION_NANOS;

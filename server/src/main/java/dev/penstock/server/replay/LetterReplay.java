@@ -1,10 +1,10 @@
 package dev.penstock.server.replay;
 
-import dev.penstock.core.connector.MessageDecoder;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.core.connector.DecodedMessage;
+import dev.penstock.core.connector.MessageDecoder;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -144,7 +143,8 @@ final class LetterReplay {
   static boolean describesMessage(String dataJson) {
     JsonNode data = JsonMapper.shared().readTree(dataJson);
     return data.has("location")
-        && List.of("location", "sizeBytes", "base64", "keyBase64").containsAll(data.propertyNames());
+        && List.of("location", "sizeBytes", "base64", "keyBase64")
+            .containsAll(data.propertyNames());
   }
 
   private @Nullable Letter parseLetter(RecordFailure failure) {
@@ -184,8 +184,7 @@ final class LetterReplay {
     }
   }
 
-  static DecodedMessage decodeMessage(
-      @Nullable MessageDecoder messageDecoder, JsonNode description)
+  static DecodedMessage decodeMessage(@Nullable MessageDecoder messageDecoder, JsonNode description)
       throws FormatException {
     if (!description.path("base64").isString()) {
       throw new FormatException("the letter reports a loss, and holds no record");
@@ -200,7 +199,10 @@ final class LetterReplay {
           "the letter holds only %d of sizeBytes=%d".formatted(payload.length, sizeBytes));
     }
     JsonNode key = description.path("keyBase64");
-return messageDecoder.decodeMessage(description.path("location").asString(), key.isString() ? Base64.getDecoder().decode(key.asString()) : null, payload);
+    return messageDecoder.decodeMessage(
+        description.path("location").asString(),
+        key.isString() ? Base64.getDecoder().decode(key.asString()) : null,
+        payload);
   }
 
   /**

@@ -1,8 +1,7 @@
 package dev.penstock.server.replay;
 
-import dev.penstock.core.connector.MessageDecoder;
 import dev.penstock.core.connector.Connectors;
-import dev.penstock.core.connector.DecodedMessage;
+import dev.penstock.core.connector.MessageDecoder;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.engine.api.Inspector;
@@ -12,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -61,10 +59,8 @@ public final class ReplayDecoders {
     private final long startOffset;
     private final long nextOffset;
     private final String firstLetterId;
-    private final Map<String, MessageDecoder> inheritedDecoders =
-        new HashMap<>();
-    private final Map<String, MessageDecoder> decodersByDefinition =
-        new HashMap<>();
+    private final Map<String, MessageDecoder> inheritedDecoders = new HashMap<>();
+    private final Map<String, MessageDecoder> decodersByDefinition = new HashMap<>();
 
     private Page(String nodeId, long startOffset, Inspector.DeadLetterPage content) {
       this.nodeId = nodeId;
@@ -79,8 +75,7 @@ public final class ReplayDecoders {
       if (!definition.path("source").isObject()) {
         return null;
       }
-      MessageDecoder decoder =
-          inheritedDecoders.remove(node.definitionJson());
+      MessageDecoder decoder = inheritedDecoders.remove(node.definitionJson());
       if (decoder == null) {
         decoder = connectors.createMessageDecoder(definition, node.outputSchema());
         if (definition.path("source").has("identity")) {

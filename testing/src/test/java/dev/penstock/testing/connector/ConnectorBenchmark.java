@@ -1,16 +1,10 @@
 package dev.penstock.testing.connector;
 
-import java.time.Instant;
-import java.util.HashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.io.DecoderFactory;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.TimestampProto;
-import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import dev.penstock.connectors.SecretResolver;
@@ -34,7 +28,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -44,6 +40,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.DecoderFactory;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -51,6 +49,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -80,9 +80,11 @@ class ConnectorBenchmark {
     long runTrial(String name) throws Exception;
   }
 
-  private interface PayloadDecoder { Object decodePayload(byte[] payload) throws Exception; }
+  private interface PayloadDecoder {
+    Object decodePayload(byte[] payload) throws Exception;
+  }
 
-private interface Action {
+  private interface Action {
     void run() throws Exception;
   }
 
@@ -138,52 +140,90 @@ private interface Action {
     }
   }
 
-  /** Here the bare client also decodes each message, with the format's library and on its thread. */
-@ParameterizedTest
-@ValueSource(strings = {"json", "avro", "protobuf"})
-void measureKafkaFormat(String format) throws Exception {
-int count = 4_000_000;
-try (KafkaBroker broker = new KafkaBroker("-Xmx1g"); RegistryServer schemas = new RegistryServer()) {
-String avroSchema = RegistryServer.readExample("reading.avsc");
-int avroId = schemas.registerSchema("avro", "AVRO", avroSchema);
-int protoId = schemas.registerSchema("proto", "PROTOBUF", RegistryServer.readExample("reading.proto"));
-Random random = new Random(1);
-List<Message> messages = new ArrayList<>();
-for (int number = 0; number < count / 4; number++) {
-byte[] key = ("meter-" + (int) Math.pow(10_000, random.nextDouble())).getBytes(StandardCharsets.UTF_8);
-byte[] payload = switch (format) {
-case "avro" -> RegistryServer.encodeAvro(avroId, number);
-case "protobuf" -> RegistryServer.encodeProtobuf(protoId, number);
-default -> JsonMapper.shared().writeValueAsBytes(Map.of("time", Instant.ofEpochSecond(1_800_000_000L + number), "wh", number, "voltage", 220 + number % 200 / 10.0));
-};
-messages.add(new Message(key, null, payload));
-}
-for (int copy = 0; copy < 4; copy++) { produceMessages(broker, "input", messages); }
-Map<String, Object> source = new HashMap<>(Map.of("type", "kafka", "topics", List.of("input"), "keyField", "meter"));
-source.put("brokers", List.of(ExternalServer.HOST + ":" + broker.plainPort));
-if (!format.equals("json")) { source.put("schemaRegistry", Map.of("url", schemas.url)); }
-PayloadDecoder decoder = createBareDecoder(format, avroSchema);
-compareTrials("Kafka source, " + format, count, _ -> measureNanos(() -> consumeMessages(broker, count, decoder)), group -> readRecords(group, format, source, count));
-}}
+  /**
+   * Here the bare client also decodes each message, with the format's library and on its thread.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "avro", "protobuf"})
+  void measureKafkaFormat(String format) throws Exception {
+    int count = 4_000_000;
+    try (KafkaBroker broker = new KafkaBroker("-Xmx1g");
+        RegistryServer schemas = new RegistryServer()) {
+      String avroSchema = RegistryServer.readExample("reading.avsc");
+      int avroId = schemas.registerSchema("avro", "AVRO", avroSchema);
+      int protoId =
+          schemas.registerSchema("proto", "PROTOBUF", RegistryServer.readExample("reading.proto"));
+      Random random = new Random(1);
+      List<Message> messages = new ArrayList<>();
+      for (int number = 0; number < count / 4; number++) {
+        byte[] key =
+            ("meter-" + (int) Math.pow(10_000, random.nextDouble()))
+                .getBytes(StandardCharsets.UTF_8);
+        byte[] payload =
+            switch (format) {
+              case "avro" -> RegistryServer.encodeAvro(avroId, number);
+              case "protobuf" -> RegistryServer.encodeProtobuf(protoId, number);
+              default ->
+                  JsonMapper.shared()
+                      .writeValueAsBytes(
+                          Map.of(
+                              "time",
+                              Instant.ofEpochSecond(1_800_000_000L + number),
+                              "wh",
+                              number,
+                              "voltage",
+                              220 + number % 200 / 10.0));
+            };
+        messages.add(new Message(key, null, payload));
+      }
+      for (int copy = 0; copy < 4; copy++) {
+        produceMessages(broker, "input", messages);
+      }
+      Map<String, Object> source =
+          new HashMap<>(Map.of("type", "kafka", "topics", List.of("input"), "keyField", "meter"));
+      source.put("brokers", List.of(ExternalServer.HOST + ":" + broker.plainPort));
+      if (!format.equals("json")) {
+        source.put("schemaRegistry", Map.of("url", schemas.url));
+      }
+      PayloadDecoder decoder = createBareDecoder(format, avroSchema);
+      compareTrials(
+          "Kafka source, " + format,
+          count,
+          _ -> measureNanos(() -> consumeMessages(broker, count, decoder)),
+          group -> readRecords(group, format, source, count));
+    }
+  }
 
-private static PayloadDecoder createBareDecoder(String format, String avroSchema) throws Exception {
-if (format.equals("json")) { return JsonMapper.shared()::readTree; }
-if (format.equals("avro")) {
-var reader = new GenericDatumReader<>(new org.apache.avro.Schema.Parser().parse(avroSchema));
-return payload -> reader.read(null, DecoderFactory.get().binaryDecoder(payload, 5, payload.length - 5, null));
-}
-String file = """
+  private static PayloadDecoder createBareDecoder(String format, String avroSchema)
+      throws Exception {
+    if (format.equals("json")) {
+      return JsonMapper.shared()::readTree;
+    }
+    if (format.equals("avro")) {
+      var reader = new GenericDatumReader<>(new org.apache.avro.Schema.Parser().parse(avroSchema));
+      return payload ->
+          reader.read(
+              null, DecoderFactory.get().binaryDecoder(payload, 5, payload.length - 5, null));
+    }
+    String file =
+        """
         syntax: 'proto3' dependency: 'google/protobuf/timestamp.proto'
         message_type { name: 'Reading'
           field { name: 'time' number: 1 type_name: '.google.protobuf.Timestamp' }
           field { name: 'wh' number: 2 type: TYPE_INT64 }
           field { name: 'voltage' number: 3 type: TYPE_DOUBLE } }
         """;
-var type = FileDescriptor.buildFrom(TextFormat.parse(file, FileDescriptorProto.class), new FileDescriptor[] {TimestampProto.getDescriptor()}).findMessageTypeByName("Reading");
-return payload -> DynamicMessage.newBuilder(type).mergeFrom(payload, 6, payload.length - 6).build();
-}
+    var type =
+        FileDescriptor.buildFrom(
+                TextFormat.parse(file, FileDescriptorProto.class),
+                new FileDescriptor[] {TimestampProto.getDescriptor()})
+            .findMessageTypeByName("Reading");
+    return payload ->
+        DynamicMessage.newBuilder(type).mergeFrom(payload, 6, payload.length - 6).build();
+  }
 
-@Test void measureMqtt() throws Exception {
+  @Test
+  void measureMqtt() throws Exception {
     List<Records> records = createRecords(100_000);
     List<Message> messages = encodeMessages(records);
     List<byte[]> payloads = messages.stream().map(Message::payload).toList();
@@ -331,7 +371,8 @@ return payload -> DynamicMessage.newBuilder(type).mergeFrom(payload, 6, payload.
     });
   }
 
-  private long readRecords(String nodeId, String format, Map<String, Object> source, int count) throws Exception {
+  private long readRecords(String nodeId, String format, Map<String, Object> source, int count)
+      throws Exception {
     AtomicLong remainingCount = new AtomicLong(count);
     CountDownLatch done = new CountDownLatch(1);
     Consumer<SourceConnection.Submission> output =
@@ -364,20 +405,25 @@ return payload -> DynamicMessage.newBuilder(type).mergeFrom(payload, 6, payload.
       try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(config)) {
         for (Message message : messages) {
           var record = new ProducerRecord<>(topic, message.key, message.payload);
-          if (message.id != null) { record.headers().add("_id", message.id); }
+          if (message.id != null) {
+            record.headers().add("_id", message.id);
+          }
           var _ = producer.send(record);
         }
       }
     });
   }
 
-  private static void consumeMessages(KafkaBroker broker, int count, PayloadDecoder decoder) throws Exception {
+  private static void consumeMessages(KafkaBroker broker, int count, PayloadDecoder decoder)
+      throws Exception {
     Map<String, Object> config = broker.createConsumerConfig();
     config.putAll(Map.of("max.poll.records", 8192, "receive.buffer.bytes", -1));
     KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(config);
     consumer.assign(IntStream.range(0, 3).mapToObj(i -> new TopicPartition("input", i)).toList());
     for (int received = 0; received < count; ) {
-      for (var message : consumer.poll(Duration.ofSeconds(1))) { received += decoder.decodePayload(message.value()) == null ? 0 : 1; }
+      for (var message : consumer.poll(Duration.ofSeconds(1))) {
+        received += decoder.decodePayload(message.value()) == null ? 0 : 1;
+      }
     }
     Thread.startVirtualThread(consumer::close);
   }

@@ -379,9 +379,9 @@ class ConnectorContractTest {
         kafkaPipeline.createProperties("topics", List.of("in", "absent")),
         "'absent' does not exist");
     Map<String, Object> anonymous = kafkaPipeline.createProperties("topics", List.of("in"));
-anonymous.keySet().removeAll(List.of("clientCertificate", "clientKey"));
-assertSourceIsRefused(anonymous, "(?i)certificate|handshake");
-cluster.writeSecret("wrong", "wrong-password");
+    anonymous.keySet().removeAll(List.of("clientCertificate", "clientKey"));
+    assertSourceIsRefused(anonymous, "(?i)certificate|handshake");
+    cluster.writeSecret("wrong", "wrong-password");
     for (ConnectorPipeline pipeline :
         pipelines.stream().filter(ConnectorPipeline::hasSource).toList()) {
       Map<Object, Object> source = new HashMap<>((Map<?, ?>) pipeline.ingestor.get("source"));
@@ -389,7 +389,6 @@ cluster.writeSecret("wrong", "wrong-password");
       assertSourceIsRefused(source, "(?i)auth|CONNACK");
       source.put("password", Map.of("file", "absent"));
       assertSourceIsRefused(source, "source.password");
-      
     }
     postgres.execute(
         "CREATE UNLOGGED TABLE transient (_id text PRIMARY KEY, meter text); GRANT ALL ON transient TO penstock");

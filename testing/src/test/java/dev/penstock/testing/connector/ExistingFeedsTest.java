@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -31,8 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Feeds like those of {@code examples/feeds}, from brokers that require client certificates, through
- * a cluster of real processes, to Parquet files that DuckDB reads.
+ * Feeds like those of {@code examples/feeds}, from brokers that require client certificates,
+ * through a cluster of real processes, to Parquet files that DuckDB reads.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ExistingFeedsTest {
@@ -40,7 +39,7 @@ class ExistingFeedsTest {
   private static final String SUMMARY =
       """
       SELECT count(DISTINCT wh), count(DISTINCT _id),
-        count(DISTINCT wh) FILTER (meter = 'm' || wh % 7 AND epoch(time) = 1800000000 + wh),
+        count(DISTINCT wh) FILTER (meter = 'm' || wh % 7 AND epoch(time::TIMESTAMP_NS) = 1800000000 + wh),
         count(DISTINCT wh) FILTER (site_phase = 'a')
       FROM read_parquet(FILES)
       """;
@@ -59,7 +58,9 @@ class ExistingFeedsTest {
   void startServers(@TempDir Path directory) throws Exception {
     try (ExecutorService starter = Executors.newCachedThreadPool()) {
       var startingKafka =
-          starter.submit(() -> addResource(new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
+          starter.submit(() ->
+              addResource(
+                  new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
       var startingRegistry = starter.submit(() -> addResource(new RegistryServer()));
       var startingLake = starter.submit(() -> addResource(new S3Server()));
       cluster = addResource(new ClusterApi(directory));
@@ -87,15 +88,22 @@ class ExistingFeedsTest {
         "AVRO",
         "{\"type\":\"record\",\"name\":\"grid.Site\",\"fields\":[{\"name\":\"phase\",\"type\":\"string\"}]}");
     registry.registerSchema(
-        "site.proto", "PROTOBUF", "syntax = \"proto3\"; package grid; message Site { string phase = 1; }");
+        "site.proto",
+        "PROTOBUF",
+        "syntax = \"proto3\"; package grid; message Site { string phase = 1; }");
     int secondAvroId =
         registry.registerSchema(
-            "avro", "AVRO", avro.replace("]", ",{\"name\":\"site\",\"type\":\"grid.Site\"}]"), "grid.Site");
+            "avro",
+            "AVRO",
+            avro.replace("]", ",{\"name\":\"site\",\"type\":\"grid.Site\"}]"),
+            "grid.Site");
     int secondProtoId =
         registry.registerSchema(
             "protobuf",
             "PROTOBUF",
-            proto.replace("message", "import \"site.proto\"; message").replace("}", "Site site = 4; }"),
+            proto
+                .replace("message", "import \"site.proto\"; message")
+                .replace("}", "Site site = 4; }"),
             "site.proto");
     List<String> topics = List.of("avro", "protobuf");
     for (String topic : topics) {
@@ -107,10 +115,22 @@ class ExistingFeedsTest {
 
     registry.signalAll("STOP");
     try {
-      publishMessages("avro", 5000, 15_000, number ->
-          number % 2 == 0 ? encodeAvro(firstAvroId, number) : encodeAvro(secondAvroId, number, new byte[] {2, 'a'}));
-      publishMessages("protobuf", 5000, 15_000, number ->
-          number % 2 == 0 ? encodeProtobuf(firstProtoId, number) : encodeProtobuf(secondProtoId, number, new byte[] {0x22, 3, 0x0A, 1, 'a'}));
+      publishMessages(
+          "avro",
+          5000,
+          15_000,
+          number ->
+              number % 2 == 0
+                  ? encodeAvro(firstAvroId, number)
+                  : encodeAvro(secondAvroId, number, new byte[] {2, 'a'}));
+      publishMessages(
+          "protobuf",
+          5000,
+          15_000,
+          number ->
+              number % 2 == 0
+                  ? encodeProtobuf(firstProtoId, number)
+                  : encodeProtobuf(secondProtoId, number, new byte[] {0x22, 3, 0x0A, 1, 'a'}));
       for (String topic : topics) {
         waitUntil(() -> assertThat(cluster.getError(topic + ".in")).contains("schema registry"));
         waitForSummary(topic, "5001|5001|5001|0");
@@ -140,7 +160,8 @@ class ExistingFeedsTest {
         assertThat(listDeadLetters("letters").findValuesAsString("error"))
             .containsExactly(
                 "The schema registry has no schemaId=9999",
-                "The ingestor has format=protobuf, but schemaId=%d is of avro".formatted(schemaId)));
+                "The ingestor has format=protobuf, but schemaId=%d is of avro"
+                    .formatted(schemaId)));
 
     applyPipeline("letters", createIngestor("avro", source));
     cluster.replayDeadLetters("letters.in");
@@ -150,13 +171,16 @@ class ExistingFeedsTest {
 
   @Test
   void readsArraysOfAnyLengthFromKafkaMqttAndHttp() throws Exception {
-    List<String> payloads = List.of(formatArray(0, 0), formatArray(0, 1), formatArray(1, 3), formatArray(3, 40_000));
-    List<byte[]> messages = payloads.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
+    List<String> payloads =
+        List.of(formatArray(0, 0), formatArray(0, 1), formatArray(1, 3), formatArray(3, 40_000));
+    List<byte[]> messages =
+        payloads.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
     MosquittoBroker mosquitto = addResource(new MosquittoBroker());
     mosquitto.fillSession("gateway", messages);
     Map<String, Object> mqtt = mosquitto.createAccess("mqtt", "password");
     mqtt.put("address", ExternalServer.HOST + ":" + mosquitto.tlsPort);
-    mqtt.putAll(Map.of("topics", List.of("gateway"), "clientId", "gateway", "identity", List.of("time")));
+    mqtt.putAll(
+        Map.of("topics", List.of("gateway"), "clientId", "gateway", "identity", List.of("time")));
     Map<String, Map<String, Object>> ingestors =
         Map.of(
             "kafka", createIngestor("json", createKafkaSource("arrays", false)),
@@ -168,22 +192,28 @@ class ExistingFeedsTest {
     }
 
     publishMessages("arrays", 0, messages.size(), messages::get);
-    assertThat(cluster.postRecords("http.in", 0, String.join("\n", payloads)).body()).contains("40000");
+    assertThat(cluster.postRecords("http.in", 0, String.join("\n", payloads)).body())
+        .contains("40000");
 
     waitForSummary("mqtt", "40000|40000|5715|40000");
     waitForSummary("http", "40000|40000|5715|40000");
     waitForSummary("kafka", "40000|40000|5715|40000");
-    assertThat(lake.queryObjects("kafka", "SELECT meter, count(DISTINCT wh) FROM read_parquet(FILES) GROUP BY 1 ORDER BY 1"))
+    assertThat(
+            lake.queryObjects(
+                "kafka",
+                "SELECT meter, count(DISTINCT wh) FROM read_parquet(FILES) GROUP BY 1 ORDER BY 1"))
         .containsExactly("m1|1", "m2|2", "m3|39997");
   }
 
   private static String formatArray(int start, int end) {
     return IntStream.range(start, end)
-        .mapToObj(number -> "{\"time\":%d,\"wh\":%d,\"voltage\":230}".formatted(1_800_000_000 + number, number))
+        .mapToObj(number ->
+            "{\"time\":%d,\"wh\":%d,\"voltage\":230}".formatted(1_800_000_000 + number, number))
         .collect(Collectors.joining(",", "{\"readings\":[", "],\"site\":{\"phase\":\"a\"}}"));
   }
 
-  private Map<String, Object> createKafkaSource(String topic, boolean hasRegistry) throws Exception {
+  private Map<String, Object> createKafkaSource(String topic, boolean hasRegistry)
+      throws Exception {
     kafka.createTopic(topic, 8 << 20);
     Map<String, Object> source = kafka.createAccess("kafka", "password");
     source.put("brokers", List.of(ExternalServer.HOST + ":" + kafka.tlsPort));
@@ -195,8 +225,21 @@ class ExistingFeedsTest {
   }
 
   private static Map<String, Object> createIngestor(String format, Map<String, Object> source) {
-    Map<String, String> schema = Map.of("meter", "string", "time", "timestamp", "wh", "int", "voltage", "double", "site_phase", "string?");
-    Map<String, Object> ingestor = new HashMap<>(Map.of("kind", "ingestor", "key", "meter", "partitions", 2, "schema", schema));
+    Map<String, String> schema =
+        Map.of(
+            "meter",
+            "string",
+            "time",
+            "timestamp",
+            "wh",
+            "int",
+            "voltage",
+            "double",
+            "site_phase",
+            "string?");
+    Map<String, Object> ingestor =
+        new HashMap<>(
+            Map.of("kind", "ingestor", "key", "meter", "partitions", 2, "schema", schema));
     if (!source.isEmpty()) {
       ingestor.putAll(Map.of("format", format, "source", source));
     }
@@ -205,18 +248,35 @@ class ExistingFeedsTest {
 
   private void applyPipeline(String name, Map<String, Object> ingestor) throws Exception {
     Map<String, Object> emitter =
-        Map.of("kind", "emitter", "inputs", List.of("in"), "format", "parquet", "sink", lake.createSink(name, "1s"));
+        Map.of(
+            "kind",
+            "emitter",
+            "inputs",
+            List.of("in"),
+            "format",
+            "parquet",
+            "sink",
+            lake.createSink(name, "1s"));
     cluster.applyChange(Map.of(name + ".in", ingestor, name + ".out", emitter));
   }
 
-  private void publishMessages(String topic, int start, int end, PayloadEncoder encoder) throws Exception {
+  private void publishMessages(String topic, int start, int end, PayloadEncoder encoder)
+      throws Exception {
     Map<String, Object> config = kafka.createProducerConfig();
-    config.putAll(Map.of("max.in.flight.requests.per.connection", 1, "max.request.size", 8 << 20, "compression.type", "lz4"));
+    config.putAll(
+        Map.of(
+            "max.in.flight.requests.per.connection",
+            1,
+            "max.request.size",
+            8 << 20,
+            "compression.type",
+            "lz4"));
     try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(config)) {
       List<Future<?>> answers = new ArrayList<>();
       for (int number = start; number < end; number++) {
         byte[] key = ("m" + number % 7).getBytes(StandardCharsets.UTF_8);
-        answers.add(producer.send(new ProducerRecord<>(topic, 0, key, encoder.encodePayload(number))));
+        answers.add(
+            producer.send(new ProducerRecord<>(topic, 0, key, encoder.encodePayload(number))));
       }
       for (Future<?> answer : answers) {
         answer.get();

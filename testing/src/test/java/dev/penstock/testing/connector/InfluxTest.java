@@ -289,11 +289,12 @@ class InfluxTest {
             postText(
                     defaultPath,
                     "Token " + token,
-                    "energy,meter=c kwh=3 60000000000\nenergy,meter=c kwh=3 1772438400000\nenergy,meter=d kwh=3 1772438400").body()).contains("precision", "dropped=2");
+                    "energy,meter=c kwh=3 60000000000\nenergy,meter=c kwh=3 1772438400000\nenergy,meter=d kwh=3 1772438400")
+                .body())
+        .contains("precision", "dropped=2");
     waitUntil(() ->
         assertThat(influx.queryRows("clients", "SELECT kwh FROM penstock WHERE kwh = 3"))
-            .hasToString(
-                "[[\"1970-01-01T00:01:00Z\",3]]"));
+            .hasToString("[[\"1970-01-01T00:01:00Z\",3]]"));
     assertThat(postText("/write?db=in", "Token " + token, "").body()).contains("an ingestor's id");
     assertThat(postText(path, "Token " + token, "# DMLenergy,meter=c kwh=2 1").body())
         .contains("--data-binary");

@@ -347,7 +347,11 @@ final class KafkaOffsetsTest {
       SourceConnection removal =
           registry.finishSource(
               new SourceConnection.FinalState(
-                  "p.in", moved.objectNode().set("source", moved), positions, new long[0], CompletableFuture::completedFuture),
+                  "p.in",
+                  moved.objectNode().set("source", moved),
+                  positions,
+                  new long[0],
+                  CompletableFuture::completedFuture),
               () -> isFinished.set(true));
       if (stopsFormerCluster) {
         waitUntil(() -> assertThat(isFinished.get() || removal.getError() != null).isTrue());
@@ -661,9 +665,7 @@ final class KafkaOffsetsTest {
     AtomicBoolean isFinished = new AtomicBoolean();
     registry.finishSource(
         new SourceConnection.FinalState(
-            nodeId, ingestor, positions,
-            new long[0],
-            CompletableFuture::completedFuture),
+            nodeId, ingestor, positions, new long[0], CompletableFuture::completedFuture),
         () -> isFinished.set(true));
     waitUntil(() -> assertThat(isFinished).isTrue());
     return numbers;

@@ -53,7 +53,8 @@ final class RegistryServer extends ExternalServer {
         Stream.of(references).map(name -> Map.of("name", name, "subject", name, "version", 1));
     String body =
         JsonMapper.shared()
-            .writeValueAsString(Map.of("schemaType", type, "schema", text, "references", links.toList()));
+            .writeValueAsString(
+                Map.of("schemaType", type, "schema", text, "references", links.toList()));
     String answer =
         sendRequest(
             HttpRequest.newBuilder(URI.create(url + "/subjects/" + subject + "/versions"))
@@ -122,7 +123,8 @@ final class RegistryServer extends ExternalServer {
 
   private static String sendRequest(HttpRequest.Builder request) throws Exception {
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      var response = client.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+      var response =
+          client.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
       assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
       return response.body();
     }
