@@ -1,5 +1,6 @@
 package dev.penstock.engine;
 
+import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -88,7 +89,7 @@ public final class DataPlane implements SliceConsumer {
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
-    tasks = new LocalTasks(loop, links, logs, programs, connectors, reports, limits, storeWorker);
+    tasks = new LocalTasks(loop, links, new ShuffleGroups(network, links), logs, programs, connectors, reports, limits, storeWorker);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);

@@ -79,7 +79,7 @@ final class DefinitionParser {
               "options",
               "source",
               "format");
-      case RELAY -> List.of("inputs", "durability", "maxBacklog");
+      case RELAY -> List.of("inputs", "durability", "key", "partitions", "maxBacklog");
       case JUNCTION -> List.of("inputs", "steps", "routes", "resetState", "maxBacklog");
       case EMITTER -> List.of("inputs", "idSuffix", "sink", "format", "tags", "onReject");
     };
@@ -139,8 +139,7 @@ final class DefinitionParser {
     int problemCount = problems.size();
     List<NodeDefinition.Input> inputs = isIngestor ? List.of() : readInputs();
     boolean hasValidInputs = problems.size() == problemCount;
-    boolean replicated =
-        "replicated".equals(readChoice("durability", List.of("derived", "replicated")));
+    boolean replicated = kind == NodeKind.RELAY && isReplicatedRelay();
     int partitionCount = readPartitionCount();
     checkProducerExpiry();
     if (schema != null && json.has("options")) {
@@ -166,6 +165,19 @@ final class DefinitionParser {
         key);
   }
 
+  /** Checks the properties that decide whether a relay owns logs. */
+  private boolean isReplicatedRelay() {
+    String durability = readChoice("durability", List.of("derived", "replicated"));
+    boolean isKeyed = readString("key") != null;
+    if (isKeyed && "derived".equals(durability)) {
+      addProblem("durability", "A relay with 'key' is always replicated; remove 'durability'");
+    }
+    if (json.has("partitions") && !json.has("key")) {
+      addProblem("partitions", "A relay has its own partitions only with 'key'; add 'key'");
+    }
+    return isKeyed || "replicated".equals(durability);
+  }
+
   /** Returns the properties that decide a node's output, in a fixed order, with defaults. */
   private String createLogic(NodeKind kind, int partitionCount, boolean replicated) {
     ObjectNode logic = GraphJson.MAPPER.createObjectNode().put("kind", kind.getName());
@@ -176,7 +188,12 @@ final class DefinitionParser {
         logic.put("partitions", partitionCount);
         SourceLogic.addDecoding(json, logic);
       }
-      case RELAY -> logic.put("durability", replicated ? "replicated" : "derived");
+      case RELAY -> {
+        logic.put("durability", replicated ? "replicated" : "derived");
+        if (json.has("key")) {
+          logic.set("key", json.get("key"));
+        }
+      }
       case JUNCTION -> {
         logic.set("steps", json.has("steps") ? json.get("steps") : logic.arrayNode());
         JsonNode routes = json.path("routes");

@@ -105,7 +105,7 @@ final class FlowFactory {
   /** Returns the start of the junction's own stream, which changes with each of {@code inputs}. */
   Flow createRoot(Collection<Flow> inputs) {
     Hasher hasher =
-        new Hasher().add(versionHash).add(Objects.requireNonNull(node.state()).splitCount());
+        new Hasher().add(versionHash).add(node.state() == null ? 0 : node.state().splitCount());
     inputs.forEach(input -> hasher.add(input.getNode().signature()));
     return Flow.createRoot(createFlowNode(hasher, List.of(), List.of()), inputs);
   }

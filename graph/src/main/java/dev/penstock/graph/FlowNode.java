@@ -101,9 +101,9 @@ public record FlowNode(
     return NodeLogic.of(logicJson);
   }
 
-  /** Returns whether this version starts the stream of a junction that {@link #holdsRows}. */
+  /** Returns whether this version starts the stream of a junction or a keyed relay. */
   public boolean isStreamRoot() {
-    return kind == NodeKind.JUNCTION && inputs.isEmpty();
+    return kind != NodeKind.INGESTOR && ownsLog && inputs.isEmpty();
   }
 
   /** Returns whether the node has a {@code window} or a {@code sort}. */

@@ -125,9 +125,13 @@ public record GraphNode(
     return NodeLogic.of(logicJson);
   }
 
-  /** Returns whether the node has a {@code window} or a {@code sort}, and so starts a stream. */
-  public boolean holdsRows() {
-    return state != null && getLogic().holdingStep() != null;
+  /** Returns whether the node has a {@code window} or a {@code sort}, or is a keyed relay. */
+  public boolean startsStream() {
+    return state != null ? getLogic().holdingStep() != null : isKeyedRelay();
+  }
+
+  public boolean isKeyedRelay() {
+    return kind == NodeKind.RELAY && ownsLog && getLogic().relayKey() != null;
   }
 
   /** Returns the name of an ingestor's key field. */

@@ -40,6 +40,10 @@ final class KeyTracing {
     }
     KeyFields input = mergeInputs(links);
     Set<String> names = new TreeSet<>(input.names());
+    if (node.getLogic().relayKey() != null) {
+      // The former keys still tell apart the records that have the same new key and time.
+      names.add(node.getLogic().relayKey());
+    }
     LinkedHashSet<String> boundNames = new LinkedHashSet<>(input.windowBoundNames());
     boolean followsWindow = input.followsWindow();
     long overlapNanos = input.overlapNanos();

@@ -14,9 +14,10 @@ import tools.jackson.databind.JsonNode;
  * @param holdingStep its {@code window} or {@code sort}, if it has one
  * @param format an emitter's format, or empty if the definition has none
  * @param tags an emitter's {@code tags}
+ * @param relayKey a relay's {@code key}, if it has one
  */
 public record NodeLogic(
-    List<String> stepTypes, @Nullable HoldingStep holdingStep, String format, List<String> tags) {
+    List<String> stepTypes, @Nullable HoldingStep holdingStep, String format, List<String> tags, @Nullable String relayKey) {
   /** The keys are compared by identity, and an entry lives as long as its node version. */
   private static final LoadingCache<String, NodeLogic> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
@@ -37,6 +38,11 @@ public record NodeLogic(
 
   public boolean hasSort() {
     return holdingStep != null && holdingStep.isSort;
+  }
+
+  /** Returns whether the node is a {@code sort} or a keyed relay, whose rows keep their identity. */
+  public boolean reordersRecords() {
+    return hasSort() || relayKey != null;
   }
 
   public boolean hasWindow() {
@@ -79,6 +85,7 @@ public record NodeLogic(
         logic.path("steps").valueStream().flatMap(step -> step.propertyNames().stream()).toList(),
         holdingStep,
         logic.path("format").asString(""),
-        logic.path("tags").valueStream().map(JsonNode::asString).toList());
+        logic.path("tags").valueStream().map(JsonNode::asString).toList(),
+ logic.path("kind").asString("").equals("relay") ? logic.path("key").stringValue(null) : null);
   }
 }

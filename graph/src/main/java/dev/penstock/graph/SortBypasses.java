@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a destination that records reach both through and around a {@code sort}, so that later ones
+ * Finds a destination that records reach both through and around a {@code sort} or a keyed relay, so that later ones
  * can overtake those that it holds. Only the edges count, and no filter or route.
  */
 public final class SortBypasses {
@@ -22,21 +22,21 @@ public final class SortBypasses {
     Set<Long> ingestorKeys =
         plan.flowChanges().stream().map(FlowChange::ingestorKey).collect(Collectors.toSet());
     for (GraphNode sort : graph.listHoldingJunctions()) {
-      if (!sort.getLogic().hasSort()
+      if (!sort.getLogic().reordersRecords()
           || Collections.disjoint(graph.getFlows(sort.nodeId()).keySet(), ingestorKeys)) {
         continue;
       }
       Map<String, GraphNode> added = findBypassed(graph, sort);
       GraphNode old = base.findNodeByKey(sort.nodeKey());
-      if (!added.isEmpty() && old != null && old.getLogic().hasSort()) {
+      if (!added.isEmpty() && old != null && old.getLogic().reordersRecords()) {
         added.keySet().removeAll(findBypassed(base, old).keySet());
       }
       if (!added.isEmpty()) {
-        return "Records would reach the %s of %s both through and around the sort in %s, so later records of a key can overtake held ones. Let all of those paths pass that sort, or submit the change with a new id and allowReorder=true (--force)"
+        return "Records would reach the %s of %s both through and around the %s %s, so later records of a key can overtake earlier ones. Let all of those paths pass that node, or submit the change with a new id and allowReorder=true (--force)"
             .formatted(
                 added.values().iterator().next().sink() == null ? "state" : "sink",
                 added.values().iterator().next().nodeId(),
-                sort.nodeId());
+                sort.isKeyedRelay() ? "keyed relay" : "sort in", sort.nodeId());
       }
     }
     return null;

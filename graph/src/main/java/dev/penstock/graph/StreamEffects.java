@@ -82,6 +82,7 @@ final class StreamEffects {
     return inputKeysByStream.keySet().stream()
         .filter(oldGraph::startsStream)
         .map(oldGraph::getNodeByKey)
+        .filter(old -> !old.isKeyedRelay())
         .map(this::describeEffect)
         .sorted(
             Comparator.comparing(PlanSummary.Windows::effect)
@@ -111,7 +112,7 @@ final class StreamEffects {
   }
 
   private Release getRelease(long key) {
-    if (!oldGraph.startsStream(key)
+    if (!oldGraph.startsStream(key) || oldGraph.getNodeByKey(key).isKeyedRelay()
         || (oldGraph.getNodeByKey(key).getLogic().hasWindow() && !splits.isSplit(key))) {
       return Release.KEEP;
     }
@@ -173,7 +174,7 @@ final class StreamEffects {
       drainedKeys.add(key);
     }
     // What an upstream junction holds must arrive before this one splits or tags its records anew.
-    if (splits.isSplit(key) || oldGraph.getNodeByKey(key).getLogic().hasSort()) {
+    if (splits.isSplit(key) || oldGraph.getNodeByKey(key).getLogic().reordersRecords()) {
       drainInputs(key);
     }
   }
@@ -189,6 +190,9 @@ final class StreamEffects {
   /** Returns whether the junction's own steps cannot process what it holds after the barrier. */
   private static boolean needsDrain(FlowNode old, FlowChange change) {
     FlowNode node = change.newNode();
+    if (!old.holdsRows()) {
+      return false;
+    }
     if (node == null || node.stateId() != old.stateId() || old.getLogic().hasLaterState()) {
       return true;
     }

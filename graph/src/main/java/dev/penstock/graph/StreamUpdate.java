@@ -65,7 +65,7 @@ final class StreamUpdate {
 
   private void updateNode(GraphNode node) {
     long nodeKey = node.nodeKey();
-    if (node.holdsRows() || hasDerivedInput(node)) {
+    if (node.startsStream() || hasDerivedInput(node)) {
       graph = graph.withStreams(graph.streams.plus(nodeKey, createFlows(node)));
     } else if (oldGraph.streams.containsKey(nodeKey)) {
       graph = graph.withStreams(graph.streams.minus(nodeKey));
@@ -106,7 +106,7 @@ final class StreamUpdate {
                 streamLinks, joinSuffixes(node, streamLinks.getFirst().source().getIngestorId()))));
     return new StreamFlows(
         Collections.unmodifiableMap(inputs),
-        node.holdsRows() ? factory.createRoot(inputs.values()) : null);
+        node.startsStream() ? factory.createRoot(inputs.values()) : null);
   }
 
   /** A stream mixes its ingestors' records, so a node appends what any of them needs. */

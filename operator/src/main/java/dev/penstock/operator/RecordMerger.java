@@ -149,7 +149,11 @@ public final class RecordMerger {
     }
   }
 
-  private static Records concatenate(List<Records> parts) {
+  /** Concatenates one or more parts of the same schema. The result has the first one's origin. */
+  public static Records concatenate(List<Records> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
     int[] rowCounts = new int[parts.size()];
     List<Batch> batches = new ArrayList<>();
     List<Column> keys = new ArrayList<>();

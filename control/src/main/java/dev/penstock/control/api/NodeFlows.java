@@ -66,6 +66,7 @@ public record NodeFlows(
   /** The kinds of nodes that start a stream. */
   public enum StreamOrigin {
     INGESTOR,
+    /** Also a keyed relay. */
     SORT,
     WINDOW
   }

@@ -139,7 +139,7 @@ final class FlowQueries {
     }
     long junctionKey = flow.id().ingestorKey();
     NodeRecord junction = state.findNode(junctionKey);
-    boolean isSort =
+    boolean keepsRevisions =
         state.getFlows().getIdsByNode(junctionKey).stream()
             .map(state.getFlows()::get)
             .flatMap(input ->
@@ -152,9 +152,9 @@ final class FlowQueries {
             .filter(segment -> segment.closeRevision() > revision)
             .findFirst()
             .map(segment ->
-                state.getFlows().getProgram(segment.version().signature()).getLogic().hasSort())
-            .orElse(junction != null && junction.definition().getLogic().hasSort());
-    return isSort ? NodeFlows.StreamOrigin.SORT : NodeFlows.StreamOrigin.WINDOW;
+                state.getFlows().getProgram(segment.version().signature()).getLogic().reordersRecords())
+            .orElse(junction != null && junction.definition().getLogic().reordersRecords());
+    return keepsRevisions ? NodeFlows.StreamOrigin.SORT : NodeFlows.StreamOrigin.WINDOW;
   }
 
   Result getDownstreamFlows(String nodeId, long ingestorKey) {

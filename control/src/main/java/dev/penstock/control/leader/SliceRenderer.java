@@ -194,6 +194,9 @@ final class SliceRenderer {
       String server = getPrimary(key.taskId());
       long deadLetterLogId = SliceItem.getDeadLetterLogId(node.definition().nodeId());
       needs.add(new Need(server, new SliceKey.Location(deadLetterLogId)));
+      if (node.definition().isKeyedRelay()) {
+        node.getInstanceIds().forEach(id -> needs.add(new Need(server, new SliceKey.Location(id))));
+      }
       if (!node.repair().reprocessedRevisions().isEmpty()) {
         // A reprocessing emitter writes the dead letters of the junctions upstream.
         for (long logId = 1; logId <= SliceItem.DEAD_LETTER_LOG_COUNT; logId++) {

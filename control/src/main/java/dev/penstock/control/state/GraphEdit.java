@@ -193,7 +193,7 @@ public record GraphEdit(
   }
 
   private static NodeEdit createNodeEdit(Graph graph, GraphNode node) {
-    if (node.kind() == NodeKind.INGESTOR) {
+    if (node.kind() == NodeKind.INGESTOR || node.isKeyedRelay()) {
       return new NodeEdit(node, node.partitionCount(), 0);
     }
     int instanceCount = node.partitionCount();

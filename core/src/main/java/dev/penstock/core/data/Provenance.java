@@ -1,12 +1,13 @@
 package dev.penstock.core.data;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The id, revision and event-time progress of rows that a {@code window} or {@code sort} has
- * emitted. The {@link Origin} of such rows gives only their position in that step's stream.
+ * The id, revision and event-time progress of rows that a {@code window}, a {@code sort} or a keyed relay has
+ * emitted. The {@link Origin} of such rows gives only their position in that node's stream.
  * Immutable.
  *
  * @param batch has {@link #SCHEMA}, and one row for each row that it describes
@@ -24,7 +25,7 @@ public record Provenance(Batch batch) {
                   "revision",
                   "laggingInputNanos",
                   "incompleteUntilNanos",
-                  "isPartial",
+                  "flags",
                   "ingestTimeNanos")
               .map(name -> new Field(name, FieldType.INT, false))
               .toList());
@@ -34,8 +35,11 @@ public record Provenance(Batch batch) {
   private static final int REVISION = 2;
   private static final int LAGGING_INPUT = 3;
   private static final int INCOMPLETE_UNTIL = 4;
-  private static final int PARTIAL = 5;
+  private static final int FLAGS = 5;
   private static final int INGEST_TIME = 6;
+
+  private static final long PARTIAL_FLAG = 1;
+  private static final long REKEYED_FLAG = 2;
 
   /**
    * The provenance of one row.
@@ -67,13 +71,14 @@ public record Provenance(Batch batch) {
       columns[REVISION][index] = row.revision;
       columns[LAGGING_INPUT][index] = row.laggingInputNanos;
       columns[INCOMPLETE_UNTIL][index] = row.incompleteUntilNanos;
-      columns[PARTIAL][index] = row.isPartial ? 1 : 0;
+      columns[FLAGS][index] = row.isPartial ? PARTIAL_FLAG : 0;
       columns[INGEST_TIME][index] = row.ingestTimeNanos;
     }
-    return new Provenance(
-        new Batch(
-            SCHEMA,
-            rows.size(),
+    return fromColumns(columns, rows.size());
+  }
+
+  private static Provenance fromColumns(long[][] columns, int rowCount) {
+    return new Provenance(new Batch(SCHEMA, rowCount,
             Arrays.stream(columns).<Column>map(values -> new LongColumn(values, null)).toList()));
   }
 
@@ -82,19 +87,29 @@ public record Provenance(Batch batch) {
     if (records.provenance() != null) {
       return records.provenance();
     }
-    Row[] rows = new Row[records.getRowCount()];
-    Arrays.setAll(
-        rows,
-        row ->
-            new Row(
-                records.getPartitionId(row),
-                records.getRecordNumber(row),
-                records.getRevision(row),
-                0,
-                Long.MIN_VALUE,
-                false,
-                records.getIngestTimeNanos(row)));
-    return fromRows(Arrays.asList(rows));
+    int rowCount = records.getRowCount();
+    Origin origin = records.origin();
+    long[][] columns = new long[SCHEMA.size()][];
+    Arrays.setAll(columns, _ -> new long[rowCount]);
+    Arrays.fill(columns[PARTITION_ID], origin.partitionId());
+    Arrays.setAll(columns[RECORD_NUMBER], records::getRecordNumber);
+    Arrays.fill(columns[REVISION], origin.revision());
+    Arrays.fill(columns[INCOMPLETE_UNTIL], Long.MIN_VALUE);
+    Arrays.fill(columns[INGEST_TIME], origin.ingestTimeNanos());
+    return fromColumns(columns, rowCount);
+  }
+
+  Provenance markRekeyed() {
+    long[] flags = new long[batch.rowCount()];
+    Arrays.setAll(flags, row -> getValue(FLAGS, row) | REKEYED_FLAG);
+    List<Column> columns = new ArrayList<>(batch.columns());
+    columns.set(FLAGS, new LongColumn(flags, null));
+    return new Provenance(new Batch(SCHEMA, flags.length, columns));
+  }
+
+  /** Returns whether the row's stream interleaves its key's records from several partitions. */
+  public boolean isRekeyed(int row) {
+    return (getValue(FLAGS, row) & REKEYED_FLAG) != 0;
   }
 
   public long getLaggingInputNanos(int row) {
@@ -106,7 +121,7 @@ public record Provenance(Batch batch) {
   }
 
   public boolean isPartial(int row) {
-    return getValue(PARTIAL, row) != 0;
+    return (getValue(FLAGS, row) & PARTIAL_FLAG) != 0;
   }
 
   long getPartitionId(int row) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The rows that derive from one partition entry, with their identities. Immutable.
  *
  * @param originRows for each row, its row in the entry; never decreasing
- * @param keys for each row, the ingestor's key, whatever steps have done to the key field
+ * @param keys for each row, the key of its ingestor or keyed relay, whatever steps have done to that field
  * @param suffixes for each row, the text appended to its id: empty, or starting with {@code /}
  * @param provenance null if {@code origin} gives each row's id and revision
  */
@@ -105,6 +105,16 @@ public record Records(
 
   public Records withOriginRows(int[] replacement) {
     return new Records(origin, batch, replacement, keys, suffixes, provenance);
+  }
+
+  public Records withKeys(Column replacement) {
+    return new Records(origin, batch, originRows, replacement, suffixes, provenance);
+  }
+
+  /** Returns the rows with a provenance for which {@link Provenance#isRekeyed} is true. */
+  public Records markRekeyed() {
+    return new Records(
+        origin, batch, originRows, keys, suffixes, Provenance.fromRecords(this).markRekeyed());
   }
 
   public Records withSuffixes(BytesColumn replacement) {

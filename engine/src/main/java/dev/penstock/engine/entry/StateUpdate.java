@@ -120,6 +120,13 @@ public sealed interface StateUpdate {
       byte[] prefix,
       byte[] rows) {}
 
+  /**
+   * In a partition of a keyed relay: the positions up to which it has the rows of these inputs.
+   *
+   * @param gapNanos the latest ingest time of rows that a discard has dropped, or 0
+   */
+  record ShuffleProgress(Map<Long, Long> positionsByInputId, long gapNanos) implements StateUpdate {}
+
   /** Removes a cursor that has passed its closing barrier. */
   record CursorFinished(CursorKey key) implements StateUpdate {}
 

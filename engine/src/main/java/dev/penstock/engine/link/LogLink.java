@@ -44,6 +44,10 @@ public final class LogLink {
     return logId;
   }
 
+  public @Nullable String findPrimary() {
+    return primary;
+  }
+
   /** Returns an id for a subscription or request that no other on this server has. */
   public long allocateId() {
     return links.allocateId();

@@ -256,6 +256,10 @@ public final class FlowEvaluator implements AutoCloseable {
   }
 
   private Junction.Output processRecords(FlowNode node, Junction.Output input) {
+    String relayKey = node.kind() == NodeKind.RELAY ? node.getLogic().relayKey() : null;
+    if (relayKey != null) {
+      return Rekeying.replaceKeys(input, relayKey);
+    }
     if (node.kind() != NodeKind.JUNCTION || !input.failures().isEmpty()) {
       return input;
     }

@@ -32,6 +32,7 @@ public final class LogState {
   private final PartitionState partition = new PartitionState();
   private final TreeMap<Long, StateUpdate> unsentFailures = new TreeMap<>();
   private final DeadLetterTable deadLetters = new DeadLetterTable();
+  private final ShuffleState shuffle = new ShuffleState();
   private final StoreTasks storeTasks = new StoreTasks();
   private @Nullable StateStore store;
   private boolean ignoresStoreDeltas;
@@ -81,6 +82,7 @@ public final class LogState {
       case StateUpdate.CursorFinished finished -> cursors.remove(finished.key());
       case StateUpdate.InputProgress(long partitionId, Mark head) ->
           streams.put(partitionId, getStream(partitionId).withHead(head));
+      case StateUpdate.ShuffleProgress progress -> shuffle.apply(progress);
       case StateUpdate.PendingRuns pending -> pendingRuns = pending.runs();
       case StateUpdate.UnsentFailures unsent ->
           unsentFailures.compute(
@@ -113,6 +115,10 @@ public final class LogState {
 
   public PartitionState getPartition() {
     return partition;
+  }
+
+  public ShuffleState getShuffle() {
+    return shuffle;
   }
 
   public StoreTasks getStoreTasks() {
@@ -266,6 +272,7 @@ public final class LogState {
 
     deadLetters.captureWriters(updates);
     partition.captureSmallState(updates);
+    shuffle.captureProgress(updates);
     if (!pendingRuns.isEmpty()) {
       updates.add(new StateUpdate.PendingRuns(pendingRuns));
     }

@@ -1,6 +1,8 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.HeapBudget;
+import dev.penstock.graph.NodeLogic;
+import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -46,6 +48,7 @@ public final class LocalTasks {
   public LocalTasks(
       EventLoop loop,
       LogLinks links,
+      ShuffleGroups shuffles,
       LocalLogs logs,
       Programs programs,
       Connectors connectors,
@@ -65,6 +68,7 @@ public final class LocalTasks {
             new Scheduler(loop),
             new CongestionMonitor(loop),
             new Evaluators(loop, limits.execution(), this::findRunningNodeId),
+shuffles,
             storeWorker,
             reports);
     this.connectors = connectors;
@@ -246,7 +250,7 @@ public final class LocalTasks {
               context,
               item,
               (counters, wakeLanes, lanes, share) ->
-                  new LogOutput(context, log, counters, wakeLanes, lanes, share));
+                  NodeLogic.of(log.getItem().definitionJson()).relayKey() != null ? new ShuffleOutput(context, item, log, counters, wakeLanes, lanes, share.getWriteWindow()) : new LogOutput(context, log, counters, wakeLanes, lanes, share));
     }
     return new Task(
         context,

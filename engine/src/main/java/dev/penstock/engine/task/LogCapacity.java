@@ -19,7 +19,6 @@ final class LogCapacity {
 
   private final EventLoop loop;
   private final ServingLog log;
-  private final FailureOutbox failures;
   private final Runnable wakeTask;
   private boolean isRetryScheduled;
   private long suspensionEndNanos;
@@ -29,10 +28,9 @@ final class LogCapacity {
 
   private long shortageNanos;
 
-  LogCapacity(EventLoop loop, ServingLog log, FailureOutbox failures, Runnable wakeTask) {
+  LogCapacity(EventLoop loop, ServingLog log, Runnable wakeTask) {
     this.loop = loop;
     this.log = log;
-    this.failures = failures;
     this.wakeTask = wakeTask;
     suspensionEndNanos = loop.getMonotonicNanos();
   }
@@ -51,7 +49,7 @@ final class LogCapacity {
       scheduleRetry(RETRY_NANOS);
       return false;
     }
-    return !failures.isFull();
+    return true;
   }
 
   /**
@@ -76,7 +74,7 @@ final class LogCapacity {
   @Nullable String getError() {
     return shortage != null && loop.getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS
         ? shortage
-        : failures.getError();
+        : null;
   }
 
   private void scheduleRetry(long delayNanos) {

@@ -67,7 +67,7 @@ final class LogOutput implements TaskOutput {
     state = writer.getState();
     usage = share.getWriteWindow().openUsage();
     failures = new FailureOutbox(context.links(), log, usage, this::wakeTask);
-    capacity = new LogCapacity(context.loop(), log, failures, this::wakeTask);
+    capacity = new LogCapacity(context.loop(), log, this::wakeTask);
     results = new ResultWriter(log, counters, usage, failures);
     skippedSteps = new SkippedSteps(context.loop(), writer);
     runner =
@@ -126,7 +126,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
-    return capacity.admitsRows(program.getHolder() == null ? partitionId : log.getLogId());
+    return capacity.admitsRows(program.getHolder() == null ? partitionId : log.getLogId()) && results.admitsFailures();
   }
 
   /** Only new records wait for memory. Heartbeats pass, because eviction needs their time. */
@@ -309,6 +309,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public @Nullable String getError() {
     String error = capacity.getError();
+    error = error != null ? error : failures.getError();
     error = error != null ? error : ownStream.getError();
     error = error != null ? error : times.getError();
     return error != null ? error : alignment.getError();

@@ -48,6 +48,10 @@ final class ResultWriter {
     appendPendingRuns(0);
   }
 
+  boolean admitsFailures() {
+    return !failures.isFull();
+  }
+
   /** Returns the stream that the junction starts if it has a window or a sort. */
   StreamState getOwnStream() {
     return state.getStream(streamId);

@@ -133,6 +133,9 @@ final class Task {
   }
 
   void forwardHeartbeat(LogRequest.RequestHeartbeat request) {
+    if (output.tryAnswerHeartbeat(request)) {
+      return;
+    }
     if (request.releasesHeldRows()) {
       output.onHeldRowsWaiting();
     }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
@@ -22,5 +23,6 @@ record TaskContext(
     Scheduler scheduler,
     CongestionMonitor congestion,
     Evaluators evaluators,
+    ShuffleGroups shuffles,
     StoreWorker storeWorker,
     Consumer<Report> reports) {}

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
@@ -40,6 +41,11 @@ interface TaskOutput {
 
   /** Takes note that {@link #delaysHeldRows} is true for a consumer of the task's log. */
   default void onHeldRowsWaiting() {}
+
+  /** Returns false if {@code request} must go to the inputs of the task's own lanes instead. */
+  default boolean tryAnswerHeartbeat(LogRequest.RequestHeartbeat request) {
+    return false;
+  }
 
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
   default boolean admitsSegment(Program program, long partitionId, long openRevision) {

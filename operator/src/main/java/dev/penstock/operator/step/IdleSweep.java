@@ -38,7 +38,7 @@ final class IdleSweep {
     origin = request.inputOrigin();
     remainingKeyCount = maxKeyCount;
     table = step.declaration().openTable(state);
-    closer = new WindowCloser(step, state, history, origin.partitionId(), origin.ingestTimeNanos());
+    closer = new WindowCloser(step, state, history, origin, origin.ingestTimeNanos(), false);
     emitted = new EmittedWindows(step, state, history);
   }
 

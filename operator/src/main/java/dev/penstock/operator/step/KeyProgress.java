@@ -17,13 +17,17 @@ final class KeyProgress {
     /** Negated for the progress that all inputs of that partition's window or sort have made. */
     final long partitionId;
 
+    /** Whether the records come through a keyed relay, so the junction does not read the partition. */
+    final boolean isRekeyed;
+
     /** The greatest event time, minus the lateness. */
     long watermarkNanos;
 
     /** The ingest time of the latest record. */
     long lastNanos;
 
-    Source(long partitionId, long watermarkNanos, long lastNanos) {
+    Source(long partitionId, boolean isRekeyed, long watermarkNanos, long lastNanos) {
+ this.isRekeyed = isRekeyed;
       this.partitionId = partitionId;
       this.watermarkNanos = watermarkNanos;
       this.lastNanos = lastNanos;
@@ -41,26 +45,45 @@ final class KeyProgress {
 
   static KeyProgress readProgress(ByteReader input) {
     KeyProgress progress = new KeyProgress(input.readLong());
-    for (int count = input.readLength(); count > 0; count--) {
-      progress.sources.add(new Source(input.readLong(), input.readLong(), input.readLong()));
-    }
+    progress.readSources(input, false);
     return progress;
   }
 
+  /** Writes all but the re-keyed sources. */
   void writeProgress(ByteWriter output) {
     output.writeLong(firstNanos);
-    output.writeVarint(sources.size());
-    for (Source source : sources) {
-      output.writeLong(source.partitionId);
-      output.writeLong(source.watermarkNanos);
-      output.writeLong(source.lastNanos);
+    writeSources(output, false);
+  }
+
+  void readSources(ByteReader input, boolean isRekeyed) {
+    for (int count = input.readLength(); count > 0; count--) {
+      sources.add(new Source(input.readLong(), isRekeyed, input.readLong(), input.readLong()));
     }
   }
 
-  void advanceSource(long partitionId, long watermarkNanos, long nowNanos) {
-    Source source = findSource(partitionId);
+  void writeSources(ByteWriter output, boolean isRekeyed) {
+    output.writeVarint(countSources(isRekeyed));
+    for (Source source : sources) {
+      if (source.isRekeyed == isRekeyed) {
+        output.writeLong(source.partitionId);
+        output.writeLong(source.watermarkNanos);
+        output.writeLong(source.lastNanos);
+      }
+    }
+  }
+
+  int countSources(boolean isRekeyed) {
+    int count = 0;
+    for (Source source : sources) {
+      count += source.isRekeyed == isRekeyed ? 1 : 0;
+    }
+    return count;
+  }
+
+  void advanceSource(long partitionId, boolean isRekeyed, long watermarkNanos, long nowNanos) {
+    Source source = findSource(partitionId, isRekeyed);
     if (source == null) {
-      sources.add(new Source(partitionId, watermarkNanos, nowNanos));
+      sources.add(new Source(partitionId, isRekeyed, watermarkNanos, nowNanos));
     } else {
       source.watermarkNanos = Math.max(source.watermarkNanos, watermarkNanos);
       source.lastNanos = Math.max(source.lastNanos, nowNanos);
@@ -71,30 +94,30 @@ final class KeyProgress {
    * Notes that an input of the window or sort that feeds {@code partitionId} is behind its latest
    * row, and last sent the key at {@code lastNanos}. That input has reached the earlier rows.
    */
-  void addLaggingInput(long partitionId, long lastNanos) {
-    Source source = findSource(partitionId);
-    boolean startsLag = findSource(-partitionId) == null;
+  void addLaggingInput(long partitionId, boolean isRekeyed, long lastNanos) {
+    Source source = findSource(partitionId, isRekeyed);
+    boolean startsLag = findSource(-partitionId, isRekeyed) == null;
     advanceSource(
-        -partitionId,
+        -partitionId, isRekeyed,
         startsLag && source != null ? source.watermarkNanos : Long.MIN_VALUE,
         lastNanos);
   }
 
   /** Notes that all those inputs have reached the latest row of {@code partitionId}. */
-  void advanceLaggingInput(long partitionId, long watermarkNanos, long nowNanos) {
-    Source lagging = findSource(-partitionId);
+  void advanceLaggingInput(long partitionId, boolean isRekeyed, long watermarkNanos, long nowNanos) {
+    Source lagging = findSource(-partitionId, isRekeyed);
     if (lagging != null) {
-      advanceSource(-partitionId, watermarkNanos, nowNanos);
-      Source source = findSource(partitionId);
+      advanceSource(-partitionId, isRekeyed, watermarkNanos, nowNanos);
+      Source source = findSource(partitionId, isRekeyed);
       if (source == null || lagging.watermarkNanos >= source.watermarkNanos) {
         sources.remove(lagging);
       }
     }
   }
 
-  private @Nullable Source findSource(long partitionId) {
+  private @Nullable Source findSource(long partitionId, boolean isRekeyed) {
     for (Source source : sources) {
-      if (source.partitionId == partitionId) {
+      if (source.partitionId == partitionId && source.isRekeyed == isRekeyed) {
         return source;
       }
     }

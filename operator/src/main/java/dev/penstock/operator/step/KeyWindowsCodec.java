@@ -19,6 +19,7 @@ final class KeyWindowsCodec {
   private static final int DUE_FLAG = 4;
   private static final int SORT_FLAG = 8;
   private static final int INCOMPLETE_FLAG = 16;
+  private static final int REKEYED_FLAG = 32;
 
   private static final int PARTIAL_WINDOW_FLAG = 1;
   private static final int REFERENCE_WINDOW_FLAG = 2;
@@ -53,6 +54,9 @@ final class KeyWindowsCodec {
     }
     if ((flags & PROGRESS_FLAG) != 0) {
       entry.progress = KeyProgress.readProgress(input);
+ if ((flags & REKEYED_FLAG) != 0) {
+ entry.progress.readSources(input, true);
+}
     }
     for (int i = 0; i < windowCount; i++) {
       entry.windows.add(readWindow(input, (flags & SORT_FLAG) != 0));
@@ -87,6 +91,7 @@ final class KeyWindowsCodec {
   static void writeEntry(KeyWindows entry, WindowStep step, ByteWriter output, ByteWriter scratch) {
     boolean isSort = step.timing().isSort();
     boolean isIncomplete = entry.incompleteUntilNanos != Long.MIN_VALUE;
+    boolean isRekeyed = entry.progress != null && entry.progress.countSources(true) > 0;
     output.clear();
     output.writeByte(VERSION);
     writeWindowCounts(entry.windows, output);
@@ -95,6 +100,7 @@ final class KeyWindowsCodec {
             | (entry.progress != null ? PROGRESS_FLAG : 0)
             | (entry.hasDueWindow() ? DUE_FLAG : 0)
             | (isSort ? SORT_FLAG : 0)
+ | (isRekeyed ? REKEYED_FLAG : 0)
             | (isIncomplete ? INCOMPLETE_FLAG : 0));
     if (isSort) {
       output.writeLong(entry.getOldestArrivalNanos());
@@ -110,6 +116,9 @@ final class KeyWindowsCodec {
     }
     if (entry.progress != null) {
       entry.progress.writeProgress(output);
+ if (isRekeyed) {
+ entry.progress.writeSources(output, true);
+}
     }
     for (OpenWindow window : entry.windows) {
       writeWindow(window, step, output, scratch);

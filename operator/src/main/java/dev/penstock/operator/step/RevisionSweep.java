@@ -35,7 +35,7 @@ final class RevisionSweep {
     this.endRevision = endRevision;
     remainingRowCount = maxRowCount;
     table = step.declaration().openTable(state);
-    closer = new WindowCloser(step, state, history, origin.partitionId(), origin.ingestTimeNanos());
+    closer = new WindowCloser(step, state, history, origin, origin.ingestTimeNanos(), false);
     emitted = new EmittedWindows(step, state, history);
   }
 

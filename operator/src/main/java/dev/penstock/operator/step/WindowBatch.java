@@ -29,6 +29,7 @@ final class WindowBatch {
   private final StreamHistory history;
   private final long nowNanos;
   private final long expiredUntilNanos;
+  private final boolean isRekeyed;
   private final WindowCloser closer;
   private final KeyIndex keys;
   private final StateTable table;
@@ -57,8 +58,9 @@ final class WindowBatch {
         step.declaration()
             .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     AllocationBudget.chargeBytes(input.getSizeBytes());
+    isRekeyed = rowCount > 0 && input.provenance() != null && input.provenance().isRekeyed(0);
     closer =
-        new WindowCloser(step, attempt.getState(), history, input.origin().partitionId(), nowNanos);
+        new WindowCloser(step, attempt.getState(), history, input.origin(), nowNanos, isRekeyed);
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
     lookup = new TableLookup(table, keys);
@@ -106,12 +108,12 @@ final class WindowBatch {
     }
     entry.applyInputChanges(history, timing);
     if (entry.progress != null) {
-      entry.progress.sources.removeIf(closer::hasEnded);
+      closer.removeEndedSources(entry.progress);
     } else if (closer.hasOtherIngestors(entry) || timing.isSort()) {
       boolean isNew = entry.watermarkNanos == Long.MIN_VALUE;
       entry.progress = new KeyProgress(isNew ? nowNanos : 0);
       if (!isNew) {
-        entry.progress.advanceSource(entry.partitionId, entry.watermarkNanos, lastNanos);
+        entry.progress.advanceSource(entry.partitionId, false, entry.watermarkNanos, lastNanos);
       }
     }
     entry.partitionId = input.origin().partitionId();
@@ -234,12 +236,13 @@ final class WindowBatch {
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
     long watermarkNanos = timeNanos - timing.latenessNanos();
+    long sourceId = isRekeyed ? input.getPartitionId(row) : entry.partitionId;
     if (laggingInputNanos == 0) {
-      progress.advanceLaggingInput(entry.partitionId, watermarkNanos, nowNanos);
+      progress.advanceLaggingInput(sourceId, isRekeyed, watermarkNanos, nowNanos);
     } else {
-      progress.addLaggingInput(entry.partitionId, laggingInputNanos);
+      progress.addLaggingInput(sourceId, isRekeyed, laggingInputNanos);
     }
-    progress.advanceSource(entry.partitionId, watermarkNanos, nowNanos);
+    progress.advanceSource(sourceId, isRekeyed, watermarkNanos, nowNanos);
     closer.markDueWindows(entry, watermarkNanos);
     emitWindows(entry, closer.removeCompleteWindows(entry, closer.progressNanos), row);
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {

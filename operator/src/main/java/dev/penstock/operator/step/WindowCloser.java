@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.data.Origin;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StreamHistory;
@@ -28,27 +29,33 @@ final class WindowCloser {
   private final StreamHistory history;
   private final long partitionId;
   private final long nowNanos;
+  private final boolean isRekeyed;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
 
+  /**
+   * Creates the closer for an entry at {@code origin}.
+   *
+   * @param isRekeyed whether the entry's rows can be ahead of other rows of their keys
+   */
   WindowCloser(
       WindowStep step,
       Junction.StateContext state,
       StreamHistory history,
-      long partitionId,
-      long nowNanos) {
+      Origin origin, long nowNanos, boolean isRekeyed) {
     this.step = step;
     this.state = state;
     this.history = history;
-    this.partitionId = partitionId;
+    this.isRekeyed = isRekeyed;
+    partitionId = origin.partitionId();
     this.nowNanos = nowNanos;
-    progressNanos = Math.min(nowNanos, state.otherIngestorsNanos());
+    progressNanos = Math.min(isRekeyed ? origin.ingestTimeNanos() : nowNanos, state.otherIngestorsNanos());
   }
 
   /** An ingestor that was connected after this batch counts only if it has sent the key. */
   boolean hasOtherIngestors(KeyWindows entry) {
-    return state.otherIngestorsNanos() != Long.MAX_VALUE
+    return isRekeyed || state.otherIngestorsNanos() != Long.MAX_VALUE
         || (entry.progress != null && hasOtherSource(entry.progress));
   }
 
@@ -66,8 +73,15 @@ final class WindowCloser {
     return window.logicHash == step.logicHash() || window.findClosedRange(history) != null;
   }
 
-  boolean hasEnded(KeyProgress.Source source) {
-    return state.hasEnded().test(Math.abs(source.partitionId));
+  private boolean hasEnded(KeyProgress.Source source) {
+    return !source.isRekeyed && state.hasEnded().test(Math.abs(source.partitionId));
+  }
+
+  /** Removes the sources for which no window waits any more. */
+  void removeEndedSources(KeyProgress progress) {
+    progress.sources.removeIf(source ->
+        hasEnded(source)
+            || (source.isRekeyed && source.lastNanos + step.timing().idleNanos() <= progressNanos));
   }
 
   /** Makes the windows due that {@code watermarkNanos} of the current record has passed. */

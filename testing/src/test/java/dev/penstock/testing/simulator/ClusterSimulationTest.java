@@ -27,6 +27,16 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void conservesHeldRecordsBetweenKeyedRelays() throws InterruptedException {
+    checkSeeds(StreamRun::runSeedWithKeyedRelays, 100);
+  }
+
+  @Test
+  void computesExactTotalsOfRekeyedRecords() throws InterruptedException {
+    checkSeeds(RekeyRun::runSeed, 60);
+  }
+
+  @Test
   void deliversHeldRecordsAfterLaterSegmentsOfAnotherSinkHaveRetired() {
     assertThat(StreamRun.runSeed(3976).outputCount()).isPositive();
   }

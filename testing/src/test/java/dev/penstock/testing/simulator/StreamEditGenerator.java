@@ -91,7 +91,9 @@ final class StreamEditGenerator {
   }
 
   private void applyAnyEdit(int additionPercentage) {
-    if (features.contains(StreamFeature.INGESTOR_REPLACEMENT) && random.nextInt(12) == 0) {
+    if (features.contains(StreamFeature.KEYED_RELAYS) && random.nextInt(4) == 0) {
+      editAny(node -> !node.inputs().isEmpty() && !node.isKeyedRelay(), this::shuffleInputs);
+    } else if (features.contains(StreamFeature.INGESTOR_REPLACEMENT) && random.nextInt(12) == 0) {
       putNode(StreamNode.createIngestor(pick(graph.listIngestorIndexes()), random.nextInt(1, 4)));
     } else if (random.nextInt(100) < additionPercentage) {
       addNodes();
@@ -156,6 +158,13 @@ final class StreamEditGenerator {
             : StreamNode.createJunction(
                 index, consumer.inputs(), EMPTY_LOGIC.withHolder(holder).withCounter(hasCounter)));
     putNode(consumer.withInputs(createInputs(index)));
+  }
+
+  /** Inserts a keyed relay before {@code node}, or repartitions it if it is one. */
+  private void shuffleInputs(StreamNode node) {
+    int index = node.isKeyedRelay() ? node.index() : allocateIndex(node.inputs(), node.index());
+    putNode(node.withInputs(createInputs(index)));
+    putNode(new StreamNode(index, StreamNode.Kind.KEYED_RELAY, node.inputs(), random.nextInt(1, 6), EMPTY_LOGIC, ""));
   }
 
   /** Returns the index of a new junction with the next version of {@code original}. */

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 final class StreamGraph {
   static final int METER_COUNT = 6;
 
+  /** Starts the name of a keyed relay in {@link #getHolderPaths}. */
+  static final String RELAY_PREFIX = "relay";
+
   /** The readings that no filter or route tells apart. */
   record RecordClass(int ingestorIndex, int meter, boolean hasEvenTime) {}
 
@@ -85,6 +88,9 @@ final class StreamGraph {
       if (destination.equals(node.getHolderName())) {
         holders.add(destination);
       }
+    }
+    if (node.isKeyedRelay()) {
+      holders.add(RELAY_PREFIX + node.index());
     }
     findConsumers(node, records).forEach(next -> collectPaths(next, records, holders, paths));
   }

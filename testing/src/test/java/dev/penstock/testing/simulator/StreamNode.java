@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * A node of a {@link StreamGraph}. It reads only nodes with lower indexes.
  *
- * @param parameter an ingestor's partition count, an emitter's sink, and 0 for other nodes
+ * @param parameter the partition count of an ingestor or a keyed relay, an emitter's sink, and 0 for other nodes
  * @param pin the preferred server, or empty
  */
 record StreamNode(
@@ -23,6 +23,7 @@ record StreamNode(
   enum Kind {
     INGESTOR,
     REPLICATED_RELAY,
+    KEYED_RELAY,
     JUNCTION,
     EMITTER
   }
@@ -152,6 +153,10 @@ record StreamNode(
     return kind == Kind.EMITTER;
   }
 
+  boolean isKeyedRelay() {
+    return kind == Kind.KEYED_RELAY;
+  }
+
   boolean isJunction() {
     return kind == Kind.JUNCTION;
   }
@@ -222,6 +227,7 @@ record StreamNode(
               "`kind`: `ingestor`, `key`: `key`, `partitions`: %d, `schema`: %s"
                   .formatted(parameter, StreamCluster.SCHEMA_JSON);
           case REPLICATED_RELAY -> "`kind`: `relay`, `durability`: `replicated`";
+          case KEYED_RELAY -> "`kind`: `relay`, `key`: `key`, `partitions`: " + parameter;
           case JUNCTION -> "`kind`: `junction`, `steps`: " + formatSteps(features);
           case EMITTER ->
               "`kind`: `emitter`, `sink`: " + NodeSpec.formatSink(names.getAddress(parameter));

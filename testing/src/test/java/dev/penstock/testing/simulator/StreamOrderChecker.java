@@ -70,11 +70,13 @@ final class StreamOrderChecker {
               .noneMatch(revision -> revision > minRevision && revision <= maxRevision)
           && hasOneOrderedPath(destination, readings, maxRevision);
     }
-    List<String> firstSorts = findHolders(readings.getFirst(), destination);
-    List<String> secondSorts = findHolders(readings.getLast(), destination);
+    List<String> firstHolders = findHolders(readings.getFirst(), destination);
+    List<String> secondHolders = findHolders(readings.getLast(), destination);
+    List<String> firstSorts = selectSorts(firstHolders);
+    List<String> secondSorts = selectSorts(secondHolders);
     if (isOlder
         && !firstSorts.isEmpty()
-        && firstSorts.equals(secondSorts)
+        && firstHolders.equals(secondHolders)
         && !history.features.contains(StreamFeature.SHORT_HOLD_TIME)
         && !mayWaitForOtherPath(destination, firstSorts, readings.getFirst(), readings.getLast())
         && !mayBeDrained(firstSorts.getLast(), readings.getFirst(), readings.getLast())) {
@@ -109,6 +111,10 @@ final class StreamOrderChecker {
         .getHolderPaths(reading.recordClass())
         .getOrDefault(destination, List.of(List.of()))
         .getFirst();
+  }
+
+  private static List<String> selectSorts(List<String> holders) {
+    return holders.stream().filter(name -> !name.startsWith(StreamGraph.RELAY_PREFIX)).toList();
   }
 
   /**

@@ -95,13 +95,13 @@ final class StreamRules {
                     .findNodes(node ->
                         node.index() == sortIndex
                             ? node.logic().hasCounter()
-                            : node.isStateful() && graph.isUpstream(sortIndex, node))
+                            : (node.isStateful() || node.isKeyedRelay()) && graph.isUpstream(sortIndex, node))
                     .stream())
             .anyMatch(node ->
                 history.renamingRevisions.contains(revision)
                     || isInScope(revision, node.index())
                     || (node.hasWindow() && maySplit(revision, node.index()))
-                    || (node.hasSort()
+                    || ((node.hasSort() || node.isKeyedRelay())
                         && node.index() != sortIndex
                         && hasConsumerInScope(revision, node.index())));
   }

@@ -31,10 +31,11 @@ final class StreamRun {
   private boolean areSourcesSuspended;
   private boolean isStopped;
 
-  private StreamRun(long seed) {
+  private StreamRun(long seed, Set<StreamFeature> requiredFeatures) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     features = StreamFeature.pickFeatures(random);
+    features.addAll(requiredFeatures);
     cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
     faults = new FaultSchedule(cluster);
     faults.stepsClocks = !features.contains(StreamFeature.SHARED_KEYS);
@@ -49,7 +50,11 @@ final class StreamRun {
 
   /** Runs a seed, and throws an error that describes the run on any violation. */
   static ClusterRun.Summary runSeed(long seed) {
-    StreamRun run = new StreamRun(seed);
+    return runSeed(seed, Set.of());
+  }
+
+  private static ClusterRun.Summary runSeed(long seed, Set<StreamFeature> requiredFeatures) {
+    StreamRun run = new StreamRun(seed, requiredFeatures);
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {
@@ -66,6 +71,10 @@ final class StreamRun {
                   String.join("\n", run.clients.actionLog)),
           e);
     }
+  }
+
+  static ClusterRun.Summary runSeedWithKeyedRelays(long seed) {
+    return runSeed(seed, Set.of(StreamFeature.KEYED_RELAYS));
   }
 
   private ClusterRun.Summary runPhases() {

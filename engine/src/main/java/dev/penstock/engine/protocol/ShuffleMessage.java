@@ -1,0 +1,69 @@
+package dev.penstock.engine.protocol;
+
+import java.util.List;
+import dev.penstock.slice.StreamBarrier;
+/** The protocol between the servers that run the partitions of the keyed relay {@code nodeKey}. */
+public sealed interface ShuffleMessage {
+  long nodeKey();
+
+  /** The encoded rows of one step of an input, for all partitions on the receiving server. */
+  record Frame(long nodeKey, Header header, byte[] records) implements ShuffleMessage {}
+
+  /**
+   * Tells a sender which of its frames are committed in all their partitions. Any part of a refused
+   * frame may have been appended.
+   */
+  record Answer(long nodeKey, List<Long> committedIds, List<Long> refusedIds)
+      implements ShuffleMessage {}
+
+  /**
+   * The state of the sender's partitions.
+   *
+   * @param barriers those at which their lanes wait, unless an earlier message had them
+   * @param needsReply whether the sender may have missed the receiver's messages
+   */
+  record Statuses(
+      long nodeKey, List<Status> statuses, List<StreamBarrier> barriers, boolean needsReply)
+      implements ShuffleMessage {}
+
+  /** Asks for a later {@link Status#timeNanos}, as {@link LogRequest.RequestHeartbeat} does. */
+  record TimeRequest(long nodeKey, boolean releasesHeldRows) implements ShuffleMessage {}
+
+  /**
+   * Describes a {@link Frame}.
+   *
+   * @param inputId the input partition
+   * @param basePosition a row's position in the input, minus its origin row
+   * @param endPosition the position of the step
+   * @param minRevision a partition refuses the rows until its stream has this barrier
+   * @param hasGap whether a discard may have dropped rows of the step
+   * @param indexes the receiving partitions
+   * @param previousPositions for each of them, the input position that it must have reached
+   */
+  record Header(
+      long frameId,
+      long inputId,
+      long basePosition,
+      long endPosition,
+      long minRevision,
+      boolean hasGap,
+      long[] indexes,
+      long[] previousPositions) {}
+
+  /**
+   * The state of one partition, and of the lanes of its task.
+   *
+   * @param readyRevision its lanes have no uncommitted row that must precede this barrier
+   * @param committedRevision the latest committed barrier of its stream
+   * @param hasRecords whether it or one of its inputs has had records
+   * @param timeNanos the ingest time up to which the rows of its lanes are committed
+   */
+  record Status(
+      int index,
+      long generation,
+      long readyRevision,
+      long committedRevision,
+      long activeRevision,
+      boolean hasRecords,
+      long timeNanos) {}
+}

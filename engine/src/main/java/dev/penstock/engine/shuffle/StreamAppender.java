@@ -1,0 +1,63 @@
+package dev.penstock.engine.shuffle;
+
+import java.util.Arrays;
+import dev.penstock.engine.entry.EntryBody;
+import dev.penstock.operator.Junction;
+import java.util.List;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.RevisionRange;
+import dev.penstock.engine.entry.StateUpdate;
+/**
+ * Appends entries to one partition of a keyed relay's stream.
+ *
+ * @param watermarkNanos the ingest time up to which the rows of all inputs have been appended
+ */
+record StreamAppender(LogWriter writer, long watermarkNanos) {
+  /** Appends {@code records}, which are re-keyed and may be empty, with {@code progress}. */
+  void appendRows(Records records, StateUpdate.ShuffleProgress progress) {
+    int[] originRows = new int[records.getRowCount()];
+    Arrays.setAll(originRows, row -> row);
+    writer.getState().apply(progress);
+    appendEntry(
+        EntryBody.encode(new Junction.Output(records.withOriginRows(originRows), null, List.of())),
+        originRows.length,
+        List.of(progress),
+        progress.gapNanos() != 0);
+  }
+
+  boolean tryAppendHeartbeat() {
+    if (watermarkNanos <= getStream().head().ingestTimeNanos()
+        || getStream().barrierRevision() == 0) {
+      return false;
+    }
+    appendEntry(EntryBody.EMPTY, 0, List.of(), false);
+    return true;
+  }
+
+  private void appendEntry(
+      EntryBody body, int rowCount, List<StateUpdate> updates, boolean hasGap) {
+    StateUpdate.StreamState stream = getStream();
+    Mark head = stream.head();
+    long revision = stream.barrierRevision();
+    // Windows take the time of a gap from its entry, whose time can lag behind the discarded rows.
+    boolean marksGap = hasGap || head.ingestTimeNanos() < writer.getState().getShuffle().getGapNanos();
+    writer.appendRecords(
+        new Origin(
+            stream.partitionId(),
+            head.nextRecordNumber(),
+            revision,
+            Math.max(head.ingestTimeNanos(), watermarkNanos)),
+        Mark.getPosition(writer.getUniqueEndOffset()),
+        head.nextRecordNumber() + rowCount,
+        new RevisionRange(revision, revision),
+        marksGap ? body.withGap() : body,
+        updates);
+  }
+
+  private StateUpdate.StreamState getStream() {
+    return writer.getState().getStream(writer.getLog().getLogId());
+  }
+}

@@ -1,0 +1,281 @@
+package dev.penstock.engine.task;
+
+import dev.penstock.slice.Barrier;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.engine.feed.FeedEntry;
+import java.util.HashMap;
+import java.util.List;
+import dev.penstock.engine.state.LogState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.penstock.core.data.Origin;
+import dev.penstock.slice.Report;
+import dev.penstock.engine.owner.ServingLog;
+import java.util.Set;
+import dev.penstock.engine.shuffle.ShuffleGroup;
+import dev.penstock.engine.shuffle.ShuffleMember;
+import dev.penstock.engine.protocol.ShuffleMessage;
+import dev.penstock.engine.shuffle.ShuffleSender;
+import dev.penstock.slice.SliceItem;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.slice.StreamBarrier;
+import java.util.TreeMap;
+/**
+ * The barriers and the time of one partition of a keyed relay's stream. Any lane of the relay can
+ * send it rows, so it appends a barrier once the lanes of all partitions are aligned on it.
+ */
+final class RelayStream implements ShuffleMember {
+  private final EventLoop loop;
+  private final Consumer<Report> reports;
+  private final ServingLog log;
+  private final LogState state;
+  private final LogCapacity capacity;
+  private final Collection<Lane> lanes;
+  private final Runnable wakeLanes;
+  private final StreamAlignment alignment;
+  private final StreamActivation activation;
+  private final ShuffleGroup group;
+  private final ShuffleSender sender;
+  private final Map<Long, StreamBarrier> awaitedBarriersByInputId = new TreeMap<>();
+
+  /** The ingest time of the last step that each lane has passed or waits at. */
+  private final Map<Long, Long> timesByInputId = new HashMap<>();
+
+  private long readyRevision;
+  private long committedRevision;
+  private boolean followsRecords;
+  private boolean hasFlows;
+
+  /** The latest published time, while another partition waits for a later one; otherwise -1. */
+  private long outdatedNanos = -1;
+
+  private boolean isHeartbeatRequested;
+  private long waitStartNanos;
+
+  RelayStream(
+      TaskContext context,
+      ServingLog log,
+      int partitionCount,
+      Collection<Lane> lanes,
+      Runnable wakeLanes) {
+    this.log = log;
+    this.lanes = lanes;
+    this.wakeLanes = wakeLanes;
+    loop = context.loop();
+    reports = context.reports();
+    state = log.getWriter().getState();
+    capacity = new LogCapacity(loop, log, () -> {});
+    activation = new StreamActivation(log);
+    alignment = new StreamAlignment(loop, log, lanes);
+    group = context.shuffles().openGroup(log.getNodeKey(), partitionCount);
+    alignment.setAnnouncedBarriers(group.getBarriers());
+    sender = group.addMember(getIndex(), this, this::onRowsCommitted);
+    reportCommit();
+  }
+
+  ShuffleSender getSender() {
+    return sender;
+  }
+
+  void setFlows(Collection<SliceItem.Flow> flows) {
+    hasFlows = !flows.isEmpty();
+    alignment.setFlows(flows);
+    Set<Long> inputIds = lanes.stream().map(Lane::getPartitionId).collect(Collectors.toSet());
+    timesByInputId.keySet().retainAll(inputIds);
+    awaitedBarriersByInputId.keySet().retainAll(inputIds);
+    appendDueBarriers();
+  }
+
+  /** Takes note that a lane has passed all rows before {@code origin} to the sender. */
+  void advanceTime(Origin origin) {
+    timesByInputId.merge(origin.partitionId(), origin.ingestTimeNanos(), Math::max);
+    publishRequestedTime();
+  }
+
+  /**
+   * Returns whether a lane may pass its barrier, which is once all partitions have committed their
+   * own. Otherwise the lanes are woken when to ask again.
+   */
+  boolean admitsBarrier(FeedEntry entry) {
+    Origin origin = entry.getHeader().origin();
+    advanceTime(origin);
+    Barrier input = Objects.requireNonNull(entry.getBarrier());
+    StreamBarrier own = alignment.findRequiredBarrier(input);
+    long revision = own == null ? 0 : own.barrier().revision();
+    if (own == null || revision <= Math.min(group.getSummary().committedRevision(), committedRevision)) {
+      awaitedBarriersByInputId.remove(origin.partitionId());
+      return true;
+    }
+    if (awaitedBarriersByInputId.isEmpty()) {
+      waitStartNanos = loop.getMonotonicNanos();
+    }
+    if (awaitedBarriersByInputId.put(origin.partitionId(), own) == null) {
+      group.publishStatuses();
+    }
+    if (revision > getStream().barrierRevision() && !sender.hasPendingSteps(origin.partitionId())) {
+      StreamAlignment.Arrival arrival =
+          new StreamAlignment.Arrival(own, entry.getHeader(), null, false);
+      followsRecords |= arrival.followsRecords();
+      if (alignment.addArrival(arrival)) {
+        appendDueBarriers();
+      }
+    }
+    return false;
+  }
+
+  void appendDueBarriers() {
+    for (StreamBarrier due; (due = alignment.findDueBarrier()) != null; ) {
+      long revision = due.barrier().revision();
+      if (revision > readyRevision) {
+        readyRevision = revision;
+        group.publishStatuses();
+      }
+      ShuffleGroup.Summary summary = group.getSummary();
+      if (summary.readyRevision() < revision) {
+        return;
+      }
+      BarrierWriter.appendOwnBarrier(
+          log.getWriter(),
+          due.barrier(),
+          revision,
+          summary.timeNanos(),
+          summary.hasRecords(),
+          List.of());
+      alignment.removeArrivals(revision);
+      activation.addBarrier(due);
+      reportCommit();
+    }
+  }
+
+  void onInputActive(long partitionId, long revision) {
+    long previous = activation.getActiveRevision();
+    activation.onInputActive(partitionId, revision);
+    if (activation.getActiveRevision() > previous) {
+      group.publishStatuses();
+    }
+  }
+
+  /** Appends an entry without rows as soon as that advances the stream's time. */
+  void requestHeartbeat(boolean releasesHeldRows) {
+    var _ = group.tryAppendHeartbeat(this);
+    isHeartbeatRequested = true;
+    group.requestTime(releasesHeldRows);
+  }
+
+  boolean delaysHeldRows() {
+    return capacity.delaysHeldRows(log.getLogId());
+  }
+
+  @Nullable String getError() {
+    String error = capacity.getError();
+    error = error != null ? error : alignment.getError();
+    if (error != null || awaitedBarriersByInputId.isEmpty()) {
+      return error;
+    }
+    return loop.getMonotonicNanos() - waitStartNanos < ShuffleOutput.REPORT_DELAY_NANOS
+        ? null
+        : "Later records wait until all inputs and partitions of the relay have reached revision="
+            + awaitedBarriersByInputId.values().iterator().next().barrier().revision();
+  }
+
+  void close() {
+    group.removeMember(getIndex());
+  }
+
+  @Override
+  public ServingLog getLog() {
+    return log;
+  }
+
+  @Override
+  public ShuffleMessage.Status getStatus() {
+    return new ShuffleMessage.Status(
+        getIndex(),
+        log.getWriter().getGeneration(),
+        Math.max(readyRevision, getStream().barrierRevision()),
+        committedRevision,
+        activation.getActiveRevision(),
+        followsRecords || getStream().head().nextRecordNumber() > 0,
+        computeTimeNanos());
+  }
+
+  @Override
+  public Collection<StreamBarrier> getAwaitedBarriers() {
+    return awaitedBarriersByInputId.values();
+  }
+
+  @Override
+  public boolean admitsRows(long minRevision) {
+    long revision = getStream().barrierRevision();
+    if (revision == 0) {
+      // No lane sends a row before every partition has committed a barrier.
+      log.requestRecovery(reports);
+    }
+    return revision >= Math.max(1, minRevision) && capacity.admitsRows(log.getLogId());
+  }
+
+  @Override
+  public void onGroupChanged() {
+    appendDueBarriers();
+    log.publishActiveRevision(log.getLogId(), group.getSummary().activeRevision());
+    if (isHeartbeatRequested && group.tryAppendHeartbeat(this)) {
+      isHeartbeatRequested = false;
+    }
+    if (!awaitedBarriersByInputId.isEmpty()) {
+      wakeLanes.run();
+    }
+  }
+
+  @Override
+  public void requestTime(boolean releasesHeldRows) {
+    if (releasesHeldRows) {
+      capacity.suspendBacklogLimit();
+    }
+    lanes.forEach(Lane::requestHeartbeat);
+    outdatedNanos = computeTimeNanos();
+    group.publishStatuses();
+  }
+
+  private void onRowsCommitted() {
+    publishRequestedTime();
+    wakeLanes.run();
+  }
+
+  private void publishRequestedTime() {
+    if (outdatedNanos >= 0 && computeTimeNanos() > outdatedNanos) {
+      outdatedNanos = -1;
+      group.publishStatuses();
+    }
+  }
+
+  private long computeTimeNanos() {
+    long timeNanos = hasFlows ? sender.getCommittedNanos() : 0;
+    for (Lane lane : lanes) {
+      if (lane.hasInput()) {
+        timeNanos = Math.min(timeNanos, timesByInputId.getOrDefault(lane.getPartitionId(), 0L));
+      }
+    }
+    return timeNanos;
+  }
+
+  private void reportCommit() {
+    long revision = getStream().barrierRevision();
+    log.getWriter()
+        .runAfterCommit(() -> {
+          committedRevision = revision;
+          group.publishStatuses();
+        });
+  }
+
+  private StateUpdate.StreamState getStream() {
+    return state.getStream(log.getLogId());
+  }
+
+  private int getIndex() {
+    return (int) (log.getLogId() - log.getNodeKey());
+  }
+}
