@@ -197,12 +197,14 @@ shuffles,
         context.loop(),
         connectors,
         task == null ? null : task.getItem(),
-        ingestorKey ->
-            flowsByNodeKey
-                .getOrDefault(FlowNode.getNodeKey(request.taskId()), Map.of())
-                .get(ingestorKey),
-        request,
-        callback);
+ingestorKey -> findIngestorFlows(FlowNode.getNodeKey(request.taskId()), ingestorKey), request, callback);
+  }
+
+  /** Without a flow of its own, an ingestor can be behind any keyed relay that the node reads. */
+  private Collection<SliceItem.Flow> findIngestorFlows(long nodeKey, long ingestorKey) {
+    Map<Long, SliceItem.Flow> flows = flowsByNodeKey.getOrDefault(nodeKey, Map.of());
+    SliceItem.Flow own = flows.get(ingestorKey);
+    return own == null ? flows.values() : List.of(own);
   }
 
   private <T> void updateItem(

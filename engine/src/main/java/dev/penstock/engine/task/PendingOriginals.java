@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import java.util.Collection;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.function.BooleanSupplier;
@@ -7,23 +8,23 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whether a flow has an unretired, closed segment with the records of one revision. It is
+ * Tells whether one of some flows has an unretired, closed segment with the records of one revision. It is
  * created on the event loop. A call on any thread returns the last result, and requests the next.
  */
 final class PendingOriginals implements BooleanSupplier {
   private final EventLoop loop;
-  private final Supplier<SliceItem.@Nullable Flow> flowGetter;
+  private final Supplier<Collection<SliceItem.Flow>> flowsGetter;
   private final String destination;
   private final long revision;
   private volatile boolean isPending;
 
   PendingOriginals(
       EventLoop loop,
-      Supplier<SliceItem.@Nullable Flow> flowGetter,
+      Supplier<Collection<SliceItem.Flow>> flowsGetter,
       String destination,
       long revision) {
     this.loop = loop;
-    this.flowGetter = flowGetter;
+    this.flowsGetter = flowsGetter;
     this.destination = destination;
     this.revision = revision;
     updateResult();
@@ -38,12 +39,5 @@ final class PendingOriginals implements BooleanSupplier {
   }
 
   private void updateResult() {
-    SliceItem.Flow flow = flowGetter.get();
-    isPending =
-        flow != null
-            && flow.segments().reversed().stream()
-                .filter(segment -> segment.openRevision() <= revision)
-                .limit(1)
-                .anyMatch(segment -> segment.closed() && destination.equals(segment.destination()));
-  }
-}
+isPending = flowsGetter.get().stream().flatMap(flow -> flow.segments().reversed().stream().filter(segment -> segment.openRevision() <= revision).limit(1)).anyMatch(segment -> segment.closed() && destination.equals(segment.destination()));
+}}

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import java.util.Collection;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.RecordFailure;
@@ -55,7 +56,7 @@ final class ReplayDelivery {
       EventLoop loop,
       Connectors connectors,
       SliceItem.@Nullable Task task,
-      LongFunction<SliceItem.@Nullable Flow> flowByIngestorKey,
+      LongFunction<Collection<SliceItem.Flow>> flowsByIngestorKey,
       Inspector.DeliveryRequest request,
       Consumer<Inspector.DeliveryResult> callback) {
     String sinkJson = task == null ? null : task.sinkJsonByDestination().get(request.destination());
@@ -75,7 +76,7 @@ final class ReplayDelivery {
       PendingOriginals originals =
           new PendingOriginals(
               loop,
-              () -> flowByIngestorKey.apply(ingestorKey),
+              () -> flowsByIngestorKey.apply(ingestorKey),
               request.destination(),
               decoded.origin().revision());
       connection.send(

@@ -160,9 +160,9 @@ for (ChangeView change : changes) {
     RekeyGraph base = checker.graphs.getLast();
     RekeyGraph graph =
         new RekeyGraph(
-            random.nextInt(5) == 99 ? pickCount() : base.ingestorCount(),
-            random.nextInt(4) == 99 ? pickCount() : base.feederCount(),
-            random.nextInt(4) == 99 ? pickCount() : base.meterCount(),
+            random.nextInt(5) == 0 ? pickCount() : base.ingestorCount(),
+            random.nextInt(4) == 0 ? pickCount() : base.feederCount(),
+            random.nextInt(4) == 0 ? pickCount() : base.meterCount(),
             base.inputVersion() + (random.nextInt(4) == 0 ? 1 : 0),
             base.outputVersion() + random.nextInt(2));
     if (graph.equals(base)) {

@@ -92,7 +92,7 @@ final class StreamEditGenerator {
 
   private void applyAnyEdit(int additionPercentage) {
     if (features.contains(StreamFeature.KEYED_RELAYS) && random.nextInt(4) == 0) {
-      editAny(node -> !node.inputs().isEmpty() && !node.isKeyedRelay(), this::shuffleInputs);
+      editAny(node -> !node.inputs().isEmpty(), this::shuffleInputs);
     } else if (features.contains(StreamFeature.INGESTOR_REPLACEMENT) && random.nextInt(12) == 0) {
       putNode(StreamNode.createIngestor(pick(graph.listIngestorIndexes()), random.nextInt(1, 4)));
     } else if (random.nextInt(100) < additionPercentage) {
