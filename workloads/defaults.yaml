@@ -19,9 +19,10 @@ graph:
   partitionRate: 500000    # an ingestor gets one partition for each this many readings/s
   # Assigned to the pipelines in turn: simple, buffered, replicated, deep, diamond, fanIn, runningTotal, stateful, failing,
   # deduplicate, explode, window, lookup, and three that combine these steps with replicated relays: statefulChain,
-  # statefulDiamond, windowDiamond.
+  # statefulDiamond, windowDiamond. rekeyed has a relay with another key, and rekeyedTotal a running total behind it.
   shapes: [simple]
   relayDepth: 1            # consecutive relays after the ingestor, in every shape but simple
+  relayPartitions: 4       # of the relay in rekeyed and rekeyedTotal
   hubConsumers: 0          # if positive, one more pipeline has a relay with this many emitters
   hubShare: 0.0005         # that pipeline's share of the rate
 load:

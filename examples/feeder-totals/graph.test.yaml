@@ -11,3 +11,5 @@ tests:
       grid.planning:
         - {feeder: harbor, wh: 650, recordCount: 2, partial: false}
         - {feeder: mill, wh: 70, recordCount: 1, partial: false}
+        - {feeder: mill, wh: 20, recordCount: 1, partial: true}
+        - {feeder: harbor, wh: 10, recordCount: 1, partial: true}

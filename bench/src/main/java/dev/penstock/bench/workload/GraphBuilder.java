@@ -133,7 +133,7 @@ public final class GraphBuilder {
   }
 
   /** Adds the nodes between the filter and the emitter, and returns the name of the last. */
-  private static String addStages(Workload.Shape shape, Map<String, JsonNode> nodes) {
+  private String addStages(Workload.Shape shape, Map<String, JsonNode> nodes) {
     return switch (shape) {
       case SIMPLE, BUFFERED, REPLICATED, FAN_IN -> FILTER_NODE;
       case DEEP -> {
@@ -150,12 +150,9 @@ public final class GraphBuilder {
         nodes.put("merge", createNode("relay", List.of("alarms", "usage"), ""));
         yield "merge";
       }
-      case RUNNING_TOTAL ->
-          addJunction(
-              nodes,
-              "totals",
-              FILTER_NODE,
-              "{state: {total: {initial: 0.0, update: state.total + kwh}}}, {set: {total: state.total}}");
+      case RUNNING_TOTAL -> addRunningTotal(nodes, FILTER_NODE);
+      case REKEYED -> addKeyedRelay(nodes, FILTER_NODE);
+      case REKEYED_TOTAL -> addRunningTotal(nodes, addKeyedRelay(nodes, FILTER_NODE));
       case STATEFUL -> addTotals(nodes, FILTER_NODE);
       case FAILING ->
           addJunction(nodes, "divide", FILTER_NODE, "{set: {ratio: 100000 / ((seq + 1) % 2000)}}");
@@ -189,6 +186,21 @@ public final class GraphBuilder {
   private static String addBranches(Map<String, JsonNode> nodes) {
     String left = addPhases(nodes, addTotals(nodes, FILTER_NODE));
     return left + "," + addTariffs(nodes, addReplicatedRelay(nodes, "store", FILTER_NODE));
+  }
+
+  /**
+   * Each meter has its own feeder. The order of the records of one new key, and so any state behind
+   * the relay, is then the same in every run.
+   */
+  private String addKeyedRelay(Map<String, JsonNode> nodes, String input) {
+    addJunction(nodes, "locate", input, "{set: {feeder: \"'f' + meter\"}}");
+    nodes.put("byFeeder", createNode("relay", List.of("locate"), "key: feeder, partitions: " + workload.graph().relayPartitions()));
+    return "byFeeder";
+  }
+
+  private static String addRunningTotal(Map<String, JsonNode> nodes, String input) {
+    return addJunction(nodes, "totals", input,
+        "{state: {total: {initial: 0.0, update: state.total + kwh}}}, {set: {total: state.total}}");
   }
 
   private static String addTotals(Map<String, JsonNode> nodes, String input) {

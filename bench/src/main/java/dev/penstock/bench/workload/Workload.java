@@ -84,7 +84,9 @@ public record Workload(
     LOOKUP,
     STATEFUL_CHAIN,
     STATEFUL_DIAMOND,
-    WINDOW_DIAMOND;
+    WINDOW_DIAMOND,
+    REKEYED,
+    REKEYED_TOTAL;
 
     public boolean hasWindow() {
       return this == WINDOW || this == WINDOW_DIAMOND;
@@ -98,6 +100,7 @@ public record Workload(
       double partitionRate,
       List<Shape> shapes,
       int relayDepth,
+      int relayPartitions,
       int hubConsumers,
       double hubShare) {
     public Graph {
@@ -106,6 +109,7 @@ public record Workload(
       requireRange("graph.partitionRate", partitionRate, 1, 1e9);
       requireRange("length of graph.shapes", shapes.size(), 1, 1000);
       requireRange("graph.relayDepth", relayDepth, 1, 16);
+      requireRange("graph.relayPartitions", relayPartitions, 1, 256);
       requireRange("graph.hubConsumers", hubConsumers, 0, 100_000);
       requireRange("graph.hubShare", hubShare, 1e-9, 0.9);
     }

@@ -10,7 +10,7 @@ import java.util.Objects;
 
 /**
  * Bounds the logs, tasks and cursors that partitions multiply, which the limits on nodes and flows
- * do not. It counts only the partitions after each ingestor's first. The limits apply to the whole
+ * do not. It counts only the partitions after each node's first. The limits apply to the whole
  * graph, so that a series of changes cannot exceed them and undoing a change stays within them.
  */
 final class PartitionLimits {
@@ -44,22 +44,19 @@ final class PartitionLimits {
     long partitionCount = 0;
     long cursorCount = 0;
     for (GraphNode node : after.getNodes()) {
-      if (node.kind() == NodeKind.INGESTOR) {
-        partitionCount += node.partitionCount() - 1L;
-      } else {
-        for (long ingestorKey : after.getFlows(node.nodeId()).keySet()) {
-          cursorCount += countExtraPartitions(after, ingestorKey);
-        }
+      partitionCount += node.partitionCount() - 1L;
+      for (long rootKey : after.getStreamFlows(node.nodeId()).keySet()) {
+        cursorCount += rootKey == node.nodeKey() ? 0 : countExtraPartitions(after, rootKey);
       }
     }
     if (partitionIncrease > 0 && partitionCount > MAX_EXTRA_PARTITION_COUNT) {
       return createProblem(
-          "The graph would have %d partitions beyond each ingestor's first, above limit=%d; use fewer partitions"
+          "The graph would have %d partitions beyond each node's first, above limit=%d; use fewer partitions"
               .formatted(partitionCount, MAX_EXTRA_PARTITION_COUNT));
     }
     if (cursorIncrease > 0 && cursorCount > MAX_EXTRA_CURSOR_COUNT) {
       return createProblem(
-          ("The graph would have %d cursors (each ingestor's partitions beyond the first, times its"
+          ("The graph would have %d cursors (each node's partitions beyond the first, times its"
                   + " downstream nodes), above limit=%d; use fewer partitions or fewer nodes below them")
               .formatted(cursorCount, MAX_EXTRA_CURSOR_COUNT));
     }

@@ -136,7 +136,8 @@ final class StreamGraph {
     StreamNode node = nodes.get(nodeIndex);
     List<Object> parts = new ArrayList<>();
     if (node != null && (nodeIndex == ingestorIndex || isUpstream(ingestorIndex, node))) {
-      parts.add(node.withInputs(List.of()));
+      // Another partition count of a relay is no edit of its flows.
+      parts.add((node.isKeyedRelay() ? node.withSink(0) : node).withInputs(List.of()));
       for (Input input : node.inputs()) {
         List<Object> upstream = describeFlow(ingestorIndex, input.index());
         if (!upstream.isEmpty()) {
