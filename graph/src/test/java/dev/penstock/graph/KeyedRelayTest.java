@@ -47,11 +47,11 @@ final class KeyedRelayTest {
   }
 
   @Test
-  void onlyAnotherKeyDiscardsTheStateDownstream() {
+  void stateDownstreamIsKeptForAnotherCountButNotForAnotherKey() {
     graph.commit(putKeyedRelay("'key':'feeder'"), putJunction("p.count", COUNTER, "relay"));
 
     assertThat(graph.commit(putKeyedRelay("'key':'feeder','partitions':4")).summary().discards()).isEmpty();
-    assertThat(graph.commit(putKeyedRelay("'key':'zone','partitions':4")).summary().discards()).hasSize(1);
+    assertThat(graph.findProblems(putKeyedRelay("'key':'zone','partitions':4"))).singleElement().asString().contains("p.count", "from feeder (string) to zone (string)", "resetState");
   }
 
   private static Operation putKeyedRelay(String properties) {

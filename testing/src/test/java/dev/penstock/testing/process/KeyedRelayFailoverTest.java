@@ -42,7 +42,7 @@ final class KeyedRelayFailoverTest extends ClusterFixture {
         }
       }
       lines.append("{\"meter\":-1,\"time\":\"%s\",\"wh\":1}%n".formatted(time));
-      assertThat(postRecords("grid.in", minute + 1L, lines.toString()).statusCode()).isEqualTo(200);
+      assertThat(cluster.sendWithRetries(cluster.createIngestRequest("control-1", "grid.in", minute + 1L, lines.toString())).statusCode()).isEqualTo(200);
       switch (minute) {
         case 10, 52 -> cluster.killServer(cluster.getPrimary("grid.byFeeder"));
         case 20, 65 -> cluster.startAll();

@@ -100,10 +100,18 @@ final class StreamRules {
             .anyMatch(node ->
                 history.renamingRevisions.contains(revision)
                     || isInScope(revision, node.index())
+                    || sharesPathWithRepartitionedRelay(revision, node)
                     || (node.hasWindow() && maySplit(revision, node.index()))
                     || ((node.hasSort() || node.isKeyedRelay())
                         && node.index() != sortIndex
                         && hasConsumerInScope(revision, node.index())));
+  }
+
+  private boolean sharesPathWithRepartitionedRelay(long revision, StreamNode node) {
+    StreamGraph graph = history.getGraph(revision);
+    return graph.findNodes(StreamNode::isKeyedRelay).stream()
+        .filter(relay -> history.getGraph(revision - 1).nodes.getOrDefault(relay.index(), relay).parameter() != relay.parameter())
+        .anyMatch(relay -> relay.index() == node.index() || graph.isUpstream(relay.index(), node) || graph.isUpstream(node.index(), relay));
   }
 
   /** Such a change gives the stream of a sort a barrier, and so has that stream in scope. */
