@@ -1,6 +1,5 @@
 package dev.penstock.engine;
 
-import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -15,6 +14,7 @@ import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.program.StandbyWarmer;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.source.LocalSources;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.engine.task.LocalTasks;
@@ -89,7 +89,17 @@ public final class DataPlane implements SliceConsumer {
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
-    tasks = new LocalTasks(loop, links, new ShuffleGroups(network, links), logs, programs, connectors, reports, limits, storeWorker);
+    tasks =
+        new LocalTasks(
+            loop,
+            links,
+            new ShuffleGroups(network, links),
+            logs,
+            programs,
+            connectors,
+            reports,
+            limits,
+            storeWorker);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);

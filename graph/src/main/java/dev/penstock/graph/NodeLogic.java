@@ -17,7 +17,11 @@ import tools.jackson.databind.JsonNode;
  * @param relayKey a relay's {@code key}, if it has one
  */
 public record NodeLogic(
-    List<String> stepTypes, @Nullable HoldingStep holdingStep, String format, List<String> tags, @Nullable String relayKey) {
+    List<String> stepTypes,
+    @Nullable HoldingStep holdingStep,
+    String format,
+    List<String> tags,
+    @Nullable String relayKey) {
   /** The keys are compared by identity, and an entry lives as long as its node version. */
   private static final LoadingCache<String, NodeLogic> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
@@ -40,7 +44,9 @@ public record NodeLogic(
     return holdingStep != null && holdingStep.isSort;
   }
 
-  /** Returns whether the node is a {@code sort} or a keyed relay, whose rows keep their identity. */
+  /**
+   * Returns whether the node is a {@code sort} or a keyed relay, whose rows keep their identity.
+   */
   public boolean reordersRecords() {
     return hasSort() || relayKey != null;
   }
@@ -86,6 +92,8 @@ public record NodeLogic(
         holdingStep,
         logic.path("format").asString(""),
         logic.path("tags").valueStream().map(JsonNode::asString).toList(),
- logic.path("kind").asString("").equals("relay") ? logic.path("key").stringValue(null) : null);
+        logic.path("kind").asString("").equals("relay")
+            ? logic.path("key").stringValue(null)
+            : null);
   }
 }

@@ -103,11 +103,17 @@ final class NodeResolver {
             || output.stateLayouts() != null;
     Field relayKey = RelayKeys.resolveKey(definition, inputSchema, problems);
     GraphNode kept =
-        old != null && old.kind() == definition.kind() && old.ownsLog() == ownsLog && RelayKeys.hasKey(old, relayKey) ? old : null;
+        old != null
+                && old.kind() == definition.kind()
+                && old.ownsLog() == ownsLog
+                && RelayKeys.hasKey(old, relayKey)
+            ? old
+            : null;
     if (kept != null && definition.kind() == NodeKind.INGESTOR) {
       checkPartitioning(definition, kept);
     }
-    List<Field> keyFields = relayKey != null ? List.of(relayKey) : collectKeyFields(definition, inputs);
+    List<Field> keyFields =
+        relayKey != null ? List.of(relayKey) : collectKeyFields(definition, inputs);
     return new GraphNode(
         definition.nodeId(),
         kept == null ? allocateNodeKey(definition.nodeId()) : kept.nodeKey(),

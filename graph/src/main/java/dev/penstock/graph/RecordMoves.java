@@ -83,7 +83,8 @@ final class RecordMoves {
 
   private @Nullable Set<Long> findConditions(Graph version, FlowChange change) {
     Flow flow =
-        version.startsStream(change.nodeKey()) && !version.getNodeByKey(change.nodeKey()).isKeyedRelay()
+        version.startsStream(change.nodeKey())
+                && !version.getNodeByKey(change.nodeKey()).isKeyedRelay()
             ? version.findFlow(change.nodeKey(), change.ingestorKey())
             : null;
     return flow == null

@@ -2,10 +2,11 @@ package dev.penstock.graph;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.penstock.core.data.Schema;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Checks the {@code key} of a relay. */
 final class RelayKeys {
   private RelayKeys() {}
@@ -14,7 +15,9 @@ final class RelayKeys {
   static @Nullable Field resolveKey(
       NodeDefinition definition, Schema inputSchema, List<NodeProblem> problems) {
     String name =
-        definition.kind() == NodeKind.RELAY ? NodeLogic.of(definition.logicJson()).relayKey() : null;
+        definition.kind() == NodeKind.RELAY
+            ? NodeLogic.of(definition.logicJson()).relayKey()
+            : null;
     if (name == null) {
       return null;
     }

@@ -10,8 +10,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a destination that records reach both through and around a {@code sort} or a keyed relay, so that later ones
- * can overtake those that it holds. Only the edges count, and no filter or route.
+ * Finds a destination that records reach both through and around a {@code sort} or a keyed relay,
+ * so that later ones can overtake those that it holds. Only the edges count, and no filter or
+ * route.
  */
 public final class SortBypasses {
   private SortBypasses() {}
@@ -36,7 +37,8 @@ public final class SortBypasses {
             .formatted(
                 added.values().iterator().next().sink() == null ? "state" : "sink",
                 added.values().iterator().next().nodeId(),
-                sort.isKeyedRelay() ? "keyed relay" : "sort in", sort.nodeId());
+                sort.isKeyedRelay() ? "keyed relay" : "sort in",
+                sort.nodeId());
       }
     }
     return null;

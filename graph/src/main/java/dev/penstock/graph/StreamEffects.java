@@ -112,7 +112,8 @@ final class StreamEffects {
   }
 
   private Release getRelease(long key) {
-    if (!oldGraph.startsStream(key) || oldGraph.getNodeByKey(key).isKeyedRelay()
+    if (!oldGraph.startsStream(key)
+        || oldGraph.getNodeByKey(key).isKeyedRelay()
         || (oldGraph.getNodeByKey(key).getLogic().hasWindow() && !splits.isSplit(key))) {
       return Release.KEEP;
     }

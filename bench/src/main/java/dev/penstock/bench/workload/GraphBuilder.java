@@ -194,12 +194,20 @@ public final class GraphBuilder {
    */
   private String addKeyedRelay(Map<String, JsonNode> nodes, String input) {
     addJunction(nodes, "locate", input, "{set: {feeder: \"'f' + meter\"}}");
-    nodes.put("byFeeder", createNode("relay", List.of("locate"), "key: feeder, partitions: " + workload.graph().relayPartitions()));
+    nodes.put(
+        "byFeeder",
+        createNode(
+            "relay",
+            List.of("locate"),
+            "key: feeder, partitions: " + workload.graph().relayPartitions()));
     return "byFeeder";
   }
 
   private static String addRunningTotal(Map<String, JsonNode> nodes, String input) {
-    return addJunction(nodes, "totals", input,
+    return addJunction(
+        nodes,
+        "totals",
+        input,
         "{state: {total: {initial: 0.0, update: state.total + kwh}}}, {set: {total: state.total}}");
   }
 

@@ -169,7 +169,8 @@ final class ChangePlanner {
         }
         List<NodeProblem> problems =
             new ArrayList<>(SinkAliasCheck.findProblems(request, graph, plan));
-        problems.addAll(PartitionLimits.findProblems(graph, plan.graph(), plan.transition().streamChanges()));
+        problems.addAll(
+            PartitionLimits.findProblems(graph, plan.graph(), plan.transition().streamChanges()));
         if (!problems.isEmpty()) {
           yield createInvalid(problems);
         }

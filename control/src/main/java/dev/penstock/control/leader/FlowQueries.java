@@ -152,7 +152,11 @@ final class FlowQueries {
             .filter(segment -> segment.closeRevision() > revision)
             .findFirst()
             .map(segment ->
-                state.getFlows().getProgram(segment.version().signature()).getLogic().reordersRecords())
+                state
+                    .getFlows()
+                    .getProgram(segment.version().signature())
+                    .getLogic()
+                    .reordersRecords())
             .orElse(junction != null && junction.definition().getLogic().reordersRecords());
     return keepsRevisions ? NodeFlows.StreamOrigin.SORT : NodeFlows.StreamOrigin.WINDOW;
   }

@@ -3,7 +3,6 @@ package dev.penstock.control.leader;
 import dev.penstock.graph.FlowChange;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
-import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.NodeProblem;
 import java.util.List;
 import java.util.Objects;

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The id, revision and event-time progress of rows that a {@code window}, a {@code sort} or a keyed relay has
- * emitted. The {@link Origin} of such rows gives only their position in that node's stream.
- * Immutable.
+ * The id, revision and event-time progress of rows that a {@code window}, a {@code sort} or a keyed
+ * relay has emitted. The {@link Origin} of such rows gives only their position in that node's
+ * stream. Immutable.
  *
  * @param batch has {@link #SCHEMA}, and one row for each row that it describes
  */
@@ -78,7 +78,10 @@ public record Provenance(Batch batch) {
   }
 
   private static Provenance fromColumns(long[][] columns, int rowCount) {
-    return new Provenance(new Batch(SCHEMA, rowCount,
+    return new Provenance(
+        new Batch(
+            SCHEMA,
+            rowCount,
             Arrays.stream(columns).<Column>map(values -> new LongColumn(values, null)).toList()));
   }
 

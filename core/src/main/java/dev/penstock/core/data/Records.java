@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The rows that derive from one partition entry, with their identities. Immutable.
  *
  * @param originRows for each row, its row in the entry; never decreasing
- * @param keys for each row, the key of its ingestor or keyed relay, whatever steps have done to that field
+ * @param keys for each row, the key of its ingestor or keyed relay, whatever steps have done to
+ *     that field
  * @param suffixes for each row, the text appended to its id: empty, or starting with {@code /}
  * @param provenance null if {@code origin} gives each row's id and revision
  */

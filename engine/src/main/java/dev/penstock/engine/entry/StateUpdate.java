@@ -125,7 +125,8 @@ public sealed interface StateUpdate {
    *
    * @param gapNanos the latest ingest time of rows that a discard has dropped, or 0
    */
-  record ShuffleProgress(Map<Long, Long> positionsByInputId, long gapNanos) implements StateUpdate {}
+  record ShuffleProgress(Map<Long, Long> positionsByInputId, long gapNanos)
+      implements StateUpdate {}
 
   /** Removes a cursor that has passed its closing barrier. */
   record CursorFinished(CursorKey key) implements StateUpdate {}

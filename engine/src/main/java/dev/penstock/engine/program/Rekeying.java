@@ -1,14 +1,15 @@
 package dev.penstock.engine.program;
 
 import dev.penstock.core.data.Column;
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
 import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
 import java.util.List;
 import java.util.NavigableMap;
-import dev.penstock.core.data.RecordFailure;
-import dev.penstock.core.data.Records;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /** The logic of a relay with {@code key}. */
 public final class Rekeying {
   private Rekeying() {}

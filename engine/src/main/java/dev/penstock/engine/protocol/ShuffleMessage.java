@@ -1,7 +1,8 @@
 package dev.penstock.engine.protocol;
 
-import java.util.List;
 import dev.penstock.slice.StreamBarrier;
+import java.util.List;
+
 /** The protocol between the servers that run the partitions of the keyed relay {@code nodeKey}. */
 public sealed interface ShuffleMessage {
   long nodeKey();

@@ -1,23 +1,24 @@
 package dev.penstock.engine.shuffle;
 
+import dev.penstock.core.data.Keys;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.protocol.ShuffleMessage;
+import dev.penstock.operator.RecordMerger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import dev.penstock.core.data.Keys;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.penstock.engine.owner.LogWriter;
-import org.agrona.collections.Long2LongHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.penstock.operator.RecordMerger;
-import dev.penstock.core.data.Records;
-import dev.penstock.engine.protocol.ShuffleMessage;
-import dev.penstock.engine.entry.StateUpdate;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Turns frames into entries of the local partitions. A partition accepts the steps of each input in
  * order, and only the rows after the position that it has, so it appends each row once. Used once.

@@ -1,22 +1,22 @@
 package dev.penstock.engine.shuffle;
 
 import dev.penstock.core.format.BatchCodec;
-import java.util.BitSet;
-import java.util.Collection;
-import dev.penstock.runtime.EventLoop;
-import java.util.List;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
+import dev.penstock.engine.protocol.ShuffleMessage;
+import dev.penstock.engine.protocol.ShuffleMessage.Status;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.StreamBarrier;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import dev.penstock.engine.protocol.ShuffleMessage;
-import dev.penstock.slice.StreamBarrier;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import dev.penstock.engine.protocol.ShuffleMessage.Status;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One keyed relay on one server: its local partitions, and the status of all others. Servers
@@ -47,8 +47,8 @@ public final class ShuffleGroup {
   /**
    * What all partitions have reported.
    *
-   * @param activeRevision the highest of any partition, as is {@code hasRecords}. The others are the
-   *     lowest
+   * @param activeRevision the highest of any partition, as is {@code hasRecords}. The others are
+   *     the lowest
    */
   public record Summary(
       long readyRevision,

@@ -1,11 +1,12 @@
 package dev.penstock.engine.shuffle;
 
+import dev.penstock.engine.link.LogLinks;
+import dev.penstock.engine.protocol.ShuffleMessage;
+import dev.penstock.runtime.Network;
 import java.util.HashMap;
 import java.util.List;
-import dev.penstock.engine.link.LogLinks;
 import java.util.Map;
-import dev.penstock.runtime.Network;
-import dev.penstock.engine.protocol.ShuffleMessage;
+
 /** The keyed relays that have a partition on this server, and the routing of their messages. */
 public final class ShuffleGroups {
   private final LogLinks links;

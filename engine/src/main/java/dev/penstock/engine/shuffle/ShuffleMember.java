@@ -1,9 +1,10 @@
 package dev.penstock.engine.shuffle;
 
-import java.util.Collection;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.slice.StreamBarrier;
+import java.util.Collection;
+
 /** A partition of a keyed relay whose primary is this server. */
 public interface ShuffleMember {
   ServingLog getLog();

@@ -1,13 +1,14 @@
 package dev.penstock.engine.shuffle;
 
-import java.util.BitSet;
-import dev.penstock.runtime.EventLoop;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.LogLinks;
-import java.util.Map;
-import dev.penstock.runtime.Network;
 import dev.penstock.engine.protocol.ShuffleMessage;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Network;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.TreeMap;
+
 /** The servers of one keyed relay's partitions, as the slice locates them. */
 record ShufflePeers(
     LogLinks links,

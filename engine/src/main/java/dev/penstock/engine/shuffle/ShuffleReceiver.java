@@ -1,17 +1,18 @@
 package dev.penstock.engine.shuffle;
 
-import java.util.ArrayList;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.penstock.engine.owner.LogWriter;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.penstock.core.data.Records;
 import java.util.Set;
-import dev.penstock.engine.protocol.ShuffleMessage;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Collects the frames for one server's partitions of a keyed relay, appends them together, and
  * answers their senders after the commit.
@@ -32,7 +33,8 @@ final class ShuffleReceiver {
       ShuffleMessage.Answer answer =
           byServer.computeIfAbsent(
               frame.server(),
-              _ -> new ShuffleMessage.Answer(peers.nodeKey(), new ArrayList<>(), new ArrayList<>()));
+              _ ->
+                  new ShuffleMessage.Answer(peers.nodeKey(), new ArrayList<>(), new ArrayList<>()));
       (isAccepted ? answer.committedIds() : answer.refusedIds()).add(frame.header().frameId());
     }
 

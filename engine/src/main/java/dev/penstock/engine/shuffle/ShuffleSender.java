@@ -1,21 +1,22 @@
 package dev.penstock.engine.shuffle;
 
 import dev.penstock.core.Backoff;
-import dev.penstock.core.format.BatchCodec;
-import java.util.BitSet;
-import dev.penstock.runtime.EventLoop;
-import java.util.HashMap;
 import dev.penstock.core.data.Keys;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import dev.penstock.engine.entry.Mark;
-import dev.penstock.runtime.Network;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.protocol.ShuffleMessage;
+import dev.penstock.core.format.BatchCodec;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.engine.protocol.ShuffleMessage;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Network;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends the rows of one task's lanes to the partitions of their keys, in one frame for each step
  * and server. It repeats a step until all those partitions have committed it.

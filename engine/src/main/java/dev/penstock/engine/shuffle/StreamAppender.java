@@ -1,15 +1,16 @@
 package dev.penstock.engine.shuffle;
 
-import java.util.Arrays;
-import dev.penstock.engine.entry.EntryBody;
-import dev.penstock.operator.Junction;
-import java.util.List;
-import dev.penstock.engine.owner.LogWriter;
-import dev.penstock.engine.entry.Mark;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.EntryBody;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.operator.Junction;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Appends entries to one partition of a keyed relay's stream.
  *
@@ -43,7 +44,8 @@ record StreamAppender(LogWriter writer, long watermarkNanos) {
     Mark head = stream.head();
     long revision = stream.barrierRevision();
     // Windows take the time of a gap from its entry, whose time can lag behind the discarded rows.
-    boolean marksGap = hasGap || head.ingestTimeNanos() < writer.getState().getShuffle().getGapNanos();
+    boolean marksGap =
+        hasGap || head.ingestTimeNanos() < writer.getState().getShuffle().getGapNanos();
     writer.appendRecords(
         new Origin(
             stream.partitionId(),

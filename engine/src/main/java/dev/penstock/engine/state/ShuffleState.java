@@ -1,10 +1,11 @@
 package dev.penstock.engine.state;
 
+import dev.penstock.engine.entry.StateUpdate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.penstock.engine.entry.StateUpdate;
 import java.util.TreeMap;
+
 /** How far one partition of a keyed relay has received each input. */
 public final class ShuffleState {
   private final Map<Long, Long> positionsByInputId = new HashMap<>();

@@ -348,7 +348,8 @@ final class JunctionStream implements Scheduler.Pollable {
    * Appends one step of {@code source}, or runs {@code onEmpty}. The stream is then polled again.
    */
   private void emitRows(Program program, RowSource source, Runnable onEmpty) {
-    if (!services.capacity().admitsRows(log.getLogId()) || !services.results().admitsFailures()
+    if (!services.capacity().admitsRows(log.getLogId())
+        || !services.results().admitsFailures()
         || !share.getWriteWindow().tryAdmit(wakeTask)) {
       return;
     }

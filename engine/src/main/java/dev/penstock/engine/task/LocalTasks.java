@@ -1,8 +1,6 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.HeapBudget;
-import dev.penstock.graph.NodeLogic;
-import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -15,9 +13,11 @@ import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.graph.NodeLogic;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Cost;
 import dev.penstock.slice.Report;
@@ -68,7 +68,7 @@ public final class LocalTasks {
             new Scheduler(loop),
             new CongestionMonitor(loop),
             new Evaluators(loop, limits.execution(), this::findRunningNodeId),
-shuffles,
+            shuffles,
             storeWorker,
             reports);
     this.connectors = connectors;
@@ -197,7 +197,9 @@ shuffles,
         context.loop(),
         connectors,
         task == null ? null : task.getItem(),
-ingestorKey -> findIngestorFlows(FlowNode.getNodeKey(request.taskId()), ingestorKey), request, callback);
+        ingestorKey -> findIngestorFlows(FlowNode.getNodeKey(request.taskId()), ingestorKey),
+        request,
+        callback);
   }
 
   /** Without a flow of its own, an ingestor can be behind any keyed relay that the node reads. */
@@ -252,7 +254,10 @@ ingestorKey -> findIngestorFlows(FlowNode.getNodeKey(request.taskId()), ingestor
               context,
               item,
               (counters, wakeLanes, lanes, share) ->
-                  NodeLogic.of(log.getItem().definitionJson()).relayKey() != null ? new ShuffleOutput(context, item, log, counters, wakeLanes, lanes, share.getWriteWindow()) : new LogOutput(context, log, counters, wakeLanes, lanes, share));
+                  NodeLogic.of(log.getItem().definitionJson()).relayKey() != null
+                      ? new ShuffleOutput(
+                          context, item, log, counters, wakeLanes, lanes, share.getWriteWindow())
+                      : new LogOutput(context, log, counters, wakeLanes, lanes, share));
     }
     return new Task(
         context,

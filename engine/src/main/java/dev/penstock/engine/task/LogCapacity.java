@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.link.FailureOutbox;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;

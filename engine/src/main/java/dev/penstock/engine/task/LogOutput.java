@@ -126,7 +126,8 @@ final class LogOutput implements TaskOutput {
   @Override
   public boolean hasCapacity(Program program, long partitionId) {
     watermark.startHeartbeats(program);
-    return capacity.admitsRows(program.getHolder() == null ? partitionId : log.getLogId()) && results.admitsFailures();
+    return capacity.admitsRows(program.getHolder() == null ? partitionId : log.getLogId())
+        && results.admitsFailures();
   }
 
   /** Only new records wait for memory. Heartbeats pass, because eviction needs their time. */

@@ -1,15 +1,15 @@
 package dev.penstock.engine.task;
 
-import java.util.Collection;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
+import java.util.Collection;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whether one of some flows has an unretired, closed segment with the records of one revision. It is
- * created on the event loop. A call on any thread returns the last result, and requests the next.
+ * Tells whether one of some flows has an unretired, closed segment with the records of one
+ * revision. It is created on the event loop. A call on any thread returns the last result, and
+ * requests the next.
  */
 final class PendingOriginals implements BooleanSupplier {
   private final EventLoop loop;
@@ -39,5 +39,12 @@ final class PendingOriginals implements BooleanSupplier {
   }
 
   private void updateResult() {
-isPending = flowsGetter.get().stream().flatMap(flow -> flow.segments().reversed().stream().filter(segment -> segment.openRevision() <= revision).limit(1)).anyMatch(segment -> segment.closed() && destination.equals(segment.destination()));
-}}
+    isPending =
+        flowsGetter.get().stream()
+            .flatMap(flow ->
+                flow.segments().reversed().stream()
+                    .filter(segment -> segment.openRevision() <= revision)
+                    .limit(1))
+            .anyMatch(segment -> segment.closed() && destination.equals(segment.destination()));
+  }
+}

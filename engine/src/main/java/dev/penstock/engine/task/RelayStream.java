@@ -1,29 +1,30 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.slice.Barrier;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import dev.penstock.runtime.EventLoop;
-import dev.penstock.engine.feed.FeedEntry;
-import java.util.HashMap;
-import java.util.List;
-import dev.penstock.engine.state.LogState;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.penstock.core.data.Origin;
-import dev.penstock.slice.Report;
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.owner.ServingLog;
-import java.util.Set;
+import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.shuffle.ShuffleGroup;
 import dev.penstock.engine.shuffle.ShuffleMember;
-import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.shuffle.ShuffleSender;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.Barrier;
+import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
-import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.slice.StreamBarrier;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The barriers and the time of one partition of a keyed relay's stream. Any lane of the relay can
  * send it rows, so it appends a barrier once the lanes of all partitions are aligned on it.
@@ -106,7 +107,8 @@ final class RelayStream implements ShuffleMember {
     Barrier input = Objects.requireNonNull(entry.getBarrier());
     StreamBarrier own = alignment.findRequiredBarrier(input);
     long revision = own == null ? 0 : own.barrier().revision();
-    if (own == null || revision <= Math.min(group.getSummary().committedRevision(), committedRevision)) {
+    if (own == null
+        || revision <= Math.min(group.getSummary().committedRevision(), committedRevision)) {
       awaitedBarriersByInputId.remove(origin.partitionId());
       return true;
     }

@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import java.util.Collection;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.RecordFailure;
@@ -11,6 +10,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,27 +1,28 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Batch;
-import java.util.Collection;
 import dev.penstock.core.data.Column;
-import dev.penstock.engine.link.DeadLetterWriter;
-import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.operator.Junction;
-import java.util.List;
-import dev.penstock.engine.protocol.LogRequest;
-import dev.penstock.engine.state.LogState;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.penstock.engine.program.Program;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.program.Rekeying;
 import dev.penstock.core.data.Schema;
-import dev.penstock.engine.owner.ServingLog;
-import dev.penstock.engine.shuffle.ShuffleSender;
-import dev.penstock.slice.SliceItem;
 import dev.penstock.engine.entry.StreamHeader;
-import java.util.concurrent.TimeUnit;
 import dev.penstock.engine.execution.WriteWindow;
+import dev.penstock.engine.feed.FeedEntry;
+import dev.penstock.engine.link.DeadLetterWriter;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.program.Program;
+import dev.penstock.engine.program.Rekeying;
+import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.shuffle.ShuffleSender;
+import dev.penstock.engine.state.LogState;
+import dev.penstock.operator.Junction;
+import dev.penstock.slice.SliceItem;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The task of one partition of a keyed relay. It sends the rows of its lanes to the partitions of
  * their new keys, and a step is complete when those have committed them.

@@ -1,12 +1,12 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
 import dev.penstock.engine.link.LeaseRenewer;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;

@@ -1,9 +1,9 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.Map;

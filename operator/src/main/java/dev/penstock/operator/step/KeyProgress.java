@@ -17,7 +17,9 @@ final class KeyProgress {
     /** Negated for the progress that all inputs of that partition's window or sort have made. */
     final long partitionId;
 
-    /** Whether the records come through a keyed relay, so the junction does not read the partition. */
+    /**
+     * Whether the records come through a keyed relay, so the junction does not read the partition.
+     */
     final boolean isRekeyed;
 
     /** The greatest event time, minus the lateness. */
@@ -27,7 +29,7 @@ final class KeyProgress {
     long lastNanos;
 
     Source(long partitionId, boolean isRekeyed, long watermarkNanos, long lastNanos) {
- this.isRekeyed = isRekeyed;
+      this.isRekeyed = isRekeyed;
       this.partitionId = partitionId;
       this.watermarkNanos = watermarkNanos;
       this.lastNanos = lastNanos;
@@ -98,13 +100,15 @@ final class KeyProgress {
     Source source = findSource(partitionId, isRekeyed);
     boolean startsLag = findSource(-partitionId, isRekeyed) == null;
     advanceSource(
-        -partitionId, isRekeyed,
+        -partitionId,
+        isRekeyed,
         startsLag && source != null ? source.watermarkNanos : Long.MIN_VALUE,
         lastNanos);
   }
 
   /** Notes that all those inputs have reached the latest row of {@code partitionId}. */
-  void advanceLaggingInput(long partitionId, boolean isRekeyed, long watermarkNanos, long nowNanos) {
+  void advanceLaggingInput(
+      long partitionId, boolean isRekeyed, long watermarkNanos, long nowNanos) {
     Source lagging = findSource(-partitionId, isRekeyed);
     if (lagging != null) {
       advanceSource(-partitionId, isRekeyed, watermarkNanos, nowNanos);

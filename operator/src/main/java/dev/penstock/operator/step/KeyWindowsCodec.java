@@ -54,9 +54,9 @@ final class KeyWindowsCodec {
     }
     if ((flags & PROGRESS_FLAG) != 0) {
       entry.progress = KeyProgress.readProgress(input);
- if ((flags & REKEYED_FLAG) != 0) {
- entry.progress.readSources(input, true);
-}
+      if ((flags & REKEYED_FLAG) != 0) {
+        entry.progress.readSources(input, true);
+      }
     }
     for (int i = 0; i < windowCount; i++) {
       entry.windows.add(readWindow(input, (flags & SORT_FLAG) != 0));
@@ -100,7 +100,7 @@ final class KeyWindowsCodec {
             | (entry.progress != null ? PROGRESS_FLAG : 0)
             | (entry.hasDueWindow() ? DUE_FLAG : 0)
             | (isSort ? SORT_FLAG : 0)
- | (isRekeyed ? REKEYED_FLAG : 0)
+            | (isRekeyed ? REKEYED_FLAG : 0)
             | (isIncomplete ? INCOMPLETE_FLAG : 0));
     if (isSort) {
       output.writeLong(entry.getOldestArrivalNanos());
@@ -116,9 +116,9 @@ final class KeyWindowsCodec {
     }
     if (entry.progress != null) {
       entry.progress.writeProgress(output);
- if (isRekeyed) {
- entry.progress.writeSources(output, true);
-}
+      if (isRekeyed) {
+        entry.progress.writeSources(output, true);
+      }
     }
     for (OpenWindow window : entry.windows) {
       writeWindow(window, step, output, scratch);

@@ -43,19 +43,23 @@ final class WindowCloser {
       WindowStep step,
       Junction.StateContext state,
       StreamHistory history,
-      Origin origin, long nowNanos, boolean isRekeyed) {
+      Origin origin,
+      long nowNanos,
+      boolean isRekeyed) {
     this.step = step;
     this.state = state;
     this.history = history;
     this.isRekeyed = isRekeyed;
     partitionId = origin.partitionId();
     this.nowNanos = nowNanos;
-    progressNanos = Math.min(isRekeyed ? origin.ingestTimeNanos() : nowNanos, state.otherIngestorsNanos());
+    progressNanos =
+        Math.min(isRekeyed ? origin.ingestTimeNanos() : nowNanos, state.otherIngestorsNanos());
   }
 
   /** An ingestor that was connected after this batch counts only if it has sent the key. */
   boolean hasOtherIngestors(KeyWindows entry) {
-    return isRekeyed || state.otherIngestorsNanos() != Long.MAX_VALUE
+    return isRekeyed
+        || state.otherIngestorsNanos() != Long.MAX_VALUE
         || (entry.progress != null && hasOtherSource(entry.progress));
   }
 

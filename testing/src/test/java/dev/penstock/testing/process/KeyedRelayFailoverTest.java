@@ -1,13 +1,15 @@
 package dev.penstock.testing.process;
 
-import java.util.stream.Collectors;
+import static dev.penstock.testing.process.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import static dev.penstock.testing.process.Waits.waitUntil; import static org.assertj.core.api.Assertions.assertThat; 
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 /** Totals by feeder, across killed primaries and edits of the relay's partition count. */
 final class KeyedRelayFailoverTest extends ClusterFixture {
@@ -24,9 +26,13 @@ final class KeyedRelayFailoverTest extends ClusterFixture {
   @Test
   void eachWindowHasEachReadingOnce() throws IOException {
     createChange()
-        .putNode("grid.in", "kind: ingestor, key: meter, partitions: 4, schema: {meter: int, feeder: 'int?', time: timestamp, wh: int}")
+        .putNode(
+            "grid.in",
+            "kind: ingestor, key: meter, partitions: 4, schema: {meter: int, feeder: 'int?', time: timestamp, wh: int}")
         .putNode("grid.byFeeder", RELAY + 2)
-        .putNode("grid.totals", "kind: junction, inputs: [byFeeder], steps: [{window: {time: time, size: 15m, lateness: 1m, idleTimeout: 1h, aggregates: {wh: {sum: wh}}}}]")
+        .putNode(
+            "grid.totals",
+            "kind: junction, inputs: [byFeeder], steps: [{window: {time: time, size: 15m, lateness: 1m, idleTimeout: 1h, aggregates: {wh: {sum: wh}}}}]")
         .putNode("grid.out", formatEmitter("totals", "totals", "json"))
         .commit();
     Map<String, Long> expected = new TreeMap<>();
@@ -36,13 +42,22 @@ final class KeyedRelayFailoverTest extends ClusterFixture {
       Instant time = START.plusSeconds(60L * minute);
       for (int meter = 0; meter < METER_COUNT; meter++) {
         long wh = (meter * 7919L + minute * 104_729L) % 1000;
-        lines.append("{\"meter\":%d,\"feeder\":%d,\"time\":\"%s\",\"wh\":%d}%n".formatted(meter, meter % FEEDER_COUNT, time, wh));
+        lines.append(
+            "{\"meter\":%d,\"feeder\":%d,\"time\":\"%s\",\"wh\":%d}%n"
+                .formatted(meter, meter % FEEDER_COUNT, time, wh));
         if (minute < MINUTE_COUNT) {
-          expected.merge(meter % FEEDER_COUNT + "@" + START.plusSeconds(minute / 15 * 900L), wh, Long::sum);
+          expected.merge(
+              meter % FEEDER_COUNT + "@" + START.plusSeconds(minute / 15 * 900L), wh, Long::sum);
         }
       }
       lines.append("{\"meter\":-1,\"time\":\"%s\",\"wh\":1}%n".formatted(time));
-      assertThat(cluster.sendWithRetries(cluster.createIngestRequest("control-1", "grid.in", minute + 1L, lines.toString())).statusCode()).isEqualTo(200);
+      assertThat(
+              cluster
+                  .sendWithRetries(
+                      cluster.createIngestRequest(
+                          "control-1", "grid.in", minute + 1L, lines.toString()))
+                  .statusCode())
+          .isEqualTo(200);
       switch (minute) {
         case 10, 52 -> cluster.killServer(cluster.getPrimary("grid.byFeeder"));
         case 20, 65 -> cluster.startAll();
@@ -53,13 +68,24 @@ final class KeyedRelayFailoverTest extends ClusterFixture {
     }
 
     waitUntil("every window is emitted", () -> sink.countDistinctIds("totals") >= expected.size());
-    List<Map<String, String>> windows = sink.getRows("totals").stream().map(RecordingSink.Row::fields).distinct().toList();
+    List<Map<String, String>> windows =
+        sink.getRows("totals").stream().map(RecordingSink.Row::fields).distinct().toList();
     assertThat(windows).allMatch(window -> window.get("partial").equals("false"));
-    assertThat(windows.stream().collect(Collectors.toMap(
-            window -> window.get("feeder") + "@" + Instant.parse(window.get("windowStart")),
-            window -> Long.parseLong(window.get("wh")))))
+    assertThat(
+            windows.stream()
+                .collect(
+                    Collectors.toMap(
+                        window ->
+                            window.get("feeder") + "@" + Instant.parse(window.get("windowStart")),
+                        window -> Long.parseLong(window.get("wh")))))
         .isEqualTo(expected);
-    assertThat(cluster.getDocument("/v1/dead-letters?node=grid.byFeeder&limit=1000").path("records").valueStream().map(letter -> letter.path("id").asString()).distinct())
+    assertThat(
+            cluster
+                .getDocument("/v1/dead-letters?node=grid.byFeeder")
+                .path("records")
+                .valueStream()
+                .map(letter -> letter.path("id").asString())
+                .distinct())
         .hasSize(MINUTE_COUNT + 2);
   }
 }

@@ -1,19 +1,19 @@
 package dev.penstock.testing.simulator;
 
-import java.util.Set;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.penstock.core.data.RecordFailure;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import dev.penstock.core.data.RecordFailure;
-import com.google.common.collect.Sets;
-import java.util.stream.Stream;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the clients of a {@link RekeyRun} have sent, and the checks of its outputs. */
 final class RekeyChecker {
@@ -52,8 +52,14 @@ final class RekeyChecker {
     checkRecords(outputsBySink.getOrDefault(RekeyGraph.COUNT_SINK, Map.of()).values());
     checkCounts(outputsBySink.getOrDefault(RekeyGraph.COUNT_SINK, Map.of()).values());
     checkWindows(outputsBySink.getOrDefault(RekeyGraph.WINDOW_SINK, Map.of()).values());
-    RunChecker.requireEqual("P1: dead letters",
-readingsById.values().stream().filter(reading -> reading.feeder == null).map(Reading::id).sorted().toList(), letters.stream().map(RecordFailure::id).sorted().toList());
+    RunChecker.requireEqual(
+        "P1: dead letters",
+        readingsById.values().stream()
+            .filter(reading -> reading.feeder == null)
+            .map(Reading::id)
+            .sorted()
+            .toList(),
+        letters.stream().map(RecordFailure::id).sorted().toList());
   }
 
   private Stream<Reading> streamKeyedReadings() {
@@ -61,9 +67,12 @@ readingsById.values().stream().filter(reading -> reading.feeder == null).map(Rea
   }
 
   private void checkRecords(Collection<RunHistory.Output> outputs) {
-RunChecker.requireEqual("P1: missing or unexpected ids", Set.of(), Sets.symmetricDifference(
-                outputs.stream().map(RunHistory.Output::id).collect(Collectors.toSet()),
-                streamKeyedReadings().map(Reading::id).collect(Collectors.toSet())));
+    RunChecker.requireEqual(
+        "P1: missing or unexpected ids",
+        Set.of(),
+        Sets.symmetricDifference(
+            outputs.stream().map(RunHistory.Output::id).collect(Collectors.toSet()),
+            streamKeyedReadings().map(Reading::id).collect(Collectors.toSet())));
     Map<List<Object>, Long> secondsByKeys = new HashMap<>();
     for (RunHistory.Output output : outputs) {
       Reading reading = readingsById.get(output.id());
@@ -72,7 +81,10 @@ RunChecker.requireEqual("P1: missing or unexpected ids", Set.of(), Sets.symmetri
           "P5: revision and versions of " + output.id(),
           List.of(reading.revision, graph.inputVersion(), graph.outputVersion()),
           List.of(output.revision(), output.fields().get("before"), output.fields().get("after")));
-RunChecker.requireEqual("P8: latest time at " + reading, reading.seconds, secondsByKeys.merge(List.of(reading.meter, reading.feeder), reading.seconds, Math::max));
+      RunChecker.requireEqual(
+          "P8: latest time at " + reading,
+          reading.seconds,
+          secondsByKeys.merge(List.of(reading.meter, reading.feeder), reading.seconds, Math::max));
     }
   }
 
@@ -107,14 +119,20 @@ RunChecker.requireEqual("P8: latest time at " + reading, reading.seconds, second
                 .computeIfAbsent(
                     new Window(reading.feeder, reading.seconds / RekeyGraph.WINDOW_SECONDS),
                     _ -> new HashMap<>())
-                .merge(graphs.get((int) reading.revision - 1).inputVersion(), reading.getMask(), Long::sum));
+                .merge(
+                    graphs.get((int) reading.revision - 1).inputVersion(),
+                    reading.getMask(),
+                    Long::sum));
     Map<Window, Map<Long, Long>> actual = new HashMap<>();
     for (RunHistory.Output output : outputs) {
       Map<String, Object> fields = output.fields();
       long startSeconds = TimeUnit.NANOSECONDS.toSeconds((Long) fields.get("windowStart"));
       Window window =
           new Window((String) fields.get("feeder"), startSeconds / RekeyGraph.WINDOW_SECONDS);
-      Long previous = actual.computeIfAbsent(window, _ -> new HashMap<>()).put((Long) fields.get("before"), (Long) fields.get("mask"));
+      Long previous =
+          actual
+              .computeIfAbsent(window, _ -> new HashMap<>())
+              .put((Long) fields.get("before"), (Long) fields.get("mask"));
       if (previous != null || output.id().contains("/late")) {
         throw new AssertionError("P5: a window is split, or a reading is late: " + output);
       }

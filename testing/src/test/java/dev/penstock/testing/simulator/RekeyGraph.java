@@ -1,11 +1,11 @@
 package dev.penstock.testing.simulator;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import java.util.List;
 import dev.penstock.core.data.Schema;
-import com.google.errorprone.annotations.FormatMethod;
 import dev.penstock.graph.Operation;
+import java.util.List;
 
 /**
  * One revision of the graph of a {@link RekeyRun}. Readings are re-keyed by feeder, and then
@@ -40,7 +40,10 @@ record RekeyGraph(
         createRelay("byFeeder", "enrich", "feeder", feederCount),
         createJunction("label", "byFeeder", "{'set': {'after': '" + outputVersion + "'}}"),
         createEmitter("label", RECORD_SINK),
-        createJunction("count", "label", "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}"),
+        createJunction(
+            "count",
+            "label",
+            "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}"),
         createRelay("byMeter", "count", "meter", meterCount),
         createEmitter("byMeter", COUNT_SINK),
         createJunction(
@@ -66,7 +69,10 @@ record RekeyGraph(
 
   private static Operation createEmitter(String input, int sink) {
     return createPut(
-        "n" + sink, "'kind': 'emitter', 'inputs': ['%s'], 'sink': %s", input, NodeSpec.formatSink(sink));
+        "n" + sink,
+        "'kind': 'emitter', 'inputs': ['%s'], 'sink': %s",
+        input,
+        NodeSpec.formatSink(sink));
   }
 
   @FormatMethod

@@ -1,22 +1,22 @@
 package dev.penstock.testing.simulator;
-import dev.penstock.engine.api.Partitions.AppendRequest;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.penstock.core.data.Batch;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
-import java.time.Duration;
-import dev.penstock.core.data.Keys;
-import java.util.List;
-import dev.penstock.core.data.LongColumn;
-import java.util.Map;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Keys;
+import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Origin;
-import java.util.random.RandomGenerator;
+import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.simulation.Simulation;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /**
  * One seed of totals by feeder, under changes, repartitionings and faults. The meters send one
@@ -26,7 +26,9 @@ final class RekeyRun {
   private static final Duration LOAD_DURATION = Duration.ofSeconds(10);
   private static final int MAX_PARTITION_COUNT = 6;
 
-  /** Feeders are new this often, so that windows depend on partitions that have not sent the key. */
+  /**
+   * Feeders are new this often, so that windows depend on partitions that have not sent the key.
+   */
   private static final int FEEDER_SECONDS = 2 * RekeyGraph.WINDOW_SECONDS;
 
   private static final int MAX_RELEASE_COUNT = 60;
@@ -94,12 +96,15 @@ final class RekeyRun {
     for (int count = 1; ; count++) {
       simulation.runFor(Duration.ofSeconds(5));
       try {
-        List<ChangeView> changes = cluster.await(member -> member.control().getHistory(Long.MAX_VALUE, 1000));
-for (ChangeView change : changes) {
-  if (change.state() != ChangeView.State.RETIRED) {
-    throw new AssertionError("revision=%d does not retire: errors=%s".formatted(change.revision(), cluster.listTaskErrors()));
-  }
-}
+        List<ChangeView> changes =
+            cluster.await(member -> member.control().getHistory(Long.MAX_VALUE, 1000));
+        for (ChangeView change : changes) {
+          if (change.state() != ChangeView.State.RETIRED) {
+            throw new AssertionError(
+                "revision=%d does not retire: errors=%s"
+                    .formatted(change.revision(), cluster.listTaskErrors()));
+          }
+        }
         // An earlier step would make keys idle between the readings that are still on their way.
         simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(25)));
         checker.checkOutputs(cluster.history.outputs, cluster.readDeadLetters(RekeyGraph.RELAY_ID));
@@ -142,7 +147,12 @@ for (ChangeView change : changes) {
     pendingRequestCount++;
     cluster.appendUntilAccepted(
         new AppendRequest(
-            partitionId, "site" + partitionId, seconds, -1, 0, Batch.fromRows(RekeyGraph.SCHEMA, rows)),
+            partitionId,
+            "site" + partitionId,
+            seconds,
+            -1,
+            0,
+            Batch.fromRows(RekeyGraph.SCHEMA, rows)),
         receipt -> {
           long recordNumber = receipt.firstRecordNumber();
           for (List<Object> row : rows) {
@@ -182,7 +192,13 @@ for (ChangeView change : changes) {
     checker.graphs.add(graph);
     cluster.submitUntilActive(
         new ChangeRequest(
-            "change" + checker.graphs.size(), "operator", "", null, null, false, graph.listOperations()),
+            "change" + checker.graphs.size(),
+            "operator",
+            "",
+            null,
+            null,
+            false,
+            graph.listOperations()),
         _ ->
             cluster.call(
                 member -> member.control().getNode(RekeyGraph.INGESTOR_ID),

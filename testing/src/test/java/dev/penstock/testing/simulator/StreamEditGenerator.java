@@ -164,7 +164,14 @@ final class StreamEditGenerator {
   private void shuffleInputs(StreamNode node) {
     int index = node.isKeyedRelay() ? node.index() : allocateIndex(node.inputs(), node.index());
     putNode(node.withInputs(createInputs(index)));
-    putNode(new StreamNode(index, StreamNode.Kind.KEYED_RELAY, node.inputs(), random.nextInt(1, 6), EMPTY_LOGIC, ""));
+    putNode(
+        new StreamNode(
+            index,
+            StreamNode.Kind.KEYED_RELAY,
+            node.inputs(),
+            random.nextInt(1, 6),
+            EMPTY_LOGIC,
+            ""));
   }
 
   /** Returns the index of a new junction with the next version of {@code original}. */

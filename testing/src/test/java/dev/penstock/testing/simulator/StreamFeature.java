@@ -40,7 +40,9 @@ enum StreamFeature {
   REDIRECTS(25),
   /** Changes replace ingestors while their sources are idle. */
   INGESTOR_REPLACEMENT(25),
-  /** Relays shuffle the records by their key. Only {@link StreamRun#runSeedWithKeyedRelays} has it. */
+  /**
+   * Relays shuffle the records by their key. Only {@link StreamRun#runSeedWithKeyedRelays} has it.
+   */
   KEYED_RELAYS(0),
   /** Operators pause and resume emitters and junctions. */
   PAUSES(30),
@@ -55,7 +57,8 @@ enum StreamFeature {
 
   static Set<StreamFeature> pickFeatures(RandomGenerator random) {
     Set<StreamFeature> features = EnumSet.allOf(StreamFeature.class);
-    features.removeIf(feature -> feature.percentage == 0 || random.nextInt(100) >= feature.percentage);
+    features.removeIf(
+        feature -> feature.percentage == 0 || random.nextInt(100) >= feature.percentage);
     String names = System.getProperty("simulation.features");
     if (names != null) {
       features.clear();

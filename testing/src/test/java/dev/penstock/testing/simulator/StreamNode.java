@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 /**
  * A node of a {@link StreamGraph}. It reads only nodes with lower indexes.
  *
- * @param parameter the partition count of an ingestor or a keyed relay, an emitter's sink, and 0 for other nodes
+ * @param parameter the partition count of an ingestor or a keyed relay, an emitter's sink, and 0
+ *     for other nodes
  * @param pin the preferred server, or empty
  */
 record StreamNode(

@@ -95,7 +95,8 @@ final class StreamRules {
                     .findNodes(node ->
                         node.index() == sortIndex
                             ? node.logic().hasCounter()
-                            : (node.isStateful() || node.isKeyedRelay()) && graph.isUpstream(sortIndex, node))
+                            : (node.isStateful() || node.isKeyedRelay())
+                                && graph.isUpstream(sortIndex, node))
                     .stream())
             .anyMatch(node ->
                 history.renamingRevisions.contains(revision)
@@ -110,8 +111,13 @@ final class StreamRules {
   private boolean sharesPathWithRepartitionedRelay(long revision, StreamNode node) {
     StreamGraph graph = history.getGraph(revision);
     return graph.findNodes(StreamNode::isKeyedRelay).stream()
-        .filter(relay -> history.getGraph(revision - 1).nodes.getOrDefault(relay.index(), relay).parameter() != relay.parameter())
-        .anyMatch(relay -> relay.index() == node.index() || graph.isUpstream(relay.index(), node) || graph.isUpstream(node.index(), relay));
+        .filter(relay ->
+            history.getGraph(revision - 1).nodes.getOrDefault(relay.index(), relay).parameter()
+                != relay.parameter())
+        .anyMatch(relay ->
+            relay.index() == node.index()
+                || graph.isUpstream(relay.index(), node)
+                || graph.isUpstream(node.index(), relay));
   }
 
   /** Such a change gives the stream of a sort a barrier, and so has that stream in scope. */
