@@ -27,3 +27,15 @@ These were compared by reading the code, except where a number is given.
 - The shared request budget gives a pipeline a quarter of the free space minus what it holds. Two emitters that roll at the same moment would
   have left the second with objects of 32 KiB, so objects have their own pool.
 - SeaweedFS 4.18 answers 400 to the SDK's default upload (chunked, with a trailing checksum) of a large object, and accepts a small one.
+
+## Rate
+
+`ConnectorBenchmark#measureS3`, as the ratio to the bare libraries in three alternating rounds:
+
+| Version | Parquet | JSON |
+| --- | --- | --- |
+| Encode, then upload, then the next roll | 1.08, 1.19, 1.01 | 0.73, 0.81, 0.70 |
+| Encode the next roll and compute its MD5 during the upload | 0.96, 1.03, 1.12 | 1.00, 0.94, 0.99 |
+
+The sink sends `Content-MD5`, which buckets with Object Lock need and the baseline omits. JSON objects are about ten times as large, so
+that was the suspected cost; I did not profile it. Parquet did not gain beyond the noise. An upload still starts only after the previous roll is complete, which keeps the order.

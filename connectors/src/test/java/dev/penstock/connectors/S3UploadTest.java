@@ -139,6 +139,21 @@ class S3UploadTest {
   }
 
   @Test
+  void discardsAnEncodedObjectThatWouldOvertakeOneWithoutAPermit() {
+    openSink("a");
+    AtomicBoolean isGranted = new AtomicBoolean(true);
+    var _ = sendRow(1, "expired", 1, "csv", false, isGranted::get);
+    var _ = sendRow(2, "first", 1, "csv", false, Permit.UNCONDITIONAL);
+    var second = sendRow(2, "second", 1, "json", false, Permit.UNCONDITIONAL);
+    statusByPath = _ -> isGranted.getAndSet(false) ? 500 : 200;
+    sink.flush();
+    second.join();
+
+    assertThat(uploads).filteredOn(upload -> upload.status == 200).map(Upload::body).satisfiesExactly(
+        body -> assertThat(body).contains("first"), body -> assertThat(body).contains("second"));
+  }
+
+  @Test
   void followsOnRejectForARowWhosePrefixIsTooLong() {
     openSink("{meter}");
     var isolated = sendRow(1, "x".repeat(300), 1, "json", true, Permit.UNCONDITIONAL);

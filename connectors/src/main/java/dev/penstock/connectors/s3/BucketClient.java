@@ -79,13 +79,13 @@ final class BucketClient implements AutoCloseable {
 
   /** Stores an object atomically. A bucket with Object Lock requires the checksum. */
   void putObject(String key, String contentType, ObjectBody body)
-      throws IOException, InterruptedException, NoSuchAlgorithmException {
+      throws IOException, InterruptedException {
     Map<String, String> secretValues = resolveSecrets();
     HttpResponse<String> response =
         sendRequest(
             createRequest(SdkHttpMethod.PUT, "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(key))
                 .putHeader("Content-Type", contentType)
-                .putHeader("Content-MD5", body.computeMd5()),
+                .putHeader("Content-MD5", body.getMd5()),
             body,
             secretValues);
     if (response.statusCode() != 200) {

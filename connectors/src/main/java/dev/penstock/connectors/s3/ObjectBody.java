@@ -1,5 +1,6 @@
 package dev.penstock.connectors.s3;
 
+import org.jspecify.annotations.Nullable;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,7 +18,17 @@ import java.util.List;
 /** The bytes of an object, in one array for each write, so that growth copies nothing. */
 final class ObjectBody extends OutputStream {
   private final List<byte[]> blocks = new ArrayList<>();
+  private final MessageDigest digest;
   private long sizeBytes;
+  private @Nullable String md5;
+
+  ObjectBody() {
+    try {
+      digest = MessageDigest.getInstance("MD5");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JVM lacks MD5, which Content-MD5 needs", e);
+    }
+  }
 
   @Override
   public void write(int value) {
@@ -28,6 +39,7 @@ final class ObjectBody extends OutputStream {
   public void write(byte[] source, int offset, int length) {
     if (length > 0) {
       blocks.add(Arrays.copyOfRange(source, offset, offset + length));
+      digest.update(source, offset, length);
       sizeBytes += length;
     }
   }
@@ -44,10 +56,11 @@ final class ObjectBody extends OutputStream {
         : BodyPublishers.fromPublisher(BodyPublishers.ofByteArrays(blocks), sizeBytes);
   }
 
-  /** Returns the value of {@code Content-MD5}. */
-  String computeMd5() throws NoSuchAlgorithmException {
-    MessageDigest digest = MessageDigest.getInstance("MD5");
-    blocks.forEach(digest::update);
-    return Base64.getEncoder().encodeToString(digest.digest());
+  /** Returns the value of {@code Content-MD5}. No write may follow. */
+  synchronized String getMd5() {
+ if (md5 == null) {
+md5 = Base64.getEncoder().encodeToString(digest.digest());
+}
+return md5;
   }
 }

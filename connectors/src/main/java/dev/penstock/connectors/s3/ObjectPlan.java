@@ -13,7 +13,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns the oldest queued rows to objects. A partition has at most one object for each prefix, so
+ * Assigns the oldest unplanned rows to objects. A partition has at most one object for each prefix, so
  * the objects can be written in any order. Not thread-safe.
  */
 final class ObjectPlan {
@@ -24,6 +24,9 @@ final class ObjectPlan {
 
   /** Consecutive ids compress to less than this. */
   private static final int PARQUET_ID_BYTES = 4;
+
+  /** An estimate of what parquet-java allocates for a column with one value. */
+  private static final int PARQUET_COLUMN_BYTES = 20 << 10;
 
   private final PrefixTemplate template;
   private final long maxBytes;
@@ -67,6 +70,12 @@ final class ObjectPlan {
     return rejection;
   }
 
+  /** Returns the memory that the widest object's encoder needs, whatever its row count. */
+  long getFixedEncoderBytes() {
+    return objectsByLayoutAndPrefix.keySet().stream().filter(layout -> layout.format().equals(ParquetEncoder.FORMAT_NAME))
+        .mapToLong(layout -> (long) PARQUET_COLUMN_BYTES * layout.schema().size()).max().orElse(0);
+  }
+
   /** Returns whether every remaining row was added. */
   private boolean addDelivery(PendingDelivery pending, long partitionId) {
     Delivery delivery = pending.getDelivery();
@@ -83,9 +92,9 @@ final class ObjectPlan {
         delivery.format().equals(ParquetEncoder.FORMAT_NAME)
             ? PARQUET_ID_BYTES + records.getSizeBytes() / records.getRowCount()
             : DeliveryQueue.estimateRowBytes(records.batch());
-    for (int row = pending.findIncompleteRow(0);
+    for (int row = pending.findUnplannedRow();
         row < records.getRowCount();
-        row = pending.findIncompleteRow(row + 1)) {
+        row = pending.findUnplannedRow()) {
       if (estimatedBytes > 0 && estimatedBytes + rowBytes > maxBytes) {
         return false;
       }
@@ -105,6 +114,7 @@ final class ObjectPlan {
         rejection = "The sink rejected record %s: %s".formatted(records.getId(row), error);
         return false;
       }
+ pending.setPlannedRowCount(row + 1);
     }
     return true;
   }

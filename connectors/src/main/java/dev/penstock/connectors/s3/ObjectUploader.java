@@ -46,25 +46,39 @@ final class ObjectUploader implements AutoCloseable {
   }
 
   /**
-   * Stores the objects and acknowledges their rows, with retries. It skips an object that has lost
-   * a permit, so its rows remain for the next plan.
+   * Encodes the objects of a plan and starts their uploads, once those of the previous plan have
+   * finished. Returns false if an object has lost a permit. Then no upload is in progress, and all
+   * incomplete rows need a new plan.
    */
-  void writeObjects(List<PendingObject> objects) throws IOException, InterruptedException {
-    for (PendingObject object : objects) {
-      if (uploads.size() == MAX_UPLOAD_COUNT) {
-        finishUpload(uploads.remove());
-      }
+  boolean startUploads(List<PendingObject> objects) throws IOException, InterruptedException {
+    for (int i = 0; i < objects.size(); i++) {
+      PendingObject object = objects.get(i);
       ObjectBody body = object.encodeBody(settings.usesMicroseconds());
-      if (object.isPermitted()) {
-        lastNameMillis =
-            Math.max(lastNameMillis + (uploads.isEmpty() ? 1 : 0), System.currentTimeMillis());
-        uploads.add(
-            startUpload(object, object.generateKey(Instant.ofEpochMilli(lastNameMillis)), body));
+      boolean mayContinue = i == 0 ? finishUploads() : uploads.size() < MAX_UPLOAD_COUNT || finishUpload(uploads.remove());
+      if (!mayContinue || !object.isPermitted()) {
+        finishUploads();
+        return false;
       }
+      lastNameMillis = Math.max(lastNameMillis + (i == 0 ? 1 : 0), System.currentTimeMillis());
+      uploads.add(startUpload(object, object.generateKey(Instant.ofEpochMilli(lastNameMillis)), body));
     }
-    while (!uploads.isEmpty()) {
-      finishUpload(uploads.remove());
+    return true;
+  }
+
+  boolean hasUploads() {
+    return !uploads.isEmpty();
+  }
+
+  /**
+   * Waits for every upload, with retries, and acknowledges its rows. Returns false if one has lost a
+   * permit before a retry, so that its rows remain incomplete.
+   */
+  boolean finishUploads() throws InterruptedException {
+    boolean areAllStored = true;
+    while (hasUploads()) {
+      areAllStored &= finishUpload(uploads.remove());
     }
+    return areAllStored;
   }
 
   @Override
@@ -85,7 +99,7 @@ final class ObjectUploader implements AutoCloseable {
         }));
   }
 
-  private void finishUpload(Upload first) throws InterruptedException {
+  private boolean finishUpload(Upload first) throws InterruptedException {
     int timeoutCount = 0;
     for (Upload upload = first; ; upload = startUpload(first.object, first.key, first.body)) {
       session.startWait("uploading " + upload.key);
@@ -94,7 +108,7 @@ final class ObjectUploader implements AutoCloseable {
         // The engine reads the error when it handles the acknowledgement.
         session.reportSuccess();
         upload.object.acknowledgeRows();
-        return;
+        return true;
       } catch (ExecutionException | TimeoutException e) {
         upload.result.cancel(true);
         timeoutCount += e instanceof TimeoutException ? 1 : 0;
@@ -102,7 +116,7 @@ final class ObjectUploader implements AutoCloseable {
       }
       session.checkCurrent();
       if (!upload.object.isPermitted()) {
-        return;
+        return false;
       }
     }
   }

@@ -13,6 +13,7 @@ final class PendingDelivery {
   private final SinkStream.Item item;
   private final BitSet completedRows = new BitSet();
   private final List<RecordFailure> failures = new ArrayList<>();
+  private int plannedRowCount;
   private int remainingRowCount;
 
   PendingDelivery(SinkStream.Item item) {
@@ -36,9 +37,14 @@ final class PendingDelivery {
     return remainingRowCount == 0;
   }
 
-  /** Returns the first incomplete row from {@code fromRow} on, or the row count. */
-  int findIncompleteRow(int fromRow) {
-    return completedRows.nextClearBit(fromRow);
+  /** Returns the first row that is neither planned nor complete, or the row count. */
+  int findUnplannedRow() {
+    return completedRows.nextClearBit(plannedRowCount);
+  }
+
+  /** Sets how many rows from the start are in a current plan or complete. */
+  void setPlannedRowCount(int rowCount) {
+    plannedRowCount = rowCount;
   }
 
   void rejectRow(int row, String error) {

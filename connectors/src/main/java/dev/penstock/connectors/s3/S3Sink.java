@@ -28,6 +28,8 @@ final class S3Sink implements SinkStream, SessionThread.Body {
   /** Far below the 5 GB of one upload, so no multipart upload is needed or can be left behind. */
   private static final long MAX_PLAN_BYTES = 192 << 20;
 
+  private static final int CONCURRENT_PLAN_COUNT = 2;
+
   /** The encoder's memory, as a multiple of the values in one Parquet row group. */
   private static final int ENCODER_MEMORY_FACTOR = 2;
 
@@ -50,6 +52,7 @@ final class S3Sink implements SinkStream, SessionThread.Body {
   /** Released whenever there may be something to do. */
   private final Semaphore wakeups = new Semaphore(0);
 
+  private long lastPlanBytes;
   private volatile boolean isCheckDue;
   private volatile boolean isWaitingForBudget;
 
@@ -148,6 +151,7 @@ final class S3Sink implements SinkStream, SessionThread.Body {
 
   @Override
   public void runSession(Session session) throws Exception {
+    discardPlans();
     try (ObjectUploader uploader = new ObjectUploader(session, secrets)) {
       if (isCheckDue && !refreshQueue()) {
         uploader.checkBucket();
@@ -158,36 +162,53 @@ final class S3Sink implements SinkStream, SessionThread.Body {
       long lastWriteNanos = System.nanoTime();
       do {
         session.checkCurrent();
-        if (refreshQueue()) {
+        if (refreshQueue() || uploader.hasUploads()) {
           writePlan(session, uploader);
           lastWriteNanos = System.nanoTime();
         } else {
+          quota.releaseBuffer();
           session.reportSuccess();
           waitForWakeup();
         }
       } while (!isTurnOver() && System.nanoTime() - lastWriteNanos < IDLE_NANOS);
+      uploader.finishUploads();
     }
   }
 
-  private void writePlan(Session session, ObjectUploader uploader)
-      throws IOException, InterruptedException {
-    long maxBytes = quota.getAvailableBufferBytes() / (ENCODER_MEMORY_FACTOR + 2);
-    ObjectPlan plan =
-        new ObjectPlan(queue, template, Math.clamp(maxBytes, MIN_PLAN_BYTES, MAX_PLAN_BYTES));
-    long sizeBytes = plan.getEstimatedBytes();
-    sizeBytes += ENCODER_MEMORY_FACTOR * Math.min(sizeBytes, ParquetEncoder.ROW_GROUP_BYTES);
+  /** Encodes the next plan while the previous one is uploaded, or else finishes that. */
+  private void writePlan(Session session, ObjectUploader uploader) throws IOException, InterruptedException {
+    quota.releaseBuffer();
+    long maxBytes = quota.getAvailableBufferBytes() / (CONCURRENT_PLAN_COUNT + ENCODER_MEMORY_FACTOR);
+    ObjectPlan plan = new ObjectPlan(queue, template, Math.clamp(maxBytes, MIN_PLAN_BYTES, MAX_PLAN_BYTES));
+    long uploadBytes = uploader.hasUploads() ? lastPlanBytes : 0;
+    lastPlanBytes = plan.getEstimatedBytes();
+    acquireBuffer(session, uploadBytes + lastPlanBytes + plan.getFixedEncoderBytes() + ENCODER_MEMORY_FACTOR * Math.min(lastPlanBytes, ParquetEncoder.ROW_GROUP_BYTES));
+
+    List<PendingObject> objects = plan.listObjects();
+    String rejection = plan.getRejection();
+    if (!objects.isEmpty() || uploader.hasUploads()) {
+      boolean hasKeptPermits = objects.isEmpty() ? uploader.finishUploads() : uploader.startUploads(objects);
+      if (!hasKeptPermits) {
+        discardPlans();
+      }
+    } else if (rejection != null) {
+      session.reportFailure(new IOException(rejection));
+    } else {
+      waitForWakeup();
+    }
+  }
+
+  private void acquireBuffer(Session session, long sizeBytes) throws InterruptedException {
     while (!quota.acquireBuffer(sizeBytes)) {
       isWaitingForBudget = true;
       waitForWakeup();
       session.checkCurrent();
     }
     isWaitingForBudget = false;
-    uploader.writeObjects(plan.listObjects());
-    quota.releaseBuffer();
-    String rejection = plan.getRejection();
-    if (rejection != null) {
-      session.reportFailure(new IOException(rejection));
-    }
+  }
+
+  private void discardPlans() {
+    queue.forEach(pending -> pending.setPlannedRowCount(0));
   }
 
   /**

@@ -38,7 +38,7 @@ final class S3Server extends ExternalServer {
 
   final int plainPort = LoopbackPorts.reservePort();
   final S3Client client;
-  private final List<String> portArguments = new ArrayList<>();
+  private final Map<String, Integer> portsByOption = new LinkedHashMap<>();
 
   S3Server() throws Exception {
     super("s3");
@@ -51,7 +51,7 @@ final class S3Server extends ExternalServer {
             "filer.port",
             "filer.port.grpc",
             "s3.port.grpc")) {
-      portArguments.add("-" + name + "=" + LoopbackPorts.reservePort());
+      portsByOption.put(name, LoopbackPorts.reservePort());
     }
     // With these settings explicit, the SDK reads no profile and asks no instance metadata service.
     client =
@@ -169,7 +169,7 @@ final class S3Server extends ExternalServer {
                 "-s3.key.file=server.key",
                 "-s3.cacert.file=clients.crt",
                 "-s3.tlsVerifyClientCert"));
-    command.addAll(portArguments);
+    portsByOption.forEach((option, port) -> command.add("-" + option + "=" + port));
     return command;
   }
 
@@ -205,5 +205,9 @@ final class S3Server extends ExternalServer {
   public void close() throws Exception {
     client.close();
     super.close();
+    // No option moves these sockets, and a killed server leaves them behind.
+    for (String role : List.of("master", "volume", "filer", "s3")) {
+      Files.deleteIfExists(Path.of("/tmp/seaweedfs-%s-grpc-%d.sock".formatted(role, portsByOption.get(role + ".port.grpc"))));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.control.api.AdminCommand;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static java.util.stream.LongStream.empty;
 import static java.util.stream.LongStream.range;
@@ -46,6 +47,16 @@ final class RollAfterTest {
     cluster.simulation.runFor(Duration.ofSeconds(35));
     cluster.simulation.getServer("data-5").kill();
     cluster.assertDeliveries(1, empty());
+    cluster.assertDeliveries(1, range(0, 5));
+  }
+
+  @Test
+  void drainsAServerBeforeRollAfter() {
+    startWithHeldRecords();
+    cluster.runCommand(new AdminCommand.DrainServer("data-5", true));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.scripted.getNode("p.out").instances()).noneMatch(instance -> instance.primary().equals("data-5"));
+    cluster.simulation.runFor(Duration.ofSeconds(35));
     cluster.assertDeliveries(1, range(0, 5));
   }
 
