@@ -149,8 +149,12 @@ class S3UploadTest {
     sink.flush();
     second.join();
 
-    assertThat(uploads).filteredOn(upload -> upload.status == 200).map(Upload::body).satisfiesExactly(
-        body -> assertThat(body).contains("first"), body -> assertThat(body).contains("second"));
+    assertThat(uploads)
+        .filteredOn(upload -> upload.status == 200)
+        .map(Upload::body)
+        .satisfiesExactly(
+            body -> assertThat(body).contains("first"),
+            body -> assertThat(body).contains("second"));
   }
 
   @Test

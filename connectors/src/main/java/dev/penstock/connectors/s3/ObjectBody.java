@@ -1,6 +1,5 @@
 package dev.penstock.connectors.s3;
 
-import org.jspecify.annotations.Nullable;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of an object, in one array for each write, so that growth copies nothing. */
 final class ObjectBody extends OutputStream {
@@ -58,9 +58,9 @@ final class ObjectBody extends OutputStream {
 
   /** Returns the value of {@code Content-MD5}. No write may follow. */
   synchronized String getMd5() {
- if (md5 == null) {
-md5 = Base64.getEncoder().encodeToString(digest.digest());
-}
-return md5;
+    if (md5 == null) {
+      md5 = Base64.getEncoder().encodeToString(digest.digest());
+    }
+    return md5;
   }
 }

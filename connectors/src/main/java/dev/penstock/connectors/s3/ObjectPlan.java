@@ -13,8 +13,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns the oldest unplanned rows to objects. A partition has at most one object for each prefix, so
- * the objects can be written in any order. Not thread-safe.
+ * Assigns the oldest unplanned rows to objects. A partition has at most one object for each prefix,
+ * so the objects can be written in any order. Not thread-safe.
  */
 final class ObjectPlan {
   /** The memory of an object besides its rows, and of its reference to one delivery. */
@@ -72,8 +72,11 @@ final class ObjectPlan {
 
   /** Returns the memory that the widest object's encoder needs, whatever its row count. */
   long getFixedEncoderBytes() {
-    return objectsByLayoutAndPrefix.keySet().stream().filter(layout -> layout.format().equals(ParquetEncoder.FORMAT_NAME))
-        .mapToLong(layout -> (long) PARQUET_COLUMN_BYTES * layout.schema().size()).max().orElse(0);
+    return objectsByLayoutAndPrefix.keySet().stream()
+        .filter(layout -> layout.format().equals(ParquetEncoder.FORMAT_NAME))
+        .mapToLong(layout -> (long) PARQUET_COLUMN_BYTES * layout.schema().size())
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether every remaining row was added. */
@@ -114,7 +117,7 @@ final class ObjectPlan {
         rejection = "The sink rejected record %s: %s".formatted(records.getId(row), error);
         return false;
       }
- pending.setPlannedRowCount(row + 1);
+      pending.setPlannedRowCount(row + 1);
     }
     return true;
   }

@@ -54,13 +54,17 @@ final class ObjectUploader implements AutoCloseable {
     for (int i = 0; i < objects.size(); i++) {
       PendingObject object = objects.get(i);
       ObjectBody body = object.encodeBody(settings.usesMicroseconds());
-      boolean mayContinue = i == 0 ? finishUploads() : uploads.size() < MAX_UPLOAD_COUNT || finishUpload(uploads.remove());
+      boolean mayContinue =
+          i == 0
+              ? finishUploads()
+              : uploads.size() < MAX_UPLOAD_COUNT || finishUpload(uploads.remove());
       if (!mayContinue || !object.isPermitted()) {
         finishUploads();
         return false;
       }
       lastNameMillis = Math.max(lastNameMillis + (i == 0 ? 1 : 0), System.currentTimeMillis());
-      uploads.add(startUpload(object, object.generateKey(Instant.ofEpochMilli(lastNameMillis)), body));
+      uploads.add(
+          startUpload(object, object.generateKey(Instant.ofEpochMilli(lastNameMillis)), body));
     }
     return true;
   }
@@ -70,8 +74,8 @@ final class ObjectUploader implements AutoCloseable {
   }
 
   /**
-   * Waits for every upload, with retries, and acknowledges its rows. Returns false if one has lost a
-   * permit before a retry, so that its rows remain incomplete.
+   * Waits for every upload, with retries, and acknowledges its rows. Returns false if one has lost
+   * a permit before a retry, so that its rows remain incomplete.
    */
   boolean finishUploads() throws InterruptedException {
     boolean areAllStored = true;

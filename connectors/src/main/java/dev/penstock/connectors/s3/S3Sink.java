@@ -176,18 +176,27 @@ final class S3Sink implements SinkStream, SessionThread.Body {
   }
 
   /** Encodes the next plan while the previous one is uploaded, or else finishes that. */
-  private void writePlan(Session session, ObjectUploader uploader) throws IOException, InterruptedException {
+  private void writePlan(Session session, ObjectUploader uploader)
+      throws IOException, InterruptedException {
     quota.releaseBuffer();
-    long maxBytes = quota.getAvailableBufferBytes() / (CONCURRENT_PLAN_COUNT + ENCODER_MEMORY_FACTOR);
-    ObjectPlan plan = new ObjectPlan(queue, template, Math.clamp(maxBytes, MIN_PLAN_BYTES, MAX_PLAN_BYTES));
+    long maxBytes =
+        quota.getAvailableBufferBytes() / (CONCURRENT_PLAN_COUNT + ENCODER_MEMORY_FACTOR);
+    ObjectPlan plan =
+        new ObjectPlan(queue, template, Math.clamp(maxBytes, MIN_PLAN_BYTES, MAX_PLAN_BYTES));
     long uploadBytes = uploader.hasUploads() ? lastPlanBytes : 0;
     lastPlanBytes = plan.getEstimatedBytes();
-    acquireBuffer(session, uploadBytes + lastPlanBytes + plan.getFixedEncoderBytes() + ENCODER_MEMORY_FACTOR * Math.min(lastPlanBytes, ParquetEncoder.ROW_GROUP_BYTES));
+    acquireBuffer(
+        session,
+        uploadBytes
+            + lastPlanBytes
+            + plan.getFixedEncoderBytes()
+            + ENCODER_MEMORY_FACTOR * Math.min(lastPlanBytes, ParquetEncoder.ROW_GROUP_BYTES));
 
     List<PendingObject> objects = plan.listObjects();
     String rejection = plan.getRejection();
     if (!objects.isEmpty() || uploader.hasUploads()) {
-      boolean hasKeptPermits = objects.isEmpty() ? uploader.finishUploads() : uploader.startUploads(objects);
+      boolean hasKeptPermits =
+          objects.isEmpty() ? uploader.finishUploads() : uploader.startUploads(objects);
       if (!hasKeptPermits) {
         discardPlans();
       }

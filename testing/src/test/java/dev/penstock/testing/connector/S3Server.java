@@ -207,7 +207,10 @@ final class S3Server extends ExternalServer {
     super.close();
     // No option moves these sockets, and a killed server leaves them behind.
     for (String role : List.of("master", "volume", "filer", "s3")) {
-      Files.deleteIfExists(Path.of("/tmp/seaweedfs-%s-grpc-%d.sock".formatted(role, portsByOption.get(role + ".port.grpc"))));
+      Files.deleteIfExists(
+          Path.of(
+              "/tmp/seaweedfs-%s-grpc-%d.sock"
+                  .formatted(role, portsByOption.get(role + ".port.grpc"))));
     }
   }
 }

@@ -1,11 +1,11 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.control.api.AdminCommand;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static java.util.stream.LongStream.empty;
 import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
@@ -55,7 +55,8 @@ final class RollAfterTest {
     startWithHeldRecords();
     cluster.runCommand(new AdminCommand.DrainServer("data-5", true));
     cluster.simulation.runFor(Duration.ofSeconds(10));
-    assertThat(cluster.scripted.getNode("p.out").instances()).noneMatch(instance -> instance.primary().equals("data-5"));
+    assertThat(cluster.scripted.getNode("p.out").instances())
+        .noneMatch(instance -> instance.primary().equals("data-5"));
     cluster.simulation.runFor(Duration.ofSeconds(35));
     cluster.assertDeliveries(1, range(0, 5));
   }
