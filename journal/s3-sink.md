@@ -39,3 +39,11 @@ These were compared by reading the code, except where a number is given.
 
 The sink sends `Content-MD5`, which buckets with Object Lock need and the baseline omits. JSON objects are about ten times as large, so
 that was the suspected cost; I did not profile it. Parquet did not gain beyond the noise. An upload still starts only after the previous roll is complete, which keeps the order.
+
+## Cost
+
+The server archive grew from 89.4 to 99.7 MB. `validate` took 838 and 609 ms before, and 788 and 603 ms after (medians of nine alternating
+runs, twice, on a busy machine).
+
+With 32 partitions on three servers of 1 GiB, 6 million readings gave objects of 5.2 MB for the main day. A replay of them gave over 1,000 small objects,
+because it delivers 1 MiB at a time.
