@@ -94,6 +94,7 @@ interface ServerStatus {
   zone: string;
   version: string;
   maxFeatureLevel: number;
+  slow?: { cause: string; detail: string };
   draining: boolean;
   lost: boolean;
   primaryCount: number;

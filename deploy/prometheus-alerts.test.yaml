@@ -39,3 +39,14 @@ tests:
           - exp_labels: {job: penstock, node: p.new, severity: critical}
             exp_annotations:
               summary: p.new has read records for 2 minutes without an output; check penstock history
+  - name: a slow server
+    interval: 1m
+    input_series:
+      - series: 'penstock_server_slow{job="penstock", instance="a", server="data-1", cause="disk"}'
+        values: 1+0x3
+    alert_rule_test:
+      - alertname: PenstockServerSlow
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: penstock, server: data-1, cause: disk, severity: warning}
+            exp_annotations: {summary: data-1 has a slow disk and holds no primaries; see penstock status}

@@ -9,6 +9,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or has not joined its cluster"
+      - alert: PenstockServerSlow
+        expr: max by (job, server, cause) (penstock_server_slow) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} has a slow {{ $labels.cause }} and holds no primaries; see penstock status"
       - alert: PenstockNoLeader
         expr: max by (job) (penstock_has_leader) == 0
         for: 30s

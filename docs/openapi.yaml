@@ -816,6 +816,12 @@ components:
         version: {type: string}
         maxFeatureLevel: {type: integer}
         zone: {type: string}
+        slow:
+          type: object
+          description: Present while the server is too slow to hold primaries.
+          properties:
+            cause: {enum: [cpu, disk, network]}
+            detail: {type: string}
         draining: {type: boolean}
         lost: {type: boolean}
         primaryCount: {type: integer}

@@ -86,6 +86,10 @@ function renderSummary(identity) {
       ),
     impairedServerCount > 0 &&
       createLink(".warning", "#/servers", false, `Servers that are not up: ${impairedServerCount}`),
+    ...status.servers
+      .filter((server) => isCurrent && server.slow)
+      .slice(0, MAX_ALERT_COUNT)
+      .map(({ name, slow }) => createLink(".warning", "#/servers", false, `${name} is slow: ${slow?.cause}`)),
     ...errors
       .slice(0, MAX_ALERT_COUNT)
       .map(([id, health]) =>

@@ -58,6 +58,10 @@ export function renderServers(state) {
         "p.notice.warning",
         "An upgrade is in progress. When all servers have the new version, run penstock admin finalize-upgrade.",
       ),
+    ...status.servers.map(
+      ({ name, slow }) =>
+        slow && createElement("p.notice.warning", `${name} is slow and gives up its primaries. ${slow.detail}.`),
+    ),
     ...["data", "control"].flatMap((role) => [
       createElement("h3", role),
       createElement(
@@ -126,6 +130,7 @@ function createServerCard(status, server, role) {
       "div.row",
       createElement("strong.truncate", server.name),
       server.name === status.leader && createElement("span.badge.gated", "leader"),
+      server.slow && createElement("span.badge.warning", `slow ${server.slow.cause}`),
       server.draining && createElement("span.badge.warning", "draining"),
       server.lost && createElement("span.badge.error", "lost"),
       createElement(`span.badge.${getSeverity(state)}`, state),

@@ -1,10 +1,12 @@
 package dev.penstock.control;
 
+import dev.penstock.runtime.MachineProbe;
+import dev.penstock.control.agent.HealthMonitor;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
 import dev.penstock.control.agent.LoadMonitor;
 import dev.penstock.control.agent.LocalSlice;
-import dev.penstock.control.agent.NeighborMonitor;
+import dev.penstock.control.agent.LinkMonitor;
 import dev.penstock.control.agent.PeerProber;
 import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.ServerDirectory;
@@ -32,7 +34,6 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -84,6 +85,7 @@ public final class ControlAgent {
   private final CallDispatcher dispatcher;
   private final PeerProber prober;
   private final LoadMonitor loadMonitor;
+  private final LinkMonitor linkMonitor;
   private final UnansweredHellos hellos;
   private final Set<String> probingPeers = new TreeSet<>();
   private final Set<String> reconnectingServers = new TreeSet<>();
@@ -103,6 +105,7 @@ public final class ControlAgent {
   private boolean urgentStatusScheduled;
   private EventLoop.@Nullable Timer lazyStatusTimer;
   private @Nullable Controller controller;
+  private @Nullable HealthMonitor healthMonitor;
   private Executor controllerExecutor = Runnable::run;
   private volatile boolean ready;
   private boolean isMissingTables;
@@ -135,6 +138,7 @@ public final class ControlAgent {
             loop, controllers, options.controlServers(), directory::getSlowdownFactor);
     this.prober = new PeerProber(loop, peers, this::isDataPeer, this::scheduleUrgentStatus);
     this.loadMonitor = new LoadMonitor(loop, this::scheduleLazyStatus);
+    this.linkMonitor = new LinkMonitor(loop, network, peers, options.info(), directory);
     this.hellos = new UnansweredHellos(loop, directory::getSlowdownFactor);
     this.client =
         new AgentClient(
@@ -187,14 +191,20 @@ public final class ControlAgent {
     isStarted = true;
     sendHellos(sessionId);
     if (options.info().data()) {
-      new NeighborMonitor(loop, peers, options.info(), directory).sendKeepAlives();
-      loadMonitor.startSampling();
+      linkMonitor.sendPings();
     }
   }
 
-  /** Makes placement consider the load that {@code machineLoad} gives, from 0 to 1. */
-  public void setMachineLoad(DoubleSupplier machineLoad) {
-    loadMonitor.setMachineLoad(machineLoad);
+  /**
+   * Measures a data server's load and health for placement.
+   *
+   * @param writeAge returns the nanoseconds that the logs' unfinished write has taken, or 0
+   */
+  public void startHealthMonitor(MachineProbe probe, LongSupplier writeAge) {
+    healthMonitor =
+        new HealthMonitor(
+            loop, probe, writeAge, linkMonitor, loadMonitor, this::scheduleLazyStatus);
+    healthMonitor.startSampling();
   }
 
   /** Makes placement consider the total processor time that HTTP sources' requests have taken. */
@@ -322,13 +332,16 @@ public final class ControlAgent {
         }
       }
       case AgentMessage.KeepAlive _ -> {}
-      case AgentMessage.Ping _ -> {
+      case AgentMessage.Ping ping -> {
         if (!hasDirectory) {
           probingPeers.add(sender);
         }
-        peers.send(sender, Network.Lane.CONTROL, new AgentMessage.Pong());
+        linkMonitor.answerPing(sender, ping);
       }
-      case AgentMessage.Pong _ -> prober.stopProbing(sender);
+      case AgentMessage.Pong pong -> {
+        prober.stopProbing(sender);
+        linkMonitor.handlePong(sender, pong);
+      }
     }
   }
 
@@ -388,8 +401,8 @@ public final class ControlAgent {
       acknowledgedUpdateCount = 0;
       hellos.clear();
       dispatcher.setLeader(sender);
-      if (options.info().control()) {
-        // The hello's isMissingTables may be outdated.
+      if (options.info().control() || healthMonitor != null) {
+        // The hello has no health report, and its isMissingTables may be outdated.
         scheduleLazyStatus();
       }
     }
@@ -514,7 +527,8 @@ public final class ControlAgent {
               loadMonitor.getLoadPercent(),
               loadMonitor.getGatewayNanos(),
               hellos.listLeaderlessServers(),
-              isMissingTables));
+              isMissingTables,
+              healthMonitor == null ? null : healthMonitor.getReport()));
       acknowledgedUpdateCount = appliedUpdateCount;
       queuedReports = new ArrayList<>();
     }

@@ -55,7 +55,7 @@ class JoiningServerTest {
                       leader,
                       Network.Lane.CONTROL,
                       new ControllerMessage.Status(
-                          1, 1, List.of(), List.of(SERVER), 0, 0, List.of(), false)));
+                          1, 1, List.of(), List.of(SERVER), 0, 0, List.of(), false, null)));
         });
     cluster.simulation.startAll();
     cluster.simulation.runFor(Duration.ofSeconds(3));

@@ -110,7 +110,7 @@ class PlacementTest {
 
   @Test
   void drainsAServerWhileTheOnlyServerOfAnotherZoneIsDown() {
-    ControlCluster small = new ControlCluster(3, 4);
+    ControlCluster small = new ControlCluster(3, 5);
     small.submitChange(createIngestor("p.in", ",'server':'d2'"));
     String drained = small.getInstance("p.in").replicas().contains("d0") ? "d0" : "d3";
     small.simulation.getServer("d2").kill();

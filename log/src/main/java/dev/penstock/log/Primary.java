@@ -29,12 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Primary {
   private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
 
-  /** How long the local disk may lag a quorum of followers, while no record can be appended. */
-  private static final long SEAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** The same while the followers commit the entries. */
-  private static final long SYNC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private enum Phase {
     SEALING,
     REPLICATING,
@@ -58,7 +52,6 @@ final class Primary {
   private boolean isLocallySealed;
   private boolean hasLoggedEmptiedReplicas;
   private boolean isQuorumOutOfSpace;
-  private long diskLagNanos;
   private long firstOwnOffset;
   private long syncedOffset;
   private long uncommittedBytes;
@@ -148,7 +141,6 @@ final class Primary {
         .store()
         .runAfterSync(() -> {
           syncedOffset = offset + 1;
-          diskLagNanos = 0;
           // The callbacks of one sync run together, so one commit covers all their entries.
           replica.scheduleUpdate();
         });
@@ -247,26 +239,6 @@ final class Primary {
       uncommittedBytes -= uncommittedSizes.removeFirst();
     }
     announceOffsets();
-  }
-
-  /** Resigns if the local disk stays behind followers that can continue without it. */
-  void handleSlowSync() {
-    boolean isBehind =
-        (!isLocallySealed
-                || (hasCommittedOwnEntry()
-                    && (syncedOffset < log.getCommitOffset() || log.isWriteBacklogged())))
-            && Quorums.hasCommitQuorum(
-                assignment,
-                server ->
-                    testServer(
-                        server,
-                        false,
-                        isLocallySealed ? FollowerLink::isCaughtUp : Primary::isSealedAndTrusted));
-    diskLagNanos = isBehind ? diskLagNanos + LogStore.SLOW_SYNC_NANOS : 0;
-    if (diskLagNanos > (isLocallySealed ? SYNC_TIMEOUT_NANOS : SEAL_TIMEOUT_NANOS)) {
-      LOGGER.error("Resigning, because the disk is stalled: logId={}", log.getLogId());
-      replica.resignGeneration();
-    }
   }
 
   /**

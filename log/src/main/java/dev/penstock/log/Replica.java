@@ -48,9 +48,6 @@ final class Replica implements ReplicatedLog {
   /** The servers that have reported their seal to this process. */
   private final Set<String> reportedServers = new HashSet<>();
 
-  /** A replica that is assigned again after its resignation has no successor, and must continue. */
-  private boolean hasResigned;
-
   private @Nullable LogAssignment assignment;
   private @Nullable Primary primary;
   private @Nullable Follower follower;
@@ -314,12 +311,6 @@ final class Replica implements ReplicatedLog {
     repairer.repairIfNeeded();
   }
 
-  void handleSlowSync() {
-    if (primary != null && !hasResigned) {
-      primary.handleSlowSync();
-    }
-  }
-
   void handleSpaceChange() {
     repairer.repairIfNeeded();
     reportToPrimary();
@@ -346,14 +337,6 @@ final class Replica implements ReplicatedLog {
 
   boolean isReplaying() {
     return isReplaying;
-  }
-
-  /** Gives up the primary's generation, so that the control plane assigns another replica. */
-  void resignGeneration() {
-    hasResigned = true;
-    spentGeneration = getGeneration();
-    closeRole();
-    markStatusChanged();
   }
 
   void handleServing() {
@@ -467,7 +450,6 @@ final class Replica implements ReplicatedLog {
     closeRole();
     repairer.setVoters(seal.voters());
     discardUnreadableSuffix();
-    hasResigned = false;
     follower = new Follower(context, this, log, sender, senderIncarnation, seal.session());
     follower.start();
   }

@@ -52,6 +52,11 @@ public final class ReplicaManager implements LogService {
     }
   }
 
+  /** Returns how long the unfinished write and its sync have taken, or 0. Thread-safe. */
+  public long getWriteAgeNanos() {
+    return context.store().getWriteAgeNanos();
+  }
+
   @Override
   public void applyAssignment(LogAssignment assignment) {
     if (!assignment.replicas().contains(assignment.primary())) {
@@ -121,11 +126,6 @@ public final class ReplicaManager implements LogService {
       if (replica != null) {
         replica.handleCorruption();
       }
-    }
-
-    @Override
-    public void onSlowSync() {
-      replicas.values().forEach(Replica::handleSlowSync);
     }
 
     @Override

@@ -35,6 +35,14 @@ public interface Network {
     return 1;
   }
 
+  /**
+   * Returns how many packets this server has sent again in its current session with {@code server};
+   * 0 if the system does not count them.
+   */
+  default long getRetransmissionCount(String server) {
+    return 0;
+  }
+
   /** The sending side of one protocol. The caller bounds what it has in flight. */
   interface Endpoint<M> {
     /** Queues {@code message}. Messages queued in one loop iteration share a socket write. */

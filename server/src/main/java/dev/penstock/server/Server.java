@@ -1,5 +1,6 @@
 package dev.penstock.server;
 
+import dev.penstock.runtime.system.SystemProbe;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -201,9 +202,6 @@ public final class Server {
                 failure ->
                     LOG.warn("Cannot record the tokens of term={}", tokens.term(), failure)));
     loops.startMonitoring(agent::handleDataReset);
-    if (hasDataRole) {
-      agent.setMachineLoad(new MachineLoad(loop.createWorker("machine-load"), loops.shard));
-    }
     if (config.hasRole(ServerConfig.CONTROL_ROLE)) {
       RatisConsensus.Options options =
           new RatisConsensus.Options(
@@ -274,10 +272,22 @@ public final class Server {
     return new DataPlane(
         loop,
         network,
-        listener -> new ReplicaManager(loop, network, disk, incarnation, logConfig, listener),
+        listener -> {
+          ReplicaManager logs =
+              new ReplicaManager(loop, network, disk, incarnation, logConfig, listener);
+          loops.supervisor.execute(() -> monitorHealth(disk, logs));
+          return logs;
+        },
         connectors,
         compiler,
         this::sendReport);
+  }
+
+  /** Runs on the supervisor's loop. */
+  private void monitorHealth(Disk disk, ReplicaManager logs) {
+    Objects.requireNonNull(agent)
+        .startHealthMonitor(
+            new SystemProbe(loops.supervisor, loops.shard, disk), logs::getWriteAgeNanos);
   }
 
   private LogConfig createLogConfig() {

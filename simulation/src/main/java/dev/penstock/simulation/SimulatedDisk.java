@@ -188,6 +188,11 @@ public final class SimulatedDisk implements Disk {
     return Math.max(0, capacityBytes - getUsedBytes());
   }
 
+  /** Takes the time of a sync, without an operation that a fault could interrupt. */
+  void chargeSync() {
+    busyNanos += 150_000 + syncDelayNanos;
+  }
+
   long getBusyNanos() {
     return busyNanos;
   }

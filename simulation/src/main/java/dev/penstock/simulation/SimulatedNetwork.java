@@ -65,6 +65,12 @@ final class SimulatedNetwork implements Network {
     return simulation.getSlowdownFactor();
   }
 
+  @Override
+  public long getRetransmissionCount(String server) {
+    SimulatedSession session = sessions.get(server);
+    return session == null ? 0 : session.getRetransmissionCount();
+  }
+
   /** Returns the network of the same loop on {@code server}, which is running. */
   SimulatedNetwork getCounterpart(SimulatedServer server) {
     return loop instanceof SimulatedShard ? server.getShard().network : server.getProcess().network;

@@ -1,5 +1,6 @@
 package dev.penstock.simulation;
 
+import dev.penstock.runtime.MachineProbe;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
@@ -29,6 +30,7 @@ public final class SimulatedProcess implements EventLoop {
   private @Nullable Consensus consensus;
   private boolean alive = true;
   private boolean paused;
+  private boolean throttled;
   private long busyNanos;
 
   SimulatedProcess(Simulation simulation, SimulatedServer server) {
@@ -53,6 +55,10 @@ public final class SimulatedProcess implements EventLoop {
 
   public Disk getDisk() {
     return server.getDisk();
+  }
+
+  public MachineProbe createMachineProbe() {
+    return new SimulatedProbe(server);
   }
 
   /** Returns this control server's member of the consensus group. */
@@ -119,6 +125,18 @@ public final class SimulatedProcess implements EventLoop {
   void setPaused(boolean paused) {
     this.paused = paused;
     if (!paused) {
+      simulation.requeueEvents(deferredEvents);
+    }
+  }
+
+  boolean isThrottled() {
+    return throttled;
+  }
+
+  /** Like a pause, but too short for peers to notice a silence. */
+  void setThrottled(boolean throttled) {
+    this.throttled = throttled;
+    if (!throttled) {
       simulation.requeueEvents(deferredEvents);
     }
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedServer {
   private static final int MAX_OPERATIONS_BEFORE_CRASH = 6;
   private static final long MAX_CRASH_DELAY_NANOS = 20_000_000;
+  private static final long THROTTLE_PERIOD_NANOS = 100_000_000;
 
   private final Simulation simulation;
   private final String name;
@@ -18,6 +19,8 @@ public final class SimulatedServer {
   private @Nullable SimulatedShard shard;
   private boolean powered = true;
   private long clockOffsetNanos;
+  private double cpuShare = 1;
+  private boolean isThrottling;
 
   SimulatedServer(Simulation simulation, String name, Consumer<SimulatedProcess> main) {
     this.simulation = simulation;
@@ -107,6 +110,33 @@ public final class SimulatedServer {
 
   public void resume() {
     setPaused(false);
+  }
+
+  /** Lets this and later processes run for only {@code share} of every 100 ms; 1 ends that. */
+  public void setCpuShare(double share) {
+    cpuShare = share;
+    if (!isThrottling) {
+      startThrottlePeriod();
+    }
+  }
+
+  double getCpuShare() {
+    return cpuShare;
+  }
+
+  private void startThrottlePeriod() {
+    setThrottled(false);
+    isThrottling = cpuShare < 1;
+    if (isThrottling) {
+      simulation.schedule(null, (long) (cpuShare * THROTTLE_PERIOD_NANOS), () -> setThrottled(true));
+      simulation.schedule(null, THROTTLE_PERIOD_NANOS, this::startThrottlePeriod);
+    }
+  }
+
+  private void setThrottled(boolean throttled) {
+    if (process != null) {
+      process.setThrottled(throttled);
+    }
   }
 
   /** Steps the wall clock by {@code step}, which may be negative. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedSession {
   private static final long SILENCE_TIMEOUT_NANOS = 700_000_000;
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
   private static final long CONNECT_RETRY_NANOS = 100_000_000;
   private static final long REFUSAL_BACKOFF_NANOS = 20_000_000;
 
@@ -37,6 +38,7 @@ final class SimulatedSession {
   private @Nullable SimulatedSession remote;
   private EventLoop.@Nullable Timer silenceTimer;
   private boolean closed;
+  private long retransmissionCount;
 
   SimulatedSession(SimulatedNetwork network, String peer) {
     this.network = network;
@@ -49,6 +51,10 @@ final class SimulatedSession {
 
   boolean isEstablished() {
     return remote != null;
+  }
+
+  long getRetransmissionCount() {
+    return retransmissionCount;
   }
 
   void send(Lane lane, String protocol, byte[] bytes) {
@@ -138,10 +144,24 @@ final class SimulatedSession {
     long nowNanos = simulation.getNowNanos();
     for (; outbox.scheduledCount < outbox.messages.size(); outbox.scheduledCount++) {
       outbox.lastArrivalNanos =
-          Math.max(outbox.lastArrivalNanos, nowNanos + topology.drawDelayNanos());
+          Math.max(outbox.lastArrivalNanos, nowNanos + topology.drawDelayNanos() + drawRetransmissionNanos(receiver));
       receiver.network.loop.schedule(
           outbox.lastArrivalNanos - nowNanos, () -> deliverHead(outbox, receiver));
     }
+  }
+
+  /** Returns the delay of a message's losses. One that outlasts the silence timeout ends the session. */
+  private long drawRetransmissionNanos(SimulatedSession receiver) {
+    int lossCount = topology.drawLossCount(network.getLocalName(), peer);
+    long delayNanos = RETRANSMISSION_TIMEOUT_NANOS * ((1L << Math.min(lossCount, 8)) - 1);
+    if (lossCount > 0) {
+      simulation.schedule(null, delayNanos, () -> retransmissionCount += lossCount);
+    }
+    if (delayNanos > SILENCE_TIMEOUT_NANOS) {
+      receiver.network.loop.schedule(
+          SILENCE_TIMEOUT_NANOS, () -> receiver.reset(ResetCause.SILENT));
+    }
+    return delayNanos;
   }
 
   private void deliverHead(Outbox outbox, SimulatedSession receiver) {

@@ -152,7 +152,7 @@ public final class Simulation {
     if (task == null || (owner != null && !owner.isAlive())) {
       return;
     }
-    if (owner != null && owner.isPaused()) {
+    if (owner != null && (owner.isPaused() || owner.isThrottled())) {
       owner.deferredEvents.add(event);
       return;
     }

@@ -1,5 +1,7 @@
 package dev.penstock.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -7,7 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** The partitions and delays of the simulated network. */
+/** The partitions, delays and losses of the simulated network. */
 public final class Topology {
   private record Link(String source, String target) {}
 
@@ -17,6 +19,7 @@ public final class Topology {
   private final Simulation simulation;
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<String> isolatedServers = new HashSet<>();
+  private final Map<String, Double> lossRatesByServer = new HashMap<>();
   private long minDelayNanos = 100_000;
   private long maxDelayNanos = 1_000_000;
   private long messageCount;
@@ -50,6 +53,14 @@ public final class Topology {
   public void isolate(String server) {
     isolatedServers.add(server);
     simulation.onConnectivityChanged();
+  }
+
+  /** Loses {@code rate} of the messages to and from {@code server}, which TCP then repeats. */
+  public void setLossRate(String server, double rate) {
+    if (rate < 0 || rate >= 1) {
+      throw new IllegalArgumentException("Expected 0 <= rate < 1, but found rate=" + rate);
+    }
+    lossRatesByServer.put(server, rate);
   }
 
   /** Ends every partition. */
@@ -104,6 +115,19 @@ public final class Topology {
 
   boolean isConnected(String first, String second) {
     return isReachable(first, second) && isReachable(second, first);
+  }
+
+  /** Returns how often one message between two servers is lost before it arrives. */
+  int drawLossCount(String source, String target) {
+    double rate =
+        Math.max(
+            lossRatesByServer.getOrDefault(source, 0.0),
+            lossRatesByServer.getOrDefault(target, 0.0));
+    int lossCount = 0;
+    while (rate > 0 && simulation.getRandom().nextDouble() < rate) {
+      lossCount++;
+    }
+    return lossCount;
   }
 
   long drawDelayNanos() {

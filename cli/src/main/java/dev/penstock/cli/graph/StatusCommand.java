@@ -58,6 +58,16 @@ public final class StatusCommand extends ApiCommand {
           List.of("SHARD", "UTILIZATION", "LONGEST CYCLE"),
           status.path("shards").valueStream().map(StatusCommand::formatShard).toList());
     }
+    for (JsonNode server : status.path("servers")) {
+      if (server.has("slow")) {
+        terminal.printLine(
+            "! %s is slow (%s): %s"
+                .formatted(
+                    server.path("name").asString(),
+                    server.at("/slow/cause").asString(),
+                    server.at("/slow/detail").asString()));
+      }
+    }
     for (JsonNode node : status.path("nodes")) {
       String id = node.path("id").asString();
       // A server of release 0.1.0 reports only errors.
@@ -87,6 +97,7 @@ public final class StatusCommand extends ApiCommand {
         server.path("name").asString(),
         ChangePrinter.joinStrings(server.path("roles")),
         server.path("state").asString()
+            + (server.has("slow") ? ",slow" : "")
             + (server.path("draining").asBoolean() ? ",draining" : "")
             + (server.path("lost").asBoolean() ? ",lost" : ""),
         server.path("version").asString(),

@@ -3,21 +3,23 @@ package dev.penstock.control.agent;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /** Measures this server's load, and asks for a status only when it has changed much. Loop only. */
 public final class LoadMonitor {
-  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final double SAMPLE_WEIGHT = 0.4;
+  private static final double LOAD_SAMPLE_WEIGHT = 0.5;
+  private static final double GATEWAY_SAMPLE_WEIGHT = 0.12;
+
+  /** The least time between reports, except for the start of an overload. */
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int MIN_REPORTED_DIFFERENCE_PERCENT = 10;
   private static final double MIN_REPORTED_GATEWAY_DIFFERENCE_NANOS = 20e6;
 
   private final EventLoop loop;
   private final Runnable onLoadChanged;
-  private DoubleSupplier machineLoad = () -> 0;
   private long sampleNanos;
-  private long sampleBusyNanos;
+  private long checkNanos;
   private double averagePercent;
   private int reportedPercent;
   private LongSupplier gatewayCost = () -> 0;
@@ -28,14 +30,11 @@ public final class LoadMonitor {
   public LoadMonitor(EventLoop loop, Runnable onLoadChanged) {
     this.loop = loop;
     this.onLoadChanged = onLoadChanged;
+    sampleNanos = loop.getMonotonicNanos();
+    checkNanos = sampleNanos;
   }
 
-  /** Sets the source of the machine's processor use since the last call, from 0 to 1. */
-  public void setMachineLoad(DoubleSupplier machineLoad) {
-    this.machineLoad = machineLoad;
-  }
-
-  /** Returns the use of the event loop or of the machine, whichever is higher. */
+  /** Returns the share of time in which the server works or waits for a processor. */
   public int getLoadPercent() {
     return reportedPercent;
   }
@@ -50,33 +49,33 @@ public final class LoadMonitor {
     return reportedGatewayNanos;
   }
 
-  public void startSampling() {
-    sampleGatewayNanos = gatewayCost.getAsLong();
-    sampleNanos = loop.getMonotonicNanos();
-    sampleBusyNanos = loop.getBusyNanos();
-    loop.schedule(SAMPLE_INTERVAL_NANOS, this::finishSample);
+  /** Takes the load since the previous call, from 0 to 1. */
+  void recordSample(double load) {
+    long nowNanos = loop.getMonotonicNanos();
+    long gatewayNanos = gatewayCost.getAsLong();
+    double gatewayRate = 1e9 * (gatewayNanos - sampleGatewayNanos) / (nowNanos - sampleNanos);
+    sampleNanos = nowNanos;
+    sampleGatewayNanos = gatewayNanos;
+    averageGatewayNanos += GATEWAY_SAMPLE_WEIGHT * (gatewayRate - averageGatewayNanos);
+    averagePercent += LOAD_SAMPLE_WEIGHT * (100 * load - averagePercent);
+    int roundedPercent = (int) Math.round(averagePercent);
+    if (nowNanos - checkNanos >= REPORT_INTERVAL_NANOS
+        || (isOverload(roundedPercent) && !isOverload(reportedPercent))) {
+      checkNanos = nowNanos;
+      reportChanges(roundedPercent);
+    }
   }
 
-  private void finishSample() {
-    double loopLoad =
-        (double) (loop.getBusyNanos() - sampleBusyNanos) / (loop.getMonotonicNanos() - sampleNanos);
-    double percent = 100 * Math.min(1, Math.max(loopLoad, machineLoad.getAsDouble()));
-    averagePercent += SAMPLE_WEIGHT * (percent - averagePercent);
-    int roundedPercent = (int) Math.round(averagePercent);
-    boolean isSaturated = roundedPercent >= ControllerMessage.Status.OVERLOAD_PERCENT;
-    if (Math.abs(roundedPercent - reportedPercent) >= MIN_REPORTED_DIFFERENCE_PERCENT
-        || isSaturated != (reportedPercent >= ControllerMessage.Status.OVERLOAD_PERCENT)) {
-      reportedPercent = roundedPercent;
+  private static boolean isOverload(int percent) {
+    return percent >= ControllerMessage.Status.OVERLOAD_PERCENT;
+  }
+
+  private void reportChanges(int percent) {
+    if (Math.abs(percent - reportedPercent) >= MIN_REPORTED_DIFFERENCE_PERCENT
+        || isOverload(percent) != isOverload(reportedPercent)) {
+      reportedPercent = percent;
       onLoadChanged.run();
     }
-    updateGatewayCost();
-    startSampling();
-  }
-
-  private void updateGatewayCost() {
-    double seconds = (loop.getMonotonicNanos() - sampleNanos) / 1e9;
-    double nanos = (gatewayCost.getAsLong() - sampleGatewayNanos) / seconds;
-    averageGatewayNanos += SAMPLE_WEIGHT * (nanos - averageGatewayNanos);
     if (Math.abs(averageGatewayNanos - reportedGatewayNanos)
         >= MIN_REPORTED_GATEWAY_DIFFERENCE_NANOS) {
       reportedGatewayNanos = Math.round(averageGatewayNanos);

@@ -68,7 +68,7 @@ public final class PeerProber {
       stopProbing(peer);
       return;
     }
-    endpoint.send(peer, Network.Lane.CONTROL, new AgentMessage.Ping());
+    endpoint.send(peer, Network.Lane.CONTROL, new AgentMessage.Ping(null));
     timers.put(
         peer,
         loop.schedule(

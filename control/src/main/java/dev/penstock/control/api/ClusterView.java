@@ -1,5 +1,6 @@
 package dev.penstock.control.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** The leader's view of the servers. */
@@ -12,11 +13,22 @@ public record ClusterView(String leader, long revision, List<Server> servers, in
     DOWN
   }
 
+  /** Why a running server gives up its primaries. {@code detail} has the measured values. */
+  public record Slowness(Cause cause, String detail) {
+    /** The resource that is slow. */
+    public enum Cause {
+      CPU,
+      DISK,
+      NETWORK
+    }
+  }
+
   /**
    * One server.
    *
    * @param primaryCount the logs and tasks of which it is the primary
    * @param replicaCount the logs of which it holds a copy
+   * @param slowness null unless the server is too slow to hold primaries
    */
   public record Server(
       ServerInfo info,
@@ -24,5 +36,6 @@ public record ClusterView(String leader, long revision, List<Server> servers, in
       boolean draining,
       boolean lost,
       int primaryCount,
-      int replicaCount) {}
+      int replicaCount,
+      @Nullable Slowness slowness) {}
 }

@@ -42,7 +42,13 @@ public record NodePlacement(
    *
    * @param replicas includes the primary
    * @param waitingFor the servers without which its log cannot serve
+   * @param downServers those of {@code waitingFor} that the leader has not reached for some seconds
    */
   public record Instance(
-      String primary, List<String> replicas, long generation, List<String> waitingFor) {}
+      String primary, List<String> replicas, long generation, List<String> waitingFor, List<String> downServers) {
+    /** Creates an instance that waits for no server that is down. */
+    public Instance(String primary, List<String> replicas, long generation, List<String> waitingFor) {
+      this(primary, replicas, generation, waitingFor, List.of());
+    }
+  }
 }

@@ -294,6 +294,7 @@ final class AssignmentRules {
                 replicas,
                 Comparator.comparing((String server) -> health.isAvailable(server))
                     .thenComparing(server -> placer.isInOtherZone(preferred, List.of(server)))
+                    .thenComparing(server -> !zones.sharesZone(log, server))
                     .thenComparing(server -> server.equals(log.primary()))));
       }
       replicas.add(preferred);
@@ -303,7 +304,7 @@ final class AssignmentRules {
       return zones.canGainZone(log) ? chooseDiverseReplicas(draft, log) : List.copyOf(replicas);
     } else {
       while (replicas.size() < Placer.REPLICA_COUNT) {
-        String incoming = chooseMember(draft, log, replicas, true);
+        String incoming = chooseMember(draft, log, replicas);
         if (incoming == null) {
           break;
         }
@@ -313,7 +314,10 @@ final class AssignmentRules {
     return List.copyOf(replicas);
   }
 
-  /** Returns the replica set without the first outgoing member that has a replacement now. */
+  /**
+   * Returns the replica set without the first outgoing member that has a replacement now. During a
+   * zone's outage the replacement shares a zone, until {@link #chooseDiverseReplicas} moves it.
+   */
   private List<String> replaceReplica(Draft draft, Assignment log) {
     List<String> replicas = log.members().replicas();
     List<String> candidates =
@@ -324,9 +328,7 @@ final class AssignmentRules {
     for (String outgoing : candidates) {
       List<String> remaining = new ArrayList<>(replicas);
       remaining.remove(outgoing);
-      // A zone's outage must not leave the log with fewer zones for good.
-      boolean anyZone = isRetiring(outgoing) || !placer.isInOtherZone(outgoing, remaining);
-      String incoming = chooseMember(draft, log, remaining, anyZone);
+      String incoming = chooseMember(draft, log, remaining);
       if (incoming != null) {
         remaining.add(incoming);
         return List.copyOf(remaining);
@@ -382,18 +384,16 @@ final class AssignmentRules {
   }
 
   /** A server without space is chosen only if there is no other, since space may be freed. */
-  private @Nullable String chooseMember(
-      Draft draft, Assignment log, List<String> members, boolean anyZone) {
+  private @Nullable String chooseMember(Draft draft, Assignment log, List<String> members) {
     String server =
-        findMember(draft, log, members, anyZone, name -> !statuses.lacksSpace(log, name));
-    return server != null ? server : findMember(draft, log, members, anyZone, _ -> true);
+        findMember(draft, log, members, name -> !statuses.lacksSpace(log, name));
+    return server != null ? server : findMember(draft, log, members, _ -> true);
   }
 
   private @Nullable String findMember(
       Draft draft,
       Assignment log,
       List<String> members,
-      boolean anyZone,
       Predicate<String> filter) {
     for (String learner : log.members().learners()) {
       if (!members.contains(learner) && !health.isVacating(learner) && filter.test(learner)) {
@@ -406,7 +406,7 @@ final class AssignmentRules {
             log.primary(),
             members,
             filter.and(health::isAvailable).and(server -> placer.isInOtherZone(server, members)));
-    return peer == null && anyZone
+    return peer == null
         ? placer.findPeer(draft, log.primary(), members, filter.and(health::isAvailable))
         : peer;
   }

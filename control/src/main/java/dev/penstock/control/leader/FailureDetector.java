@@ -37,7 +37,8 @@ final class FailureDetector {
   private final LeaderContext context;
   private final ServerHealth health;
   private final FailoverLimiter limiter;
-  private final PartitionResolver partitions;
+  private final BrokenLinks links;
+  private final OutlierDetector outliers;
   private final Consumer<String> sessionCloser;
 
   /** For each server that owes an answer, when it counts as silent. */
@@ -56,7 +57,8 @@ final class FailureDetector {
     this.context = context;
     this.health = health;
     this.limiter = new FailoverLimiter(context);
-    this.partitions = new PartitionResolver(context, health, limiter);
+    this.links = new BrokenLinks(context, health, limiter);
+    this.outliers = new OutlierDetector(context, health, links);
     this.sessionCloser = sessionCloser;
   }
 
@@ -81,12 +83,12 @@ final class FailureDetector {
   /** Takes note of a status, which proves that {@code reporter} is running. */
   void handleStatus(String reporter, List<String> unreachablePeers) {
     deadlinesNanos.remove(reporter);
-    partitions.recordSuspicions(reporter, unreachablePeers);
+    links.recordSuspicions(reporter, unreachablePeers);
     unreachablePeers.forEach(this::probeServer);
   }
 
   void handleSessionEnd(String server) {
-    partitions.recordSuspicions(server, List.of());
+    links.recordSuspicions(server, List.of());
   }
 
   void handleReset(String server, Network.ResetCause cause) {
@@ -113,11 +115,11 @@ final class FailureDetector {
     if (nowNanos - lastInvitationNanos >= INVITATION_INTERVAL_NANOS * context.getSlowdownFactor()) {
       inviteDisconnectedServers();
     }
-    Set<String> suspects = partitions.findSuspects();
+    Set<String> suspects = links.findSuspects();
     probeNanosByServer.keySet().retainAll(suspects);
     suspects.forEach(this::probeServer);
     if (nowNanos - graceStartNanos >= getFullGraceNanos()) {
-      partitions.updateQuarantine();
+      outliers.updateSlowServers();
     }
     failExpiredServers();
   }

@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import java.util.concurrent.TimeUnit;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The read-only calls. */
 final class Queries {
+  /** A server on a lossy link is often down for less than this. */
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int MAX_HISTORY_PAGE_SIZE = 1000;
 
   private final ControlState state;
@@ -238,7 +242,8 @@ final class Queries {
               server.draining(),
               server.lost(),
               state.getAssignments().getIdsByPrimary(server.getName()).size(),
-              state.getAssignments().getIdsByMember(server.getName()).size()));
+              state.getAssignments().getIdsByMember(server.getName()).size(),
+              health.isDownFor(server.getName(), MIN_OUTAGE_NANOS) ? null : health.findSlowness(server.getName())));
     }
     return new Result.Cluster(
         new ClusterView(
@@ -282,7 +287,10 @@ final class Queries {
               instance.primary(),
               instance.isLog() ? instance.members().replicas() : List.of(instance.primary()),
               instance.generation(),
-              statuses.getAwaitedServers(instance)));
+              statuses.getAwaitedServers(instance),
+              statuses.getAwaitedServers(instance).stream()
+                  .filter(server -> health.isDownFor(server, MIN_OUTAGE_NANOS))
+                  .toList()));
     }
     Set<Long> inputLogIds = new TreeSet<>();
     for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {

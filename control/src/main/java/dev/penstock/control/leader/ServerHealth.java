@@ -1,5 +1,13 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.control.protocol.HealthSignal;
+import java.util.Arrays;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Collections;
+import java.util.Set;
+import dev.penstock.control.protocol.HealthReport;
+import dev.penstock.control.api.ClusterView.Slowness;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.state.ServerRecord;
 import java.util.HashMap;
@@ -11,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader believes about each server, and so whether it may hold primaries. */
 final class ServerHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerHealth.class);
   private static final long MIN_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_HOLD_DOUBLING_COUNT = 5;
   private static final long FLAP_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
@@ -26,8 +35,8 @@ final class ServerHealth {
 
   private static final class Entry {
     boolean connected;
-    boolean quarantined;
     boolean leaving;
+    boolean isWithinLimits;
     boolean restarted;
     boolean faulted;
     boolean isMissingTables;
@@ -46,6 +55,10 @@ final class ServerHealth {
   private final Consumer<String> listener;
   private final Map<String, Entry> entries = new HashMap<>();
   private final Map<String, Long> failedIncarnations = new TreeMap<>();
+  private final Map<String, HealthReport> reports = new TreeMap<>();
+  private Map<String, Slowness> slownessByServer = Map.of();
+  private Set<String> cutOffServers = Set.of();
+  private boolean hasComparedServers;
 
   ServerHealth(LeaderContext context, Consumer<String> listener) {
     this.context = context;
@@ -82,13 +95,14 @@ final class ServerHealth {
 
   /** Returns whether primaries on the server cannot work, so that any other replica is better. */
   boolean isFaulty(String server) {
-    return isDown(server) || getEntry(server).quarantined;
+    return isDown(server) || cutOffServers.contains(server);
   }
 
   /** Returns whether primaries should leave the server. */
   boolean isVacating(String server) {
     Entry entry = getEntry(server);
     return isFaulty(server)
+        || slownessByServer.containsKey(server)
         || context.state.getServer(server).draining()
         || !context.state.getServer(server).info().data()
         || (entry.leaving && context.getNowNanos() - entry.leavingNanos < HAND_OVER_NANOS);
@@ -99,7 +113,7 @@ final class ServerHealth {
     return isConnected(server) && !isVacating(server);
   }
 
-  /** Returns whether the server can work now, even if it is draining or leaving. */
+  /** Returns whether the server can work now, even if it is slow, draining or leaving. */
   boolean isOperational(String server) {
     return isConnected(server)
         && !isFaulty(server)
@@ -113,6 +127,7 @@ final class ServerHealth {
   boolean isStable(String server, long extraNanos) {
     Entry entry = getEntry(server);
     return isAvailable(server)
+        && (hasComparedServers || entry.isWithinLimits)
         && (entry.flapCount == 0
             || context.getNowNanos() - entry.returnNanos
                 >= extraNanos
@@ -179,20 +194,73 @@ final class ServerHealth {
     if (connected) {
       entry.connectedNanos = context.getNowNanos();
       failedIncarnations.remove(server);
-      recordReturn(entry);
+      if (!slownessByServer.containsKey(server)) {
+        recordReturn(entry);
+      }
+    } else {
+      reports.remove(server);
     }
     listener.accept(server);
   }
 
-  void setQuarantined(String server, boolean quarantined) {
+  /** Returns the latest measurements of the connected data servers. */
+  Map<String, HealthReport> getReports() {
+    return Collections.unmodifiableMap(reports);
+  }
+
+  void setReport(String server, @Nullable HealthReport report) {
+    reports.compute(server, (_, _) -> report);
+    getEntry(server).isWithinLimits =
+        report == null
+            || Arrays.stream(HealthSignal.values())
+                .allMatch(signal -> signal.getSeverity(report.current()) < 1);
+  }
+
+  /** Until this call, a new leader returns no primary to a server that may turn out to be slow. */
+  void markServersCompared() {
+    hasComparedServers = true;
+  }
+
+  int getRecentLossPercent(String server) {
+    HealthReport report = reports.get(server);
+    return report == null ? 0 : report.worst().lossPercent();
+  }
+
+  int countRecentFaults(String server) {
     Entry entry = getEntry(server);
-    entry.quarantined = quarantined;
-    if (quarantined) {
-      recordFault(entry);
-    } else if (entry.connected) {
-      recordReturn(entry);
+    return context.getNowNanos() - entry.faultNanos < FLAP_WINDOW_NANOS ? entry.flapCount : 0;
+  }
+
+  int countRunningDataServers() {
+    return (int) context.state.getServers().stream().filter(s -> s.up() && s.info().data()).count();
+  }
+
+  @Nullable Slowness findSlowness(String server) {
+    return slownessByServer.get(server);
+  }
+
+  /** {@code newCutOffServers} are those slow servers whose primaries may have no quorum. */
+  void setSlowServers(Map<String, Slowness> newSlownessByServer, Set<String> newCutOffServers) {
+    Map<String, Slowness> previous = slownessByServer;
+    Set<String> previousCutOffServers = cutOffServers;
+    slownessByServer = newSlownessByServer;
+    cutOffServers = newCutOffServers;
+    for (String server : previous.keySet()) {
+      if (!slownessByServer.containsKey(server) && isConnected(server)) {
+        LOG.info("Server {} is no longer slow", server);
+        recordReturn(getEntry(server));
+        listener.accept(server);
+      }
     }
-    listener.accept(server);
+    slownessByServer.forEach((server, slowness) -> {
+      if (!previous.containsKey(server)) {
+        LOG.warn("Server {} is slow, and gives up its primaries: {}", server, slowness.detail());
+        recordFault(getEntry(server));
+        listener.accept(server);
+      } else if (cutOffServers.contains(server) != previousCutOffServers.contains(server)) {
+        listener.accept(server);
+      }
+    });
   }
 
   void markFailed(String server) {

@@ -166,6 +166,7 @@ final class SessionManager {
       slices.acknowledgeUpdates(server, status.appliedUpdateCount());
       detector.handleStatus(server, status.unreachablePeers());
       health.setLoadPercent(server, status.loadPercent());
+      health.setReport(server, status.health());
       health.setMissingTables(server, status.isMissingTables());
       costs.recordGatewayCost(server, status.gatewayNanos());
       status.reports().forEach(reportHandler);

@@ -38,6 +38,13 @@ final class ZoneDiversity {
         .toList();
   }
 
+  /** Returns whether another replica of {@code log} is in the zone of {@code replica}. */
+  boolean sharesZone(Assignment log, String replica) {
+    String zone = state.getServer(replica).getZone();
+    return log.members().replicas().stream()
+        .anyMatch(other -> !other.equals(replica) && state.getServer(other).getZone().equals(zone));
+  }
+
   boolean canGainZone(Assignment log) {
     List<String> replicas = log.members().replicas();
     Set<String> zones =

@@ -63,7 +63,9 @@ public sealed interface AgentMessage {
   /** Opens a session, or keeps it from being idle. It has no answer. */
   record KeepAlive() implements AgentMessage {}
 
-  record Ping() implements AgentMessage {}
+  /** {@code sentNanos} is the sender's monotonic clock if it measures the link. */
+  record Ping(@Nullable Long sentNanos) implements AgentMessage {}
 
-  record Pong() implements AgentMessage {}
+  /** Repeats the ping's time, and counts the sender's retransmissions in this session. */
+  record Pong(@Nullable Long sentNanos, long retransmissionCount) implements AgentMessage {}
 }

@@ -33,9 +33,10 @@ public sealed interface ControllerMessage {
    *
    * @param appliedUpdateCount the number of updates of this session that the agent has applied
    * @param unreachablePeers every server that does not answer the agent's pings
-   * @param loadPercent the use of the server's event loop or machine, whichever is higher
+   * @param loadPercent the share of time in which the server works or waits for a processor
    * @param gatewayNanos the processor time per second that receiving HTTP sources' requests takes
    * @param leaderlessServers the data servers that keep asking this control server for a leader
+   * @param health null without the data role, in a process's first seconds, and before release 0.4.0
    */
   record Status(
       long sessionId,
@@ -45,7 +46,8 @@ public sealed interface ControllerMessage {
       int loadPercent,
       long gatewayNanos,
       List<String> leaderlessServers,
-      boolean isMissingTables)
+      boolean isMissingTables,
+      @Nullable HealthReport health)
       implements ControllerMessage {
     /** The load from which a server counts as overloaded. */
     public static final int OVERLOAD_PERCENT = 90;

@@ -35,14 +35,13 @@ final class GroupCommitter {
   private final Disk disk;
   private final Worker worker;
   private final Runnable onProgress;
-  private final Runnable onSlowSync;
 
   /** Owned by the worker. */
   private final ByteBuffer buffer;
 
   private Group open = new Group();
   private @Nullable Group writing;
-  private EventLoop.Timer slowSyncTimer = () -> {};
+  private volatile @Nullable Long writeStartNanos;
   private long openGroupNumber = 1;
   private long syncedGroupNumber;
   private long writingSequence;
@@ -50,13 +49,8 @@ final class GroupCommitter {
   private boolean isFlushScheduled;
   private boolean isOutOfSpace;
 
-  /**
-   * {@code onProgress} runs after each attempt to write a group, and {@code onSlowSync}
-   * periodically until the group is synced.
-   */
-  GroupCommitter(
-      EventLoop loop, Disk disk, StorageConfig config, Runnable onProgress, Runnable onSlowSync) {
-    this.onSlowSync = onSlowSync;
+  /** {@code onProgress} runs after each attempt to write a group. */
+  GroupCommitter(EventLoop loop, Disk disk, StorageConfig config, Runnable onProgress) {
     this.loop = loop;
     this.disk = disk;
     this.onProgress = onProgress;
@@ -138,18 +132,14 @@ final class GroupCommitter {
       open = new Group();
       openGroupNumber++;
       submitGroup(group);
-      scheduleSlowSync();
+      writeStartNanos = loop.getMonotonicNanos();
     }
   }
 
-  private void scheduleSlowSync() {
-    slowSyncTimer =
-        loop.schedule(
-            LogStore.SLOW_SYNC_NANOS,
-            () -> {
-              scheduleSlowSync();
-              onSlowSync.run();
-            });
+  /** Thread-safe. */
+  long getWriteAgeNanos() {
+    Long startNanos = writeStartNanos;
+    return startNanos == null ? 0 : loop.getMonotonicNanos() - startNanos;
   }
 
   private void submitGroup(Group group) {
@@ -172,7 +162,7 @@ final class GroupCommitter {
       return;
     }
     isOutOfSpace = false;
-    slowSyncTimer.cancel();
+    writeStartNanos = null;
     writing = null;
     syncedGroupNumber++;
     writingSequence = group.writes.getLast().segment.sequence;

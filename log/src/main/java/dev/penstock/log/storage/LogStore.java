@@ -15,8 +15,6 @@ import org.slf4j.LoggerFactory;
  * reclamation each have a worker, so that none queues behind another.
  */
 public final class LogStore {
-  public static final long SLOW_SYNC_NANOS = 250_000_000;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
   private static final long SPACE_POLL_NANOS = 500_000_000;
 
@@ -27,9 +25,6 @@ public final class LogStore {
 
     /** {@link StoredLog#isOutOfSpace} may have changed for any log. */
     void onSpaceChanged();
-
-    /** One write and its sync have taken another {@link #SLOW_SYNC_NANOS}. */
-    default void onSlowSync() {}
   }
 
   /** Blocking work without a result. */
@@ -71,7 +66,7 @@ public final class LogStore {
     this.cache = new TailCache(config.cacheBytes());
     this.budget = new DiskBudget(config);
     this.committer =
-        new GroupCommitter(loop, disk, config, this::handleWriteProgress, listener::onSlowSync);
+        new GroupCommitter(loop, disk, config, this::handleWriteProgress);
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(disk);
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());
@@ -99,6 +94,11 @@ public final class LogStore {
     wal.appendRecord(new DiskRecord(DiskRecord.REMOVAL, log.getLogId(), 0, 0, 0, new byte[0]));
     log.markRemoved();
     committer.scheduleFlush();
+  }
+
+  /** Returns how long the unfinished write and its sync have taken, or 0. Thread-safe. */
+  public long getWriteAgeNanos() {
+    return committer.getWriteAgeNanos();
   }
 
   /** Starts writing everything that has been appended. */

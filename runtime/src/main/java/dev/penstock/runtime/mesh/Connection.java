@@ -1,5 +1,6 @@
 package dev.penstock.runtime.mesh;
 
+import io.netty.channel.epoll.EpollSocketChannel;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
@@ -58,6 +59,12 @@ final class Connection extends ByteToMessageDecoder {
 
   Channel getChannel() {
     return Objects.requireNonNull(channel);
+  }
+
+  long getRetransmissionCount() {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? socket.tcpInfo().totalRetrans()
+        : 0;
   }
 
   /** May be called on any thread. */

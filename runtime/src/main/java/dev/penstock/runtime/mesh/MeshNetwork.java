@@ -138,6 +138,11 @@ public final class MeshNetwork implements Network {
     return ClusterTiming.getSlowdownFactor(peers.size());
   }
 
+  @Override
+  public long getRetransmissionCount(String server) {
+    return getPeer(server).getRetransmissionCount();
+  }
+
   /**
    * Compresses the large messages that this server sends. It is off by default, because it costs
    * about 15% more processor time. Turn it on where replication fills the links between servers;

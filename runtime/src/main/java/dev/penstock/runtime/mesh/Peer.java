@@ -54,6 +54,10 @@ final class Peer {
     return getOrOpenSession();
   }
 
+  long getRetransmissionCount() {
+    return session == null ? 0 : session.getRetransmissionCount();
+  }
+
   void onProofOfLiveness() {
     if (session != null) {
       session.onProofOfLiveness();

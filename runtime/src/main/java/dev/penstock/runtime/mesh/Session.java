@@ -96,6 +96,10 @@ final class Session {
     return mesh.createHello(id, peerSessionId, lane);
   }
 
+  long getRetransmissionCount() {
+    return connections.stream().mapToLong(Connection::getRetransmissionCount).sum();
+  }
+
   boolean matchesPeerSession(long candidateId) {
     return peerSessionId == 0 || peerSessionId == candidateId;
   }

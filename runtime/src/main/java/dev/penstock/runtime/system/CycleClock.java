@@ -27,18 +27,20 @@ public final class CycleClock {
    *
    * @param utilization the share of time spent working, from 0 to 1
    * @param longestCycleNanos the longest work without a pause for sockets, in the last 10 to 20 s
+   * @param workNanos the total time spent working
    */
-  public record Statistics(double utilization, long intervalNanos, long longestCycleNanos) {}
+  public record Statistics(double utilization, long intervalNanos, long longestCycleNanos, long workNanos) {}
 
   private final long scaleNanos;
   private long sampleStartNanos = System.nanoTime();
   private long sampleWorkNanos;
+  private long totalWorkNanos;
   private long periodStartNanos = sampleStartNanos;
   private long longestNanos;
   private long previousLongestNanos;
   private double utilization;
   private long intervalNanos;
-  private volatile Statistics statistics = new Statistics(0, 0, 0);
+  private volatile Statistics statistics = new Statistics(0, 0, 0, 0);
 
   /** The interval is {@code scale} times the utilization, up to 10 ms. */
   public CycleClock(Duration scale) {
@@ -69,8 +71,9 @@ public final class CycleClock {
     utilization += weight * (Math.min(1, (double) sampleWorkNanos / elapsedNanos) - utilization);
     long pacedNanos = Math.min((long) (utilization * scaleNanos), MAX_INTERVAL_NANOS);
     intervalNanos = pacedNanos >= MIN_INTERVAL_NANOS ? pacedNanos : 0;
+    totalWorkNanos += sampleWorkNanos;
     statistics =
-        new Statistics(utilization, intervalNanos, Math.max(longestNanos, previousLongestNanos));
+        new Statistics(utilization, intervalNanos, Math.max(longestNanos, previousLongestNanos), totalWorkNanos);
     sampleStartNanos = nowNanos;
     sampleWorkNanos = 0;
     if (nowNanos - periodStartNanos >= STATISTICS_PERIOD_NANOS) {

@@ -1,5 +1,8 @@
 package dev.penstock.server.api;
 
+import dev.penstock.server.response.Documents;
+import dev.penstock.control.api.ClusterView;
+import java.util.concurrent.TimeUnit;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
@@ -55,6 +58,11 @@ final class MetricsEndpoint {
                 .formatted(labels.method(), labels.path(), labels.status()),
             count.doubleValue()));
     appendFamily(text, "penstock_http_requests_total", "Requests to the HTTP API.", requests);
+    appendFamily(
+        text,
+        "penstock_server_slow",
+        "1 for each server that is too slow to hold primaries, reported by the leader.",
+        readSlowServers());
     ServerInfo server = control.findServer(serverName);
     if (server != null && server.data()) {
       Inspector.ServerStatus status =
@@ -77,6 +85,30 @@ final class MetricsEndpoint {
               Double::sum);
     }
     call.context().contentType("text/plain; version=0.0.4; charset=utf-8").result(text.toString());
+  }
+
+  /** Is empty on a server that is not the leader, or that loses the leadership meanwhile. */
+  private Map<String, Double> readSlowServers() {
+    if (!serverName.equals(control.getLeader())) {
+      return Map.of();
+    }
+    Map<String, Double> samples = new TreeMap<>();
+    List<ClusterView.Server> servers =
+        control
+            .getCluster()
+            .thenApply(ClusterView::servers)
+            .orTimeout(1, TimeUnit.SECONDS)
+            .exceptionally(_ -> List.of())
+            .join();
+    for (ClusterView.Server server : servers) {
+      if (server.slowness() != null) {
+        samples.put(
+            "{server=\"%s\",cause=\"%s\"}"
+                .formatted(server.info().name(), Documents.formatEnum(server.slowness().cause())),
+            1.0);
+      }
+    }
+    return samples;
   }
 
   private void appendProcessMetrics(StringBuilder text) {

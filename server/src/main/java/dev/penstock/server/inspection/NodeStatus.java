@@ -88,10 +88,7 @@ public final class NodeStatus {
       entry.put("generation", instance.generation());
       Documents.putStrings(entry, "waitingFor", instance.waitingFor());
       if (!instance.waitingFor().isEmpty()) {
-        errors.add(
-            "The log waits for the servers "
-                + instance.waitingFor()
-                + ", which are unreachable or have an emptied disk. Start them with their data, or accept its loss with: penstock admin declare-lost");
+        errors.add(describeWait(instance));
       }
       Inspector.TaskStatus task = sample.findTask(instance.primary(), node.nodeKey() + i);
       if (task != null) {
@@ -119,6 +116,19 @@ public final class NodeStatus {
       document.put("error", String.join("; ", errors));
     }
     return document;
+  }
+
+  private static String describeWait(NodePlacement.Instance instance) {
+    String prefix = "The log waits for the servers " + instance.waitingFor();
+    if (instance.downServers().equals(instance.waitingFor())) {
+      return prefix
+          + ", which are down. Start them with their data, or accept its loss with: penstock admin declare-lost";
+    }
+    return prefix
+        + (instance.downServers().isEmpty() ? "" : ", of which " + instance.downServers() + " are down")
+        + ". Check that they run with their data directories, and that "
+        + instance.primary()
+        + " reaches them";
   }
 
   /** Returns the failure that an emitter is retrying, for each destination that has one. */

@@ -57,6 +57,12 @@ public final class Documents {
           .put("lost", server.lost())
           .put("primaryCount", server.primaryCount())
           .put("replicaCount", server.replicaCount());
+      if (server.slowness() != null) {
+        entry
+            .putObject("slow")
+            .put("cause", formatEnum(server.slowness().cause()))
+            .put("detail", server.slowness().detail());
+      }
       ObjectNode addresses = entry.putObject("addresses");
       server.info().addresses().forEach(addresses::put);
     }

@@ -179,6 +179,41 @@ class StatusEndpointsTest {
     assertThat(status.format("/nodes/1/problem")).contains("'error'", "it reads p.in");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void advisesDeclareLostOnlyForAServerThatIsDown(boolean isDown) throws Exception {
+    NodePlacement.Instance instance =
+        new NodePlacement.Instance(
+            "s1", List.of("s1", "s2"), 3, List.of("s2"), isDown ? List.of("s2") : List.of());
+    answerCluster(
+        isDown ? ClusterView.State.DOWN : ClusterView.State.UP,
+        new NodePlacement(
+            "p.in", INGESTOR.nodeKey(), NodeKind.INGESTOR, true, false, List.of(instance), List.of(), null));
+    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(), List.of()));
+
+    String error = api.get("/v1/status").getJson().at("/nodes/0/error").asString();
+
+    assertThat(error).contains("waits for the servers [s2]");
+    assertThat(error.contains("declare-lost")).isEqualTo(isDown);
+  }
+
+  @Test
+  void namesASlowServerAndItsCause() throws Exception {
+    ClusterView.Slowness slowness =
+        new ClusterView.Slowness(ClusterView.Slowness.Cause.DISK, "A write takes 900 ms");
+    ServerInfo info = new ServerInfo("s2", false, true, "", Map.of());
+    List<ClusterView.Server> servers =
+        List.of(new ClusterView.Server(info, ClusterView.State.UP, false, false, 0, 1, slowness));
+    api.answerWith("getCluster", _ -> new ClusterView("s1", 1, servers, 0));
+
+    api.answers.put("getLeader", _ -> "s1");
+    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(), List.of()));
+
+    assertThat(api.get("/v1/cluster").format("/servers/0/slow")).contains("'disk'", "900 ms");
+    assertThat(api.get("/metrics").text())
+        .contains("penstock_server_slow{server=\"s2\",cause=\"disk\"} 1");
+  }
+
   @Test
   void reportsNoOutageIfTheMissingReplicasAreDeclaredLost() throws Exception {
     ClusterView.Server lost =
@@ -188,7 +223,8 @@ class StatusEndpointsTest {
             false,
             true,
             0,
-            1);
+            1,
+            null);
     List<ClusterView.Server> servers = List.of(createServer("s1", ClusterView.State.UP), lost);
     api.answerWith("getCluster", _ -> new ClusterView("s1", 1, servers, 0));
     api.answerWith("listNodes", _ -> List.of(INGESTOR, EMITTER));
@@ -244,6 +280,6 @@ class StatusEndpointsTest {
 
   private static ClusterView.Server createServer(String name, ClusterView.State state) {
     return new ClusterView.Server(
-        new ServerInfo(name, false, true, "", Map.of()), state, false, false, 1, 1);
+        new ServerInfo(name, false, true, "", Map.of()), state, false, false, 1, 1, null);
   }
 }

@@ -40,7 +40,7 @@ final class ClusterRun {
   private ClusterRun(long seed) {
     simulation = new Simulation(seed);
     features = Feature.pickFeatures(simulation.getRandom());
-    int dataServerCount = simulation.getRandom().nextInt(3, 7);
+    int dataServerCount = simulation.getRandom().nextInt(features.contains(Feature.ZONE_OUTAGE) ? 5 : 3, 7);
     if (features.contains(Feature.OVERLOAD)) {
       cluster = new SimulatedCluster(simulation, dataServerCount, Overload.LIMITS);
       cluster.logConfig = LogConfig.createDefault();
@@ -120,11 +120,19 @@ final class ClusterRun {
     waitUntil("first change", operators::areChangesFinished);
 
     phase = "faults";
+    if (features.contains(Feature.ZONE_OUTAGE)) {
+      new LastingFaults(cluster).failOneZone();
+      return;
+    }
     if (!features.contains(Feature.WIDE_FAN_OUT)) {
       IntStream.range(0, OPERATOR_COUNT).forEach(_ -> operators.startEditing());
     }
     if (features.contains(Feature.DEAD_SINKS)) {
       simulation.schedule(FAULT_PERIOD.dividedBy(3), this::killSinks);
+    }
+    if (features.contains(Feature.SLOW_SERVER)) {
+      new LastingFaults(cluster).slowOneServer();
+      return;
     }
     faults.start();
     simulation.runFor(FAULT_PERIOD);

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * as the fault model requires.
  */
 final class FaultSchedule {
-  private static final int FAULT_KIND_COUNT = 21;
+  private static final int FAULT_KIND_COUNT = 24;
   private static final int ITEMS_PER_CHANGE_FAULT = 25;
   private static final int MAX_CHANGE_FAULT_DELAY_NANOS = 4_000_000;
 
@@ -128,6 +128,9 @@ final class FaultSchedule {
     for (SimulatedServer server : simulation.getServers()) {
       server.getDisk().setExtraLatency(Duration.ZERO);
       server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2);
+      for (SlowResource resource : SlowResource.values()) {
+        resource.setSlow(simulation, server.getName(), false);
+      }
       reviveServer(server);
     }
     // A crash that was scheduled inside a disk write may still be pending.
@@ -198,6 +201,8 @@ final class FaultSchedule {
                               .filter(peer -> !peer.equals(name))
                               .toList()),
               healNetwork);
+      case 21, 22 -> slowServer(name);
+      case 23 -> cutPowerOfZone();
       case 14 -> drainServer(cluster.pickDataServer());
       default ->
           inject(
@@ -205,6 +210,27 @@ final class FaultSchedule {
               () -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes()),
               () -> server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2));
     }
+  }
+
+  private void slowServer(String name) {
+    SlowResource resource = SlowResource.pickResource(random);
+    inject(
+        "slow " + resource + " " + name,
+        () -> resource.setSlow(simulation, name, true),
+        () -> resource.setSlow(simulation, name, false));
+  }
+
+  private void cutPowerOfZone() {
+    String zone = cluster.getZone(cluster.pickDataServer());
+    List<SimulatedServer> servers =
+        cluster.dataServers.stream()
+            .filter(name -> cluster.getZone(name).equals(zone))
+            .map(simulation::getServer)
+            .toList();
+    inject(
+        "cut power of " + zone,
+        () -> servers.forEach(SimulatedServer::cutPower),
+        () -> servers.forEach(this::reviveServer));
   }
 
   private void stepClock(SimulatedServer server) {

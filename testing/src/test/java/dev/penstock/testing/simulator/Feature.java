@@ -46,7 +46,11 @@ enum Feature {
   /** One input passes a fan-out of about 100 under several batchings. Such a run is costly. */
   WIDE_FAN_OUT(100),
   /** The run has an {@link Overload} instead of random changes and faults. */
-  OVERLOAD(50);
+  OVERLOAD(50),
+  /** One server stays slow instead of random faults; see {@link LastingFaults}. */
+  SLOW_SERVER(25),
+  /** A zone stays down instead of random changes and faults; see {@link LastingFaults}. */
+  ZONE_OUTAGE(50);
 
   private final int seedsPerUse;
 
@@ -72,7 +76,7 @@ enum Feature {
           .filter(name -> !name.isEmpty())
           .forEach(name -> features.add(valueOf(name)));
     }
-    for (Feature exclusive : List.of(WIDE_FAN_OUT, OVERLOAD)) {
+    for (Feature exclusive : List.of(WIDE_FAN_OUT, OVERLOAD, SLOW_SERVER, ZONE_OUTAGE)) {
       if (features.contains(exclusive)) {
         return EnumSet.of(exclusive);
       }

@@ -97,8 +97,8 @@ final class SimulatedCluster {
     CONTROL_SERVERS.forEach(
         name -> simulation.addControlServer(name, process -> startMember(process, false, "")));
     for (int i = 1; i <= dataServerCount; i++) {
-      String zone = "zone-" + i % 3;
       dataServers.add("data-" + i);
+      String zone = getZone(dataServers.getLast());
       simulation.addServer(dataServers.getLast(), process -> startMember(process, true, zone));
     }
   }
@@ -132,6 +132,10 @@ final class SimulatedCluster {
     if (member != null && member.process().isAlive()) {
       simulation.getServer(server).getShard().execute(() -> action.accept(member));
     }
+  }
+
+  String getZone(String dataServer) {
+    return "zone-" + (dataServers.indexOf(dataServer) + 1) % 3;
   }
 
   String pickDataServer() {
@@ -287,9 +291,14 @@ final class SimulatedCluster {
             ? new DataPlane(
                 shard,
                 network,
-                listener ->
-                    new ReplicaManager(
-                        shard, network, process.getDisk(), incarnation, logConfig, listener),
+                listener -> {
+                  ReplicaManager logs =
+                      new ReplicaManager(
+                          shard, network, process.getDisk(), incarnation, logConfig, listener);
+                  process.execute(() ->
+                      agent[0].startHealthMonitor(process.createMachineProbe(), logs::getWriteAgeNanos));
+                  return logs;
+                },
                 sinks,
                 COMPILER,
                 reporter,

@@ -11,16 +11,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Handles servers that reach the leader but not each other. It quarantines one end of each broken
- * link, which keeps its replicas and gives up its primaries until its links work again.
+ * The pairs of servers that reach the leader but not each other. It finds the fewest servers that
+ * explain them, as evidence for {@link OutlierDetector}.
  */
-final class PartitionResolver {
-  private static final Logger LOG = LoggerFactory.getLogger(PartitionResolver.class);
-
+final class BrokenLinks {
   /** Longer than the gap by which a peer can notice a failed server before the leader does. */
   private static final long MIN_SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
@@ -44,9 +40,9 @@ final class PartitionResolver {
   /** For each reporter, since when it has suspected each peer. */
   private final Map<String, Map<String, Long>> suspicions = new TreeMap<>();
 
-  private final Set<String> quarantined = new TreeSet<>();
+  private Set<String> cutOffServers = Set.of();
 
-  PartitionResolver(LeaderContext context, ServerHealth health, FailoverLimiter limiter) {
+  BrokenLinks(LeaderContext context, ServerHealth health, FailoverLimiter limiter) {
     this.limiter = limiter;
     this.context = context;
     this.health = health;
@@ -69,62 +65,53 @@ final class PartitionResolver {
   }
 
   /**
-   * The two ends of the first broken link are indistinguishable, so a choice is revised when
-   * another covers more links, or as many with fewer servers.
+   * Returns one end of each broken link. The two ends of the first one can be indistinguishable, so
+   * a choice is revised when another covers more links, or as many with fewer servers.
+   *
+   * @param lossyServers the servers with a measured network problem, which explains their links
    */
-  void updateQuarantine() {
+  Set<String> updateCutOffServers(Set<String> lossyServers) {
     List<Link> links = findBrokenLinks();
-    Set<String> kept = new TreeSet<>(quarantined);
-    kept.removeIf(server -> links.stream().noneMatch(link -> link.hasEnd(server)));
+    Set<String> kept = retainEnds(cutOffServers, findUncoveredLinks(links, lossyServers));
+    Set<String> lossyEnds = retainEnds(lossyServers, links);
+    kept.addAll(lossyEnds);
     if (limiter.isExceeded(
         findUncoveredLinks(links, kept).stream().map(Link::suspect).collect(Collectors.toSet()))) {
       links.removeIf(link -> !link.hasEndIn(kept) && link.ageNanos() < FailoverLimiter.DELAY_NANOS);
     }
-    Set<String> extended = extendQuarantine(links, kept);
-    Set<String> revised = kept.isEmpty() ? extended : extendQuarantine(links, Set.of());
+    Set<String> extended = coverLinks(links, kept);
+    Set<String> revised = coverLinks(links, lossyEnds);
     Comparator<Set<String>> cost =
         Comparator.<Set<String>>comparingInt(servers -> findUncoveredLinks(links, servers).size())
             .thenComparingInt(Set::size);
-    setQuarantine(cost.compare(revised, extended) < 0 ? revised : extended);
+    Set<String> chosen = cost.compare(revised, extended) < 0 ? revised : extended;
+    chosen.stream().filter(s -> !cutOffServers.contains(s)).forEach(limiter::recordFailover);
+    cutOffServers = chosen;
+    return chosen;
   }
 
   /**
    * Adds servers to {@code initial} while links are uncovered, up to a minority of the data
    * servers.
    */
-  private Set<String> extendQuarantine(List<Link> links, Set<String> initial) {
+  private Set<String> coverLinks(List<Link> links, Set<String> initial) {
     Set<String> servers = new TreeSet<>(initial);
     List<Link> uncovered = findUncoveredLinks(links, servers);
-    if (uncovered.isEmpty()) {
-      return servers;
-    }
-    long dataServerCount =
-        context.state.getServers().stream().filter(s -> s.up() && s.info().data()).count();
-    while (!uncovered.isEmpty() && 2 * (servers.size() + 1L) < dataServerCount) {
+    while (!uncovered.isEmpty() && 2 * (servers.size() + 1) < health.countRunningDataServers()) {
       servers.add(findWorstServer(uncovered));
       uncovered = findUncoveredLinks(uncovered, servers);
     }
     return servers;
   }
 
-  private static List<Link> findUncoveredLinks(List<Link> links, Set<String> servers) {
-    return links.stream().filter(link -> !link.hasEndIn(servers)).toList();
+  private static Set<String> retainEnds(Set<String> servers, List<Link> links) {
+    return servers.stream()
+        .filter(server -> links.stream().anyMatch(link -> link.hasEnd(server)))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private void setQuarantine(Set<String> servers) {
-    for (String server : List.copyOf(quarantined)) {
-      if (!servers.contains(server)) {
-        quarantined.remove(server);
-        health.setQuarantined(server, false);
-      }
-    }
-    for (String server : servers) {
-      if (quarantined.add(server)) {
-        LOG.warn("Moving primaries off server={}, which cannot reach some of its peers", server);
-        limiter.recordFailover(server);
-        health.setQuarantined(server, true);
-      }
-    }
+  private static List<Link> findUncoveredLinks(List<Link> links, Set<String> servers) {
+    return links.stream().filter(link -> !link.hasEndIn(servers)).toList();
   }
 
   private List<Link> findBrokenLinks() {
@@ -140,13 +127,25 @@ final class PartitionResolver {
     return links;
   }
 
-  /** Returns the server on the most broken links, where being suspected counts more. */
-  private static String findWorstServer(List<Link> links) {
-    Map<String, Integer> scores = new TreeMap<>();
+  /**
+   * Returns the server that is cut off from the most peers. Among equals it is the one that loses
+   * packets on its other links too, then the one with more recent faults, and then the suspected
+   * one.
+   */
+  private String findWorstServer(List<Link> links) {
+    Map<String, Set<String>> peersByServer = new TreeMap<>();
+    Map<String, Integer> suspicionCounts = new TreeMap<>();
     for (Link link : links) {
-      scores.merge(link.reporter(), 2, Integer::sum);
-      scores.merge(link.suspect(), 3, Integer::sum);
+      peersByServer.computeIfAbsent(link.reporter(), _ -> new TreeSet<>()).add(link.suspect());
+      peersByServer.computeIfAbsent(link.suspect(), _ -> new TreeSet<>()).add(link.reporter());
+      suspicionCounts.merge(link.suspect(), 1, Integer::sum);
     }
-    return Collections.max(scores.entrySet(), Map.Entry.comparingByValue()).getKey();
+    return Collections.max(
+        peersByServer.keySet(),
+        Comparator.<String>comparingInt(
+                server -> Objects.requireNonNull(peersByServer.get(server)).size())
+            .thenComparingInt(health::getRecentLossPercent)
+            .thenComparingInt(health::countRecentFaults)
+            .thenComparingInt(server -> suspicionCounts.getOrDefault(server, 0)));
   }
 }

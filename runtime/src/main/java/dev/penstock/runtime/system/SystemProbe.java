@@ -1,0 +1,107 @@
+package dev.penstock.runtime.system;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.penstock.runtime.Disk;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.MachineProbe;
+import dev.penstock.runtime.Worker;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link MachineProbe} of a real server. */
+public final class SystemProbe implements MachineProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemProbe.class);
+  private static final String FILE_NAME = "disk-probe";
+  private static final int BLOCK_BYTES = 4096;
+
+  /** Several periods of a control group's quota, whose default is 100 ms. */
+  private static final long LOAD_TEST_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final NettyEventLoop shard;
+  private final Disk disk;
+  private final StallMeter stalls;
+  private final CpuMeter cpu;
+
+  /** Linux's scheduler statistics of the shard's thread. */
+  private volatile @Nullable Path statisticsFile;
+
+  /** Called on the loop of {@code supervisor}. */
+  public SystemProbe(EventLoop supervisor, NettyEventLoop shard, Disk disk) {
+    this.shard = shard;
+    this.disk = disk;
+    stalls = new StallMeter(supervisor);
+    Worker worker = supervisor.createWorker("cpu-probe");
+    cpu =
+        new CpuMeter(
+            readCounters(),
+            Runtime.getRuntime().availableProcessors(),
+            callback ->
+                worker.submit(
+                    this::runLoadTest,
+                    callback::accept,
+                    failure -> LOG.warn("Cannot measure the processor", failure)));
+    shard.execute(this::locateStatisticsFile);
+  }
+
+  @Override
+  public CpuUsage takeCpuUsage() {
+    return cpu.computeUsage(readCounters());
+  }
+
+  @Override
+  public void syncDisk() throws IOException {
+    try (Disk.File file = disk.openFile(FILE_NAME)) {
+      file.write(0, ByteBuffer.allocate(BLOCK_BYTES));
+      file.sync();
+    }
+  }
+
+  private CpuMeter.Counters readCounters() {
+    return new CpuMeter.Counters(
+        System.nanoTime(),
+        system.getProcessCpuTime(),
+        shard.getStatistics().workNanos(),
+        readRunnableNanos(),
+        stalls.getStalledNanos());
+  }
+
+  private void locateStatisticsFile() {
+    try {
+      statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
+    } catch (IOException e) {
+      LOG.debug("The system has no scheduler statistics", e);
+    }
+  }
+
+  private long readRunnableNanos() {
+    Path file = statisticsFile;
+    if (file == null) {
+      return 0;
+    }
+    try {
+      String[] fields = Files.readString(file).split(" ", 3);
+      return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+    } catch (IOException _) {
+      return 0; // The shard's thread has ended, because the server is stopping.
+    }
+  }
+
+  private double runLoadTest() {
+    long startNanos = System.nanoTime();
+    long startProcessNanos = system.getProcessCpuTime();
+    long elapsedNanos;
+    do {
+      elapsedNanos = System.nanoTime() - startNanos;
+    } while (elapsedNanos < LOAD_TEST_NANOS);
+    return Math.min(1, (double) (system.getProcessCpuTime() - startProcessNanos) / elapsedNanos);
+  }
+}
