@@ -60,7 +60,8 @@ export function renderServers(state) {
       ),
     ...status.servers.map(
       ({ name, slow }) =>
-        slow && createElement("p.notice.warning", `${name} is slow and gives up its primaries. ${slow.detail}.`),
+        slow &&
+        createElement("p.notice.warning", `${name} is slow and gives up its primaries. ${slow.detail}.`),
     ),
     ...["data", "control"].flatMap((role) => [
       createElement("h3", role),

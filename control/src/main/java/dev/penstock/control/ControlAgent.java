@@ -1,12 +1,11 @@
 package dev.penstock.control;
 
-import dev.penstock.runtime.MachineProbe;
-import dev.penstock.control.agent.HealthMonitor;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
+import dev.penstock.control.agent.HealthMonitor;
+import dev.penstock.control.agent.LinkMonitor;
 import dev.penstock.control.agent.LoadMonitor;
 import dev.penstock.control.agent.LocalSlice;
-import dev.penstock.control.agent.LinkMonitor;
 import dev.penstock.control.agent.PeerProber;
 import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.ServerDirectory;
@@ -23,6 +22,7 @@ import dev.penstock.graph.Planner;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.MachineProbe;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
@@ -439,6 +439,7 @@ public final class ControlAgent {
       closeSession();
     }
     prober.startProbing(server, cause == Network.ResetCause.SILENT);
+    linkMonitor.handleReset(server);
     scheduleReconnection(server);
   }
 

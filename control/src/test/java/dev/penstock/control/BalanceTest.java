@@ -192,6 +192,31 @@ class BalanceTest {
     assertThat(ingestorIds.stream().map(cluster::getPrimary).distinct()).hasSize(4);
   }
 
+  @Test
+  void replacesAFollowerThatCouldNotCarryACostlyLog() {
+    ControlCluster cluster = createCluster(9, 0);
+    cluster.submitChange(ControlCluster.createIngestor("p0.in", ",'server':'d0'"));
+    List<String> replicas = cluster.getInstance("p0.in").replicas();
+    for (int index = 1; index < 3; index++) {
+      cluster.submitChange(
+          ControlCluster.createIngestor(
+              "p" + index + ".in", ",'server':'" + replicas.get(index) + "'"));
+    }
+    setCosts(cluster, 3, _ -> 800);
+
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    NodePlacement.Instance log = cluster.getInstance("p0.in");
+    assertThat(log.primary()).isEqualTo("d0");
+    assertThat(log.replicas())
+        .extracting(server -> cluster.getServer(server).info().zone())
+        .containsExactlyInAnyOrder("z0", "z1", "z2");
+    assertNoMoves(cluster);
+    List.of("d0", "d3", "d6").forEach(server -> cluster.simulation.getServer(server).kill());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getPrimary("p0.in")).isNotIn(replicas);
+  }
+
   private static ControlCluster createCluster(int serverCount, int pipelineCount) {
     ControlCluster cluster = new ControlCluster(5, serverCount);
     for (int index = 0; index < pipelineCount; index++) {

@@ -28,14 +28,72 @@ class LoadTest {
     setCosts(_ -> 100);
     int primaryCount = cluster.getServer("d1").primaryCount();
     busyServers.add("d1");
-    cluster.simulation.runFor(Duration.ofSeconds(60));
+    cluster.simulation.runFor(Duration.ofSeconds(30));
     assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(primaryCount);
 
+    // It achieves 0.3 cores, so it keeps one of its three pipelines.
     cluster.simulation.runFor(Duration.ofSeconds(30));
-    assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(primaryCount - 3);
+    assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(primaryCount - 6);
 
     busyServers.clear();
-    assertNoMoves(Duration.ofMinutes(2));
+    List<String> primaries = listPrimaries();
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(listPrimaries()).isEqualTo(primaries);
+  }
+
+  @Test
+  void relievesAnOverloadedServerWithHalfOfItsProcessorWithinSeconds() {
+    setCosts(_ -> 160);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    int primaryCount = cluster.getServer("d1").primaryCount();
+    cluster.simulation.getServer("d1").setCpuShare(0.5);
+    busyServers.add("d1");
+
+    cluster.simulation.runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.getServer("d1").slowness()).isNull();
+    assertThat(cluster.getServer("d1").primaryCount()).isBetween(1, primaryCount - 3);
+  }
+
+  @Test
+  void relievesAnOverloadedSuccessorRightAfterAFault() {
+    String primary = cluster.getPrimary("p0.in");
+    String successor = overloadSuccessor();
+    int primaryCount = cluster.getServer(successor).primaryCount();
+
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getServer(successor).primaryCount()).isEqualTo(primaryCount - 9);
+    assertThat(cluster.getPrimary("p0.in")).isEqualTo(successor);
+
+    busyServers.clear();
+    cluster.simulation.getServer(primary).resume();
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getServer(successor).primaryCount()).isGreaterThanOrEqualTo(9);
+  }
+
+  @Test
+  void returnsAPrimaryEarlyFromAnOverloadedSuccessor() {
+    String primary = cluster.getPrimary("p0.in");
+    overloadSuccessor();
+    cluster.simulation.getServer(primary).resume();
+
+    cluster.simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(cluster.getPrimary("p0.in")).isEqualTo(primary);
+  }
+
+  /** Pauses the primary of a costly pipeline, and returns the server that takes it over. */
+  private String overloadSuccessor() {
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    setCosts(_ -> 100);
+    cluster.shared.costsByNodeId.put("p0.in", new Cost(600_000_000, 0, 0));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.simulation.getServer(cluster.getPrimary("p0.in")).pause();
+    cluster.simulation.runFor(Duration.ofMillis(1200));
+    String successor = cluster.getPrimary("p0.in");
+    busyServers.add(successor);
+    return successor;
   }
 
   @Test
@@ -122,6 +180,10 @@ class LoadTest {
     List<NodePlacement> placements = listNodes();
     cluster.simulation.runFor(duration);
     assertThat(listNodes()).isEqualTo(placements);
+  }
+
+  private List<String> listPrimaries() {
+    return listNodes().stream().map(node -> node.instances().getFirst().primary()).toList();
   }
 
   private List<NodePlacement> listNodes() {

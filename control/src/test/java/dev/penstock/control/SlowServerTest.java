@@ -28,9 +28,13 @@ class SlowServerTest {
       setSlow(cluster, "d1", cause, true);
       for (int millis = 250; millis <= 60_000; millis += 250) {
         cluster.simulation.runFor(Duration.ofMillis(250));
-        assertThat(listSlowServers(cluster)).as("seed=%d, millis=%d", seed, millis).isSubsetOf("d1");
+        assertThat(listSlowServers(cluster))
+            .as("seed=%d, millis=%d", seed, millis)
+            .isSubsetOf("d1");
         if (millis >= 5000) {
-          assertThat(cluster.getServer("d1").primaryCount()).as("seed=%d, millis=%d", seed, millis).isZero();
+          assertThat(cluster.getServer("d1").primaryCount())
+              .as("seed=%d, millis=%d", seed, millis)
+              .isZero();
         }
       }
       cluster.pollUntil(() -> cluster.getServer("d1").slowness() != null, Duration.ofSeconds(5));
@@ -138,7 +142,11 @@ class SlowServerTest {
     switch (cause) {
       case CPU -> cluster.simulation.getServer(server).setCpuShare(isSlow ? 0.15 : 1);
       case DISK ->
-          cluster.simulation.getServer(server).getDisk().setSyncDelay(Duration.ofMillis(isSlow ? 300 : 0));
+          cluster
+              .simulation
+              .getServer(server)
+              .getDisk()
+              .setSyncDelay(Duration.ofMillis(isSlow ? 300 : 0));
       case NETWORK -> cluster.simulation.getTopology().setLossRate(server, isSlow ? 0.15 : 0);
     }
   }

@@ -51,6 +51,21 @@ class ZoneDiversityTest {
     }
   }
 
+  @Test
+  void takesAThirdReplicaDuringAZonesOutageAndGivesItUpAfterwards() {
+    IntStream.range(0, PIPELINE_COUNT).forEach(i -> cluster.submitChange(createPipeline("p" + i)));
+    cluster.simulation.getServer("d1").cutPower();
+    cluster.simulation.runFor(Duration.ofSeconds(35));
+    for (int index = 0; index < PIPELINE_COUNT; index++) {
+      assertThat(cluster.getInstance("p" + index + ".in").replicas())
+          .containsExactlyInAnyOrder("d0", "d2", "d3");
+    }
+
+    cluster.simulation.getServer("d1").start();
+
+    waitForThreeZones();
+  }
+
   private void drainServer(String server) {
     cluster.runCommand(new AdminCommand.DrainServer(server, true));
     cluster.pollUntil(() -> cluster.getServer(server).replicaCount() == 0, Duration.ofSeconds(20));

@@ -1,6 +1,5 @@
 package dev.penstock.server;
 
-import dev.penstock.runtime.system.SystemProbe;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -26,6 +25,7 @@ import dev.penstock.runtime.mesh.MeshNetwork;
 import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.FileDisk;
 import dev.penstock.runtime.system.NettyEventLoop;
+import dev.penstock.runtime.system.SystemProbe;
 import dev.penstock.runtime.tls.TlsIdentity;
 import dev.penstock.server.api.ApiServer;
 import dev.penstock.server.config.Credentials;

@@ -1,9 +1,9 @@
 package dev.penstock.simulation;
 
-import dev.penstock.runtime.MachineProbe;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.MachineProbe;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayList;

@@ -128,7 +128,8 @@ public final class SimulatedServer {
     setThrottled(false);
     isThrottling = cpuShare < 1;
     if (isThrottling) {
-      simulation.schedule(null, (long) (cpuShare * THROTTLE_PERIOD_NANOS), () -> setThrottled(true));
+      simulation.schedule(
+          null, (long) (cpuShare * THROTTLE_PERIOD_NANOS), () -> setThrottled(true));
       simulation.schedule(null, THROTTLE_PERIOD_NANOS, this::startThrottlePeriod);
     }
   }

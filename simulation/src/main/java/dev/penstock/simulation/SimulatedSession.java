@@ -144,13 +144,18 @@ final class SimulatedSession {
     long nowNanos = simulation.getNowNanos();
     for (; outbox.scheduledCount < outbox.messages.size(); outbox.scheduledCount++) {
       outbox.lastArrivalNanos =
-          Math.max(outbox.lastArrivalNanos, nowNanos + topology.drawDelayNanos() + drawRetransmissionNanos(receiver));
+          Math.max(
+              outbox.lastArrivalNanos,
+              nowNanos + topology.drawDelayNanos() + drawRetransmissionNanos(receiver));
       receiver.network.loop.schedule(
           outbox.lastArrivalNanos - nowNanos, () -> deliverHead(outbox, receiver));
     }
   }
 
-  /** Returns the delay of a message's losses. One that outlasts the silence timeout ends the session. */
+  /**
+   * Returns the delay of a message's losses. One that outlasts the silence timeout ends the
+   * session.
+   */
   private long drawRetransmissionNanos(SimulatedSession receiver) {
     int lossCount = topology.drawLossCount(network.getLocalName(), peer);
     long delayNanos = RETRANSMISSION_TIMEOUT_NANOS * ((1L << Math.min(lossCount, 8)) - 1);

@@ -1,11 +1,11 @@
 package dev.penstock.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 

@@ -159,11 +159,12 @@ public final class HealthMonitor {
   }
 
   private static boolean hasChanged(Sample previous, Sample next) {
-    return Arrays.stream(HealthSignal.values()).anyMatch(signal -> {
-      double low = Math.min(signal.getSeverity(previous), signal.getSeverity(next));
-      double high = Math.max(signal.getSeverity(previous), signal.getSeverity(next));
-      return high >= MIN_REPORTED_RATIO * Math.max(low, MIN_REPORTED_SEVERITY)
-          || (low < 1 && high >= 1);
-    });
+    return Arrays.stream(HealthSignal.values())
+        .anyMatch(signal -> {
+          double low = Math.min(signal.getSeverity(previous), signal.getSeverity(next));
+          double high = Math.max(signal.getSeverity(previous), signal.getSeverity(next));
+          return high >= MIN_REPORTED_RATIO * Math.max(low, MIN_REPORTED_SEVERITY)
+              || (low < 1 && high >= 1);
+        });
   }
 }

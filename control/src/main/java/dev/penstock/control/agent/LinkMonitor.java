@@ -1,12 +1,12 @@
 package dev.penstock.control.agent;
 
-import java.util.Collections;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,7 +32,7 @@ public final class LinkMonitor {
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The interval while any link has a loss in the window. */
+  /** The interval for one window after any retransmission. */
   private static final long FAST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** It holds 100 fast pings, so that a count of losses is a percentage. */
@@ -47,6 +47,7 @@ public final class LinkMonitor {
   private static final class Link {
     final ArrayDeque<Long> lossNanos = new ArrayDeque<>();
     @Nullable Long answerNanos;
+    boolean isConnected;
     long roundTripNanos;
     long retransmissionCount;
   }
@@ -58,6 +59,7 @@ public final class LinkMonitor {
   private final ServerDirectory directory;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private long directoryDigest;
+  private long fastEndNanos;
 
   public LinkMonitor(
       EventLoop loop,
@@ -70,6 +72,7 @@ public final class LinkMonitor {
     this.endpoint = endpoint;
     this.local = local;
     this.directory = directory;
+    fastEndNanos = loop.getMonotonicNanos();
   }
 
   /** Pings each neighbor, now and periodically. */
@@ -85,8 +88,8 @@ public final class LinkMonitor {
       link.lossNanos.removeIf(nanos -> nowNanos - nanos > WINDOW_NANOS);
       endpoint.send(server, getLane(), new AgentMessage.Ping(nowNanos));
     });
-    boolean hasLoss = links.values().stream().anyMatch(link -> !link.lossNanos.isEmpty());
-    loop.schedule(hasLoss ? FAST_INTERVAL_NANOS : INTERVAL_NANOS, this::sendPings);
+    loop.schedule(
+        nowNanos - fastEndNanos < 0 ? FAST_INTERVAL_NANOS : INTERVAL_NANOS, this::sendPings);
   }
 
   public void answerPing(String sender, AgentMessage.Ping ping) {
@@ -105,12 +108,32 @@ public final class LinkMonitor {
     long retransmissionCount = pong.retransmissionCount() + network.getRetransmissionCount(sender);
     link.answerNanos = nowNanos;
     link.roundTripNanos = nowNanos - pong.sentNanos();
-    if (link.roundTripNanos >= MIN_LOSS_DELAY_NANOS) {
-      int lossCount =
-          Math.clamp(retransmissionCount - link.retransmissionCount, 0, MAX_LOSS_COUNT_PER_PING);
-      link.lossNanos.addAll(Collections.nCopies(lossCount, nowNanos));
+    link.isConnected = true;
+    if (retransmissionCount > link.retransmissionCount) {
+      recordLosses(
+          link,
+          link.roundTripNanos < MIN_LOSS_DELAY_NANOS
+              ? 0
+              : retransmissionCount - link.retransmissionCount);
     }
     link.retransmissionCount = retransmissionCount;
+  }
+
+  /** Repeated losses end a session, and with it the count of its retransmissions. */
+  public void handleReset(String server) {
+    Link link = links.get(server);
+    if (link != null && link.isConnected) {
+      link.isConnected = false;
+      link.retransmissionCount = 0;
+      recordLosses(link, MAX_LOSS_COUNT_PER_PING);
+    }
+  }
+
+  private void recordLosses(Link link, long lossCount) {
+    long nowNanos = loop.getMonotonicNanos();
+    fastEndNanos = nowNanos + WINDOW_NANOS;
+    link.lossNanos.addAll(
+        Collections.nCopies(Math.clamp(lossCount, 0, MAX_LOSS_COUNT_PER_PING), nowNanos));
   }
 
   int getLossPercent() {
@@ -121,7 +144,9 @@ public final class LinkMonitor {
     return findMinimum(link -> link.roundTripNanos);
   }
 
-  /** Only the live lane keeps the short timeout if one end is also a large cluster's control server. */
+  /**
+   * Only the live lane keeps the short timeout if one end is also a large cluster's control server.
+   */
   private Network.Lane getLane() {
     return directory.getSlowdownFactor() == 1 ? Network.Lane.CONTROL : Network.Lane.LIVE;
   }
@@ -145,8 +170,8 @@ public final class LinkMonitor {
     List<ServerInfo> ring = new ArrayList<>(directory.listServers());
     ring.removeIf(server -> !server.data() || server.name().equals(local.name()));
     ring.sort(
-        Comparator.comparing(
-                (ServerInfo server) -> ServerInfo.RING_ORDER.compare(server.name(), local.name()) < 0)
+        Comparator.comparing((ServerInfo server) ->
+                ServerInfo.RING_ORDER.compare(server.name(), local.name()) < 0)
             .thenComparing(ServerInfo::name, ServerInfo.RING_ORDER));
     Map<String, Integer> countsByZone = new HashMap<>();
     if (!local.zone().isEmpty()) {

@@ -1,7 +1,7 @@
 package dev.penstock.control.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's view of the servers. */
 public record ClusterView(String leader, long revision, List<Server> servers, int featureLevel) {

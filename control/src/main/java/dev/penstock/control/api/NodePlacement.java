@@ -45,9 +45,14 @@ public record NodePlacement(
    * @param downServers those of {@code waitingFor} that the leader has not reached for some seconds
    */
   public record Instance(
-      String primary, List<String> replicas, long generation, List<String> waitingFor, List<String> downServers) {
+      String primary,
+      List<String> replicas,
+      long generation,
+      List<String> waitingFor,
+      List<String> downServers) {
     /** Creates an instance that waits for no server that is down. */
-    public Instance(String primary, List<String> replicas, long generation, List<String> waitingFor) {
+    public Instance(
+        String primary, List<String> replicas, long generation, List<String> waitingFor) {
       this(primary, replicas, generation, waitingFor, List.of());
     }
   }

@@ -43,6 +43,7 @@ final class AssignmentRules {
   private final LogStatuses statuses;
   private final Placer placer;
   private final ZoneDiversity zones;
+  private final FailoverPlanner failovers;
   private int returnBudget;
 
   AssignmentRules(
@@ -50,12 +51,14 @@ final class AssignmentRules {
       ServerHealth health,
       LogStatuses statuses,
       Placer placer,
-      ZoneDiversity zones) {
+      ZoneDiversity zones,
+      FailoverPlanner failovers) {
     this.state = state;
     this.health = health;
     this.statuses = statuses;
     this.placer = placer;
     this.zones = zones;
+    this.failovers = failovers;
   }
 
   /** Sets the number of unpinned primaries that may return until the next call. */
@@ -301,7 +304,13 @@ final class AssignmentRules {
     } else if (replicas.stream().anyMatch(this::shouldReplace)) {
       return replaceReplica(draft, log);
     } else if (replicas.size() >= Placer.REPLICA_COUNT) {
-      return zones.canGainZone(log) ? chooseDiverseReplicas(draft, log) : List.copyOf(replicas);
+      if (zones.canGainZone(log)) {
+        return chooseDiverseReplicas(draft, log);
+      }
+      List<String> planned = failovers.getPlannedReplicas(log);
+      return planned.stream().anyMatch(server -> statuses.lacksSpace(log, server))
+          ? List.copyOf(replicas)
+          : planned;
     } else {
       while (replicas.size() < Placer.REPLICA_COUNT) {
         String incoming = chooseMember(draft, log, replicas);
@@ -385,16 +394,12 @@ final class AssignmentRules {
 
   /** A server without space is chosen only if there is no other, since space may be freed. */
   private @Nullable String chooseMember(Draft draft, Assignment log, List<String> members) {
-    String server =
-        findMember(draft, log, members, name -> !statuses.lacksSpace(log, name));
+    String server = findMember(draft, log, members, name -> !statuses.lacksSpace(log, name));
     return server != null ? server : findMember(draft, log, members, _ -> true);
   }
 
   private @Nullable String findMember(
-      Draft draft,
-      Assignment log,
-      List<String> members,
-      Predicate<String> filter) {
+      Draft draft, Assignment log, List<String> members, Predicate<String> filter) {
     for (String learner : log.members().learners()) {
       if (!members.contains(learner) && !health.isVacating(learner) && filter.test(learner)) {
         return learner;
@@ -448,6 +453,9 @@ final class AssignmentRules {
   }
 
   private boolean isReadyForReturn(Assignment assignment, String server) {
+    if (health.isOverloaded(assignment.primary()) && !health.hasRestarted(server)) {
+      return health.isStable(server, 0);
+    }
     long spreadNanos =
         health.hasRestarted(server)
             ? new SplittableRandom(assignment.id()).nextLong(RETURN_SPREAD_NANOS)

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,8 +54,14 @@ final class LoadBalancer {
   /** Copying a log costs far more than a hand-over, so it waits for a longer imbalance. */
   private static final long MIN_COPY_IMBALANCE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-  /** A moved emitter reconnects and repeats records, which only a lasting overload justifies. */
-  private static final long MIN_EMITTER_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** After a fault, how long a successor's overload must last before it is relieved. */
+  private static final long MIN_SUCCESSOR_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After this long, a move that has relieved a successor is no longer reverted. */
+  private static final long TEMPORARY_MOVE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** A server that needs relief gives up this many units at a time. */
+  private static final int MAX_RELIEF_MOVE_COUNT = 8;
 
   /** Covers the catching up after a fault, and the return of a server's primaries. */
   private static final long FAULT_HOLD_NANOS = TimeUnit.SECONDS.toNanos(45);
@@ -78,16 +85,29 @@ final class LoadBalancer {
   private final ControlState state;
   private final ServerHealth health;
   private final CostTable costs;
+  private final ServerCapacities capacities;
+  private final FailoverPlanner failovers;
+  private final LongConsumer replicaListener;
   private final Map<String, Long> imbalanceStartNanos = new HashMap<>();
   private final Map<Long, Move> recentMovesByRootId = new HashMap<>();
+  private final List<Move> temporaryMoves = new ArrayList<>();
   private long lastRunNanos;
 
-  LoadBalancer(LeaderContext context, ServerHealth health, CostTable costs) {
+  /** {@code replicaListener} receives the id of each log that should get another follower. */
+  LoadBalancer(
+      LeaderContext context, ServerHealth health, CostTable costs, LongConsumer replicaListener) {
+    this.replicaListener = replicaListener;
+    this.capacities = new ServerCapacities(context, health, costs);
+    this.failovers = new FailoverPlanner(context, health, costs, capacities);
     this.context = context;
     this.state = context.state;
     this.health = health;
     this.costs = costs;
     lastRunNanos = context.getNowNanos();
+  }
+
+  FailoverPlanner getFailoverPlanner() {
+    return failovers;
   }
 
   /** Adds the moves that are due to {@code draft}. */
@@ -100,14 +120,55 @@ final class LoadBalancer {
     recentMovesByRootId.values().removeIf(move -> nowNanos - move.startNanos >= UNIT_HOLD_NANOS);
     List<String> servers =
         state.getServers().stream().map(ServerRecord::getName).filter(health::isAvailable).toList();
-    if (ALLOWED_MOVES.equals("none")
-        || costs.isEmpty()
-        || health.hasFaultWithin(FAULT_HOLD_NANOS)
+    if (ALLOWED_MOVES.equals("none") || costs.isEmpty() || capacities.isShortageCommon(servers)) {
+      imbalanceStartNanos.clear();
+      return;
+    }
+    capacities.measureServers(servers);
+    Round round = new Round(draft, servers);
+    boolean isAfterFault = health.hasFaultWithin(FAULT_HOLD_NANOS);
+    temporaryMoves.removeIf(move -> revertMove(draft, move));
+    servers.stream()
+        .filter(server ->
+            capacities.isSaturated(server)
+                || (isAfterFault
+                    && health.isOverloadedFor(server, MIN_SUCCESSOR_OVERLOAD_NANOS)
+                    && isSuccessor(server)))
+        .sorted(Comparator.comparingDouble(round::getCost).reversed())
+        .forEachOrdered(round::relieveServer);
+    if (isAfterFault
         || 2 * servers.stream().filter(health::isOverloaded).count() >= servers.size()) {
       imbalanceStartNanos.clear();
-    } else {
-      new Round(draft, servers).startMoves();
+      return;
     }
+    round.startMoves();
+    if (ALLOWED_MOVES.equals("all") && round.activeMoves.isEmpty()) {
+      failovers.planIfDue(round.serverCosts).forEach(replicaListener::accept);
+    }
+  }
+
+  /** Returns whether the server runs primaries for one that has had a fault. */
+  private boolean isSuccessor(String server) {
+    return state.getAssignments().getIdsByPrimary(server).stream()
+        .map(id -> Objects.requireNonNullElse(state.getAssignments().get(id).preferred(), server))
+        .anyMatch(preferred ->
+            !preferred.equals(server)
+                && (health.isVacating(preferred) || health.countRecentFaults(preferred) > 0));
+  }
+
+  /** Gives a successor its unit back once it runs only its own. Returns false until then. */
+  private boolean revertMove(Draft draft, Move move) {
+    if (isSuccessor(move.source)) {
+      return context.getNowNanos() - move.startNanos >= TEMPORARY_MOVE_NANOS;
+    }
+    for (Assignment original : move.unit.roots()) {
+      Assignment root = draft.find(original.id());
+      if (root != null && move.target.equals(root.preferred()) && !state.isPinned(root.id())) {
+        draft.put(root.withPreferred(move.source));
+      }
+    }
+    recentMovesByRootId.remove(move.unit.getFirstRoot().id());
+    return true;
   }
 
   /** One pass over the servers, whose costs are as they will be after the moves in progress. */
@@ -123,7 +184,7 @@ final class LoadBalancer {
     Round(Draft draft, List<String> servers) {
       this.draft = draft;
       for (String server : servers) {
-        serverCosts.put(server, health.getCostFactor(server) * costs.computeServerCost(server));
+        serverCosts.put(server, capacities.getCostFactor(server) * costs.computeServerCost(server));
       }
       for (Move move : recentMovesByRootId.values()) {
         Assignment root = state.getAssignments().find(move.unit.getFirstRoot().id());
@@ -136,6 +197,27 @@ final class LoadBalancer {
           Math.min(
               sorted[sorted.length / 2],
               serverCosts.values().stream().mapToDouble(c -> c).average().orElseThrow());
+    }
+
+    /**
+     * Moves several units at once. They include emitters, which reconnect and repeat records, so
+     * only an overload justifies that.
+     */
+    void relieveServer(String source) {
+      double ratio = START_RATIO;
+      while (exceedsRatio(source, ratio)
+          && activeMoves.stream().filter(move -> move.involves(source)).count()
+              < MAX_RELIEF_MOVE_COUNT) {
+        Optional<Option> option = chooseMove(source, true, false);
+        if (option.isEmpty()) {
+          return;
+        }
+        Move move = startMove(source, option.get());
+        if (!capacities.isSaturated(source)) {
+          temporaryMoves.add(move);
+        }
+        ratio = STOP_RATIO;
+      }
     }
 
     void startMoves() {
@@ -156,13 +238,14 @@ final class LoadBalancer {
               .toList();
       for (String source : sources) {
         if (activeMoves.size() < maxMoveCount && !isMoving(source)) {
-          chooseMove(source).ifPresent(option -> startMove(source, option));
+          chooseMove(source, capacities.isSaturated(source), ALLOWED_MOVES.equals("all"))
+              .ifPresent(option -> startMove(source, option));
         }
       }
     }
 
     /** Prefers a move without a copy, unless it gains little or unbalances its target. */
-    private Optional<Option> chooseMove(String source) {
+    private Optional<Option> chooseMove(String source, boolean movesEmitters, boolean mayCopy) {
       List<String> targets =
           serverCosts.keySet().stream()
               .filter(server -> !health.isOverloaded(server) && health.isStable(server, 0))
@@ -174,15 +257,14 @@ final class LoadBalancer {
               .min(Comparator.comparingDouble(this::getCost));
       List<Option> handOvers = new ArrayList<>();
       List<Option> copies = new ArrayList<>();
-      for (PlacementUnit unit : findMovableUnits(source)) {
+      for (PlacementUnit unit : findMovableUnits(source, movesEmitters)) {
         unit.getFirstRoot().members().replicas().stream()
             .filter(targets::contains)
             .forEach(target -> handOvers.add(evaluateMove(unit, source, target)));
         leastLoaded.ifPresent(target ->
             (unit.needsCopy(target) ? copies : handOvers).add(evaluateMove(unit, source, target)));
       }
-      Optional<Option> copy =
-          ALLOWED_MOVES.equals("followers") ? Optional.empty() : findBest(source, copies);
+      Optional<Option> copy = mayCopy ? findBest(source, copies) : Optional.empty();
       copy.ifPresent(best ->
           handOvers.removeIf(option ->
               3 * option.gain < best.gain
@@ -203,11 +285,10 @@ final class LoadBalancer {
     }
 
     /** A server keeps its costliest unit, which would only make another server the busiest. */
-    private List<PlacementUnit> findMovableUnits(String source) {
-      double minCost = MIN_GAIN_RATIO * getCost(source) / health.getCostFactor(source);
+    private List<PlacementUnit> findMovableUnits(String source, boolean movesEmitters) {
+      double minCost = MIN_GAIN_RATIO * getCost(source) / capacities.getCostFactor(source);
       Collection<PlacementUnit> units =
           PlacementUnit.findUnits(state.getAssignments(), costs, source);
-      boolean movesEmitters = health.isOverloadedFor(source, MIN_EMITTER_OVERLOAD_NANOS);
       return units.stream()
           .sorted(Collections.reverseOrder(Comparator.comparingLong(PlacementUnit::primaryCost)))
           .skip(1)
@@ -221,7 +302,7 @@ final class LoadBalancer {
     private boolean isMovable(Assignment root) {
       String preferred = Objects.requireNonNullElse(root.preferred(), root.primary());
       return root.id() > SliceItem.DEAD_LETTER_LOG_COUNT
-          && (preferred.equals(root.primary()) || health.isVacating(preferred))
+          && (preferred.equals(root.primary()) || health.isAbsent(preferred))
           && root.members().getServers().size() == root.members().replicas().size()
           && !state.isPinned(root.id())
           && !draft.isUpdated(root.id())
@@ -229,14 +310,14 @@ final class LoadBalancer {
     }
 
     private Option evaluateMove(PlacementUnit unit, String source, String target) {
-      double removedCost = health.getCostFactor(source) * unit.getRemovedCost();
+      double removedCost = capacities.getCostFactor(source) * unit.getRemovedCost();
       double targetCost =
-          getCost(target) + health.getCostFactor(target) * unit.getAddedCost(target);
+          getCost(target) + capacities.getCostFactor(target) * unit.getAddedCost(target);
       return new Option(
           unit, target, Math.min(removedCost, getCost(source) - targetCost), targetCost);
     }
 
-    private void startMove(String source, Option option) {
+    private Move startMove(String source, Option option) {
       Move move = new Move(option.unit, source, option.target, nowNanos);
       LOG.info(
           "Balancing: id={}, source={}, target={}, needsCopy={}, and in ms/s unitCost={},"
@@ -257,6 +338,7 @@ final class LoadBalancer {
       }
       recentMovesByRootId.put(move.unit.getFirstRoot().id(), move);
       addMove(move);
+      return move;
     }
 
     private void addMove(Move move) {
@@ -266,7 +348,8 @@ final class LoadBalancer {
     }
 
     private void addCost(String server, long cost) {
-      serverCosts.computeIfPresent(server, (_, old) -> old + health.getCostFactor(server) * cost);
+      serverCosts.computeIfPresent(
+          server, (_, old) -> old + capacities.getCostFactor(server) * cost);
     }
 
     private boolean isMoving(String server) {

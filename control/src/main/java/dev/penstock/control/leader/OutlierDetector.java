@@ -162,12 +162,14 @@ final class OutlierDetector {
     int maxCount = histories.isEmpty() ? 0 : health.countRunningDataServers() / 2;
     histories.entrySet().stream()
         .sorted(
-            Comparator.comparing((Map.Entry<String, History> entry) -> health.isDown(entry.getKey()))
+            Comparator.comparing(
+                    (Map.Entry<String, History> entry) -> health.isDown(entry.getKey()))
                 .thenComparing(entry -> entry.getValue().outlierSinceNanos == null)
                 .thenComparing(entry -> !measuredSlowness.containsKey(entry.getKey())))
         .forEachOrdered(entry -> {
           History history = entry.getValue();
-          if (history.slowness != null && (selected.size() < maxCount || health.isDown(entry.getKey()))) {
+          if (history.slowness != null
+              && (selected.size() < maxCount || health.isDown(entry.getKey()))) {
             selected.put(
                 entry.getKey(),
                 history.outlierSinceNanos != null
@@ -176,7 +178,8 @@ final class OutlierDetector {
                         history.slowness.cause(),
                         "It has recovered, and must stay healthy for %d s"
                             .formatted(
-                                TimeUnit.NANOSECONDS.toSeconds(history.getRequiredHealthyNanos()))));
+                                TimeUnit.NANOSECONDS.toSeconds(
+                                    history.getRequiredHealthyNanos()))));
           }
         });
     return selected;

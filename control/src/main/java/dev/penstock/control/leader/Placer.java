@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ final class Placer {
    * all.
    */
   private static final int OVERLOAD_PENALTY = 64;
+
+  /** A starting process is overloaded for less than this. */
+  private static final long MIN_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ControlState state;
   private final ServerHealth health;
@@ -174,7 +178,9 @@ final class Placer {
     long bestLoad = Long.MAX_VALUE;
     for (ServerRecord server : state.getServers()) {
       String name = server.getName();
-      int count = draft.getPrimaryCount(name) + (health.isOverloaded(name) ? OVERLOAD_PENALTY : 0);
+      int count =
+          draft.getPrimaryCount(name)
+              + (health.isOverloadedFor(name, MIN_OVERLOAD_NANOS) ? OVERLOAD_PENALTY : 0);
       long load = draft.getCost(name) + count * primaryCost;
       if (load < bestLoad && filter.test(name)) {
         best = name;

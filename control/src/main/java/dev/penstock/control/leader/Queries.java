@@ -1,6 +1,5 @@
 package dev.penstock.control.leader;
 
-import java.util.concurrent.TimeUnit;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.GraphView;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -243,7 +243,9 @@ final class Queries {
               server.lost(),
               state.getAssignments().getIdsByPrimary(server.getName()).size(),
               state.getAssignments().getIdsByMember(server.getName()).size(),
-              health.isDownFor(server.getName(), MIN_OUTAGE_NANOS) ? null : health.findSlowness(server.getName())));
+              health.isDownFor(server.getName(), MIN_OUTAGE_NANOS)
+                  ? null
+                  : health.findSlowness(server.getName())));
     }
     return new Result.Cluster(
         new ClusterView(

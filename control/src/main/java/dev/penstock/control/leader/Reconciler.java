@@ -5,6 +5,7 @@ import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,9 +61,10 @@ final class Reconciler {
     this.costs = costs;
     this.placer = placer;
     this.zones = new ZoneDiversity(state, health);
-    this.rules = new AssignmentRules(state, health, statuses, placer, zones);
+    this.balancer = new LoadBalancer(context, health, costs, unsettledIds::add);
+    this.rules =
+        new AssignmentRules(state, health, statuses, placer, zones, balancer.getFailoverPlanner());
     this.rebalancer = new Rebalancer(state, health, costs);
-    this.balancer = new LoadBalancer(context, health, costs);
     this.roundTrigger = context.createTrigger(this::runRound);
     this.startNanos = context.getNowNanos();
 
@@ -152,7 +154,10 @@ final class Reconciler {
 
   private void planMoves(Draft draft) {
     createDeadLetterLogs(draft);
-    for (long id : staleIds) {
+    // The costliest logs choose their successors first, so that the others can even out the load.
+    List<Long> ids = new ArrayList<>(staleIds);
+    ids.sort(Comparator.comparingLong(costs::getPrimaryCost).reversed());
+    for (long id : ids) {
       if (rules.reconcileAssignment(draft, id)) {
         unsettledIds.remove(id);
       } else {

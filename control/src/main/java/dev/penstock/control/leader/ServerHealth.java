@@ -1,21 +1,21 @@
 package dev.penstock.control.leader;
 
-import dev.penstock.control.protocol.HealthSignal;
-import java.util.Arrays;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Collections;
-import java.util.Set;
-import dev.penstock.control.protocol.HealthReport;
 import dev.penstock.control.api.ClusterView.Slowness;
 import dev.penstock.control.protocol.ControllerMessage;
+import dev.penstock.control.protocol.HealthReport;
+import dev.penstock.control.protocol.HealthSignal;
 import dev.penstock.control.state.ServerRecord;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the leader believes about each server, and so whether it may hold primaries. */
 final class ServerHealth {
@@ -23,15 +23,8 @@ final class ServerHealth {
   private static final long MIN_HOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_HOLD_DOUBLING_COUNT = 5;
   private static final long FLAP_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
+  private static final long MIN_ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long HAND_OVER_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-  /** A server is slow after an overload that outlasts the compilation after a start. */
-  private static final long MIN_SLOW_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(60);
-
-  /** How long a server stays slow after its overload, so that the load does not return at once. */
-  private static final long SLOW_HOLD_NANOS = TimeUnit.MINUTES.toNanos(10);
-
-  private static final double SLOW_COST_FACTOR = 1.5;
 
   private static final class Entry {
     boolean connected;
@@ -42,7 +35,7 @@ final class ServerHealth {
     boolean isMissingTables;
     int flapCount;
     @Nullable Long overloadStartNanos;
-    @Nullable Long slowEndNanos;
+    int loadPercent;
     long connectedNanos;
     long faultNanos;
     long leavingNanos;
@@ -108,6 +101,13 @@ final class ServerHealth {
         || (entry.leaving && context.getNowNanos() - entry.leavingNanos < HAND_OVER_NANOS);
   }
 
+  /** Returns whether the server is vacating, and not because of a fault that may end at once. */
+  boolean isAbsent(String server) {
+    Entry entry = getEntry(server);
+    return isVacating(server)
+        && (!entry.faulted || context.getNowNanos() - entry.faultNanos >= MIN_ABSENCE_NANOS);
+  }
+
   /** Returns whether the server may receive a primary or a replica now. */
   boolean isAvailable(String server) {
     return isConnected(server) && !isVacating(server);
@@ -157,15 +157,8 @@ final class ServerHealth {
     return startNanos != null && context.getNowNanos() - startNanos >= durationNanos;
   }
 
-  /**
-   * Returns by how much work on the server counts more than elsewhere. A lasting overload shows
-   * that it is slower than its measured cost says, or shared with other programs.
-   */
-  double getCostFactor(String server) {
-    Entry entry = getEntry(server);
-    boolean wasSlow =
-        entry.slowEndNanos != null && context.getNowNanos() - entry.slowEndNanos < SLOW_HOLD_NANOS;
-    return wasSlow || isSlow(server) ? SLOW_COST_FACTOR : 1;
+  int getLoadPercent(String server) {
+    return getEntry(server).loadPercent;
   }
 
   boolean isMissingTables(String server) {
@@ -178,10 +171,8 @@ final class ServerHealth {
 
   void setLoadPercent(String server, int loadPercent) {
     Entry entry = getEntry(server);
+    entry.loadPercent = loadPercent;
     if (loadPercent < ControllerMessage.Status.OVERLOAD_PERCENT) {
-      if (isSlow(server)) {
-        entry.slowEndNanos = context.getNowNanos();
-      }
       entry.overloadStartNanos = null;
     } else if (entry.overloadStartNanos == null) {
       entry.overloadStartNanos = context.getNowNanos();
@@ -199,6 +190,7 @@ final class ServerHealth {
       }
     } else {
       reports.remove(server);
+      setLoadPercent(server, 0);
     }
     listener.accept(server);
   }
@@ -289,10 +281,6 @@ final class ServerHealth {
       failedIncarnations.remove(server);
     }
     listener.accept(server);
-  }
-
-  private boolean isSlow(String server) {
-    return isOverloadedFor(server, MIN_SLOW_OVERLOAD_NANOS);
   }
 
   private void recordFault(Entry entry) {

@@ -36,7 +36,8 @@ public sealed interface ControllerMessage {
    * @param loadPercent the share of time in which the server works or waits for a processor
    * @param gatewayNanos the processor time per second that receiving HTTP sources' requests takes
    * @param leaderlessServers the data servers that keep asking this control server for a leader
-   * @param health null without the data role, in a process's first seconds, and before release 0.4.0
+   * @param health null without the data role, in a process's first seconds, and before release
+   *     0.4.0
    */
   record Status(
       long sessionId,

@@ -47,7 +47,8 @@ public enum HealthSignal {
                   .formatted(sample.cpuPercent(), reference.cpuPercent());
           case DISK ->
               "A write to its disk takes %d ms, and %d ms on its peers"
-                  .formatted(sample.syncMicros() / 1000, Math.ceilDiv(reference.syncMicros(), 1000));
+                  .formatted(
+                      sample.syncMicros() / 1000, Math.ceilDiv(reference.syncMicros(), 1000));
           case PACKET_LOSS ->
               "It loses packets: at least %d%% of its pings to each peer need a retransmission"
                   .formatted(sample.lossPercent());

@@ -65,8 +65,7 @@ public final class LogStore {
     this.maintenance = loop.createWorker("log-maintenance");
     this.cache = new TailCache(config.cacheBytes());
     this.budget = new DiskBudget(config);
-    this.committer =
-        new GroupCommitter(loop, disk, config, this::handleWriteProgress);
+    this.committer = new GroupCommitter(loop, disk, config, this::handleWriteProgress);
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(disk);
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());

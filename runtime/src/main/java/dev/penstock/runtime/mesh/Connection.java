@@ -1,6 +1,5 @@
 package dev.penstock.runtime.mesh;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
@@ -8,6 +7,7 @@ import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;

@@ -32,7 +32,6 @@ final class CpuMeter {
   record Counters(
       long timeNanos, long processNanos, long busyNanos, long runnableNanos, long stalledNanos) {}
 
-  private final int coreCount;
   private final Consumer<DoubleConsumer> loadTest;
   private Counters previous;
   private int shortageSampleCount;
@@ -40,9 +39,8 @@ final class CpuMeter {
   private long nextLoadTestNanos;
 
   /** {@code loadTest} keeps a thread busy briefly, and passes the share that the process got. */
-  CpuMeter(Counters initial, int coreCount, Consumer<DoubleConsumer> loadTest) {
+  CpuMeter(Counters initial, Consumer<DoubleConsumer> loadTest) {
     this.previous = initial;
-    this.coreCount = coreCount;
     this.loadTest = loadTest;
   }
 
@@ -60,7 +58,7 @@ final class CpuMeter {
     double share =
         Math.min(
             Math.min(1, (received + tick) / (demanded + tick)), Math.max(received, 1 - stalled));
-    double load = Math.clamp(received / coreCount, Math.max(demanded, stalled), 1);
+    double load = Math.max(demanded, stalled);
     if (load >= MIN_CONCLUSIVE_LOAD) {
       recordShare(share);
       nextLoadTestNanos = current.timeNanos;

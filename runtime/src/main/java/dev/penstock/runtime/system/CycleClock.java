@@ -29,7 +29,8 @@ public final class CycleClock {
    * @param longestCycleNanos the longest work without a pause for sockets, in the last 10 to 20 s
    * @param workNanos the total time spent working
    */
-  public record Statistics(double utilization, long intervalNanos, long longestCycleNanos, long workNanos) {}
+  public record Statistics(
+      double utilization, long intervalNanos, long longestCycleNanos, long workNanos) {}
 
   private final long scaleNanos;
   private long sampleStartNanos = System.nanoTime();
@@ -73,7 +74,11 @@ public final class CycleClock {
     intervalNanos = pacedNanos >= MIN_INTERVAL_NANOS ? pacedNanos : 0;
     totalWorkNanos += sampleWorkNanos;
     statistics =
-        new Statistics(utilization, intervalNanos, Math.max(longestNanos, previousLongestNanos), totalWorkNanos);
+        new Statistics(
+            utilization,
+            intervalNanos,
+            Math.max(longestNanos, previousLongestNanos),
+            totalWorkNanos);
     sampleStartNanos = nowNanos;
     sampleWorkNanos = 0;
     if (nowNanos - periodStartNanos >= STATISTICS_PERIOD_NANOS) {

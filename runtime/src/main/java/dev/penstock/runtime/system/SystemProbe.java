@@ -43,7 +43,6 @@ public final class SystemProbe implements MachineProbe {
     cpu =
         new CpuMeter(
             readCounters(),
-            Runtime.getRuntime().availableProcessors(),
             callback ->
                 worker.submit(
                     this::runLoadTest,

@@ -11,12 +11,12 @@ import org.junit.jupiter.api.Test;
 final class CpuMeterTest {
   private final ArrayDeque<DoubleConsumer> loadTests = new ArrayDeque<>();
   private CpuMeter.Counters counters = new CpuMeter.Counters(0, 0, 0, 0, 0);
-  private final CpuMeter meter = new CpuMeter(counters, 1, loadTests::add);
+  private final CpuMeter meter = new CpuMeter(counters, loadTests::add);
 
   @Test
   void countsOwnThreadsAndPausesAsLoadOnly() {
     assertThat(addSample(1000, 300, 1000, 0)).isEqualTo(new CpuUsage(1, 1, true));
-    assertThat(addSample(1000, 900, 100, 900)).isEqualTo(new CpuUsage(1, 1, true));
+    assertThat(addSample(1000, 900, 100, 900)).isEqualTo(new CpuUsage(0.9, 1, true));
   }
 
   @Test

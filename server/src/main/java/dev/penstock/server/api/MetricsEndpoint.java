@@ -1,11 +1,10 @@
 package dev.penstock.server.api;
 
-import dev.penstock.server.response.Documents;
 import dev.penstock.control.api.ClusterView;
-import java.util.concurrent.TimeUnit;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
 import io.netty.util.internal.PlatformDependent;
 import java.lang.management.BufferPoolMXBean;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;

@@ -125,7 +125,9 @@ public final class NodeStatus {
           + ", which are down. Start them with their data, or accept its loss with: penstock admin declare-lost";
     }
     return prefix
-        + (instance.downServers().isEmpty() ? "" : ", of which " + instance.downServers() + " are down")
+        + (instance.downServers().isEmpty()
+            ? ""
+            : ", of which " + instance.downServers() + " are down")
         + ". Check that they run with their data directories, and that "
         + instance.primary()
         + " reaches them";

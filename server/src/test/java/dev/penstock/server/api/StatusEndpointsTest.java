@@ -188,7 +188,14 @@ class StatusEndpointsTest {
     answerCluster(
         isDown ? ClusterView.State.DOWN : ClusterView.State.UP,
         new NodePlacement(
-            "p.in", INGESTOR.nodeKey(), NodeKind.INGESTOR, true, false, List.of(instance), List.of(), null));
+            "p.in",
+            INGESTOR.nodeKey(),
+            NodeKind.INGESTOR,
+            true,
+            false,
+            List.of(instance),
+            List.of(),
+            null));
     api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(), List.of()));
 
     String error = api.get("/v1/status").getJson().at("/nodes/0/error").asString();

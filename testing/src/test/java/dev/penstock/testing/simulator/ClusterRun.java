@@ -40,7 +40,8 @@ final class ClusterRun {
   private ClusterRun(long seed) {
     simulation = new Simulation(seed);
     features = Feature.pickFeatures(simulation.getRandom());
-    int dataServerCount = simulation.getRandom().nextInt(features.contains(Feature.ZONE_OUTAGE) ? 5 : 3, 7);
+    int dataServerCount =
+        simulation.getRandom().nextInt(features.contains(Feature.ZONE_OUTAGE) ? 5 : 3, 7);
     if (features.contains(Feature.OVERLOAD)) {
       cluster = new SimulatedCluster(simulation, dataServerCount, Overload.LIMITS);
       cluster.logConfig = LogConfig.createDefault();

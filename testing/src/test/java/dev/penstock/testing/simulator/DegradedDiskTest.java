@@ -127,7 +127,8 @@ final class DegradedDiskTest {
     cluster.simulation.runFor(Duration.ofSeconds(2));
     limitFreeSpace(getDisk(cluster, "data-4"), 0);
     cluster.simulation.getServer("data-4").start();
-    cluster.simulation.runFor(Duration.ofSeconds(5));
+    // The leader does not know yet that the disk accepts no write.
+    cluster.simulation.runFor(Duration.ofMillis(2500));
 
     cluster.applyChange(List.of(Operation.put("q.in", ("{" + INGESTOR + "}").replace('\'', '"'))));
 

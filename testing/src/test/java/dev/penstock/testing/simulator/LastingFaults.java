@@ -1,19 +1,19 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.engine.api.Inspector;
-import java.util.stream.LongStream;
-import java.util.Set;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Faults during which the cluster must keep working, unlike those of {@link FaultSchedule}. */
 final class LastingFaults {
@@ -66,13 +66,17 @@ final class LastingFaults {
         () -> listServers().stream().allMatch(server -> server.slowness() == null));
   }
 
-  /** A zone and the leader fail. Logs must survive one more crash, and later span all zones again. */
+  /**
+   * A zone and the leader fail. Logs must survive one more crash, and later span all zones again.
+   */
   void failOneZone() {
     String zone = cluster.getZone(cluster.pickDataServer());
     Map<Boolean, List<SimulatedServer>> serversByFailure =
         cluster.dataServers.stream()
             .map(simulation::getServer)
-            .collect(Collectors.partitioningBy(server -> cluster.getZone(server.getName()).equals(zone)));
+            .collect(
+                Collectors.partitioningBy(
+                    server -> cluster.getZone(server.getName()).equals(zone)));
     List<SimulatedServer> failed = new ArrayList<>(serversByFailure.get(true));
     simulation.runFor(Duration.ofSeconds(3));
     failed.add(simulation.getServer(simulation.getLeaderName()));
@@ -98,7 +102,8 @@ final class LastingFaults {
             cluster.await(member -> member.control().listNodes()).stream()
                 .filter(NodePlacement::ownsLog)
                 .flatMap(node -> node.instances().stream())
-                .allMatch(log -> log.replicas().stream().map(cluster::getZone).distinct().count() == 3));
+                .allMatch(
+                    log -> log.replicas().stream().map(cluster::getZone).distinct().count() == 3));
   }
 
   private void checkProgress() {
@@ -121,7 +126,8 @@ final class LastingFaults {
             .collect(Collectors.toSet());
     return cluster.await(member -> member.control().listNodes()).stream()
         .filter(NodePlacement::ownsLog)
-        .flatMapToLong(node -> LongStream.range(node.nodeKey(), node.nodeKey() + node.instances().size()))
+        .flatMapToLong(
+            node -> LongStream.range(node.nodeKey(), node.nodeKey() + node.instances().size()))
         .allMatch(servedIds::contains);
   }
 

@@ -296,7 +296,8 @@ final class SimulatedCluster {
                       new ReplicaManager(
                           shard, network, process.getDisk(), incarnation, logConfig, listener);
                   process.execute(() ->
-                      agent[0].startHealthMonitor(process.createMachineProbe(), logs::getWriteAgeNanos));
+                      agent[0].startHealthMonitor(
+                          process.createMachineProbe(), logs::getWriteAgeNanos));
                   return logs;
                 },
                 sinks,
