@@ -78,6 +78,13 @@ interface NodeStatus {
   deadLetterCount?: number;
   error?: string;
   duplicateCount: number;
+  retention?: {
+    seconds?: number;
+    reachSeconds: number;
+    complete: boolean;
+    sizeBytes: number;
+    backfillingServers: string[];
+  };
   reorderedCount: number;
   problem?: Health;
   inputRecords: number;
@@ -157,6 +164,7 @@ interface Change {
   maxPauseMillis: number;
   waitingMillis?: number;
   discards: { node: string; state: string[]; reason: string; keys?: number }[];
+  warnings?: string[];
   keyMoves: { from: string; to: string }[];
   windows: {
     node: string;

@@ -56,6 +56,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A log of {{ $labels.node }} is {{ $value | humanizePercentage }} full"
+      - alert: PenstockRetentionShort
+        expr: max by (job, node) (penstock_retention_evicted) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A lack of disk space has shortened the retention of {{ $labels.node }}"
       - alert: PenstockGarbageCollectionHigh
         expr: rate(penstock_gc_seconds_total[5m]) > 0.2
         for: 5m

@@ -705,6 +705,7 @@ components:
         committedAt: {type: string, format: date-time}
         activeAt: {type: string, format: date-time}
         discards: {type: array, items: {$ref: "#/components/schemas/Discard"}}
+        warnings: {description: Only in a dry run., type: array, items: {type: string}}
         keyMoves: {type: array, items: {type: object, properties: {from: {type: string}, to: {type: string}}}}
         windows: {type: array, items: {$ref: "#/components/schemas/OpenWindows"}}
         scope: {$ref: "#/components/schemas/Scope"}
@@ -871,6 +872,16 @@ components:
         failureCount: {type: integer}
         deadLetterCount: {type: integer}
         duplicateCount: {type: integer}
+        retention:
+          description: Only for an ingestor.
+          type: object
+          properties:
+            seconds: {type: number}
+            reachSeconds: {type: number}
+            complete: {type: boolean}
+            sizeBytes: {type: integer}
+            evictingServers: {type: array, items: {type: string}}
+            backfillingServers: {type: array, items: {type: string}}
         reorderedCount: {type: integer}
         warning: {type: string}
         problem:

@@ -28,7 +28,7 @@ const DISCARD_REASONS = {
 const ACTION_ORDER = ["remove", "replace", "rename", "edit", "add"];
 
 /** Returns what the change does that a revert cannot undo. @param {Change} change @returns {Child[]} */
-export function createStateEffects({ discards, keyMoves, windows, diff }) {
+export function createStateEffects({ discards, keyMoves, warnings = [], windows, diff }) {
   const listedIds = new Set(discards.map(({ node }) => node));
   const removedIds = diff
     .filter(({ action, renamedTo }) => action === "remove" && !renamedTo)
@@ -43,6 +43,7 @@ export function createStateEffects({ discards, keyMoves, windows, diff }) {
     ...diff
       .filter(({ node, resetState }) => resetState && !listedIds.has(node))
       .map(({ node }) => ["error", `Discards state: ${node} is reset.`]),
+    ...warnings.map((text) => ["warning", `${text}.`]),
     ...windows.map((entry) => [
       ["keep", "hold"].includes(entry.effect) ? "neutral" : "warning",
       describeWindows(entry) + describeWait(entry),

@@ -17,6 +17,7 @@ import {
   formatDuration,
   formatNumber,
   formatRate,
+  formatSize,
   formatTime,
 } from "./format.js";
 import { getInputIds } from "./graph-model.js";
@@ -100,6 +101,7 @@ export class Inspector {
         ),
       status.duplicateCount > 0 &&
         createElement("p.muted", `It has dropped ${formatCount(status.duplicateCount, "repetition")}.`),
+      status.retention && createElement("p.muted", describeRetention(status.retention)),
       createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),
       createElement("p.muted", "Input (grey) and output (green) per poll"),
       ...(isRepairable ? this.#createBacklog(node, sample) : []),
@@ -213,6 +215,16 @@ export class Inspector {
       });
     return request;
   }
+}
+
+/** @param {NonNullable<NodeStatus["retention"]>} retention */
+function describeRetention({ seconds, reachSeconds, complete, sizeBytes, backfillingServers }) {
+  return [
+    `Retention: ${seconds === undefined ? "free disk space" : formatDuration(seconds * 1000)}.`,
+    `A replay reaches back ${formatDuration(reachSeconds * 1000)}${complete ? ", to the first record" : ""}.`,
+    `Delivered records use ${formatSize(sizeBytes)} per copy.`,
+    ...(backfillingServers.length > 0 ? [`They are being copied to ${backfillingServers.join(", ")}.`] : []),
+  ].join(" ");
 }
 
 /** @param {Rates[]} history */

@@ -1,5 +1,6 @@
 package dev.penstock.engine;
 
+import dev.penstock.engine.owner.LocalRetention;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -43,6 +44,7 @@ public final class DataPlane implements SliceConsumer {
   private final Consumer<Report> reports;
   private final LogLinks links;
   private final LocalLogs logs;
+  private final LocalRetention retention;
   private final LogService logService;
   private final Programs programs;
   private final StandbyWarmer warmer;
@@ -78,6 +80,7 @@ public final class DataPlane implements SliceConsumer {
     responses = network.openEndpoint(LogResponse.class, links::onResponse);
     StoreWorker storeWorker =
         new StoreWorker(loop.createWorker("keyed-state"), limits.storeWorkerBytes());
+    retention = new LocalRetention(loop);
     logs =
         new LocalLogs(
             loop,
@@ -147,6 +150,7 @@ public final class DataPlane implements SliceConsumer {
     for (SliceItem item : upserts) {
       if (item instanceof SliceItem.Log log) {
         logService.applyAssignment(log.assignment());
+        retention.putItem(log, logService.getRetention(log.assignment().logId()));
         warmer.putAssignment(log.assignment());
         partitions.onItemChanged(log.assignment().logId());
       }
@@ -199,7 +203,7 @@ public final class DataPlane implements SliceConsumer {
     partitions.collectStatuses(nodeId, statuses);
     logs.collectStatuses(nodeId, statuses);
     return new Inspector.ServerStatus(
-        statuses, usages, nodeId == null ? tasks.getPipelineUsages() : List.of(), shardLoad.get());
+        statuses, usages, nodeId == null ? tasks.getPipelineUsages() : List.of(), shardLoad.get(), List.of(), retention.getUsages(nodeId));
   }
 
   LocalLogs getLogs() {
@@ -268,6 +272,7 @@ public final class DataPlane implements SliceConsumer {
     switch (item) {
       case SliceItem.Log log -> {
         logs.removeLog(log.assignment().logId());
+        retention.removeLog(log.assignment().logId());
         logService.removeLog(log.assignment().logId());
         warmer.removeAssignment(log.assignment().logId());
       }

@@ -24,7 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Checks one definition by itself, and normalizes its logic. */
 final class DefinitionParser {
-  static final long DEFAULT_MAX_BACKLOG_BYTES = 8L << 30;
+
+  /** Only the pipeline's share of the disk limits the backlog. */
+  static final long DEFAULT_MAX_BACKLOG_BYTES = Long.MAX_VALUE;
 
   private static final long MIN_BACKLOG_BYTES = 1024;
   private static final Pattern FIELD_NAME = Pattern.compile("\\P{Cc}{1,128}");
@@ -76,6 +78,7 @@ final class DefinitionParser {
               "partitions",
               "maxBacklog",
               "producerExpiry",
+              "retention",
               "options",
               "source",
               "format");
@@ -142,6 +145,7 @@ final class DefinitionParser {
     boolean replicated = kind == NodeKind.RELAY && isReplicatedRelay();
     int partitionCount = readPartitionCount();
     checkProducerExpiry();
+    checkRetention();
     if (schema != null && json.has("options")) {
       checkOptions(schema);
     }
@@ -354,6 +358,13 @@ final class DefinitionParser {
       IngestorOptions.checkOptions(json.path("options"), schema);
     } catch (FormatException e) {
       addProblem("options", String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void checkRetention() {
+    String value = readString("retention");
+    if (value != null && Durations.parseNanos(value).isEmpty()) {
+      addProblem("retention", "Expected a duration, such as 48h, 7d or 0s, but found '" + value + "'");
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param server the preferred primary, if the node is pinned
  * @param partitionCount the number of logs that the node owns, or 1 if it owns none. Another count
  *     needs another {@code nodeKey}
- * @param maxBacklogBytes the limit of each log that the node owns
+ * @param maxBacklogBytes as stored; see {@link #getBacklogLimitBytes}
  * @param keyFields the distinct keys of the ingestors upstream, sorted by name; an ingestor's own
  * @param depth the number of edges on the longest path from an ingestor
  * @param state set exactly for a stateful junction
@@ -50,6 +50,8 @@ public record GraphNode(
     @Nullable IdSuffixes idSuffixes,
     List<Long> formerKeys) {
   private static final int MAX_FORMER_KEY_COUNT = 128;
+
+  private static final long FORMER_MAX_BACKLOG_BYTES = 8L << 30;
 
   /**
    * An input.
@@ -120,6 +122,14 @@ public record GraphNode(
    *     the emitter's id as a suffix
    */
   public record Sink(String sinkJson, String destination, List<Long> suffixedIngestorKeys) {}
+
+  /** Returns the limit of each log that the node owns. Earlier releases stored their default. */
+  public long getBacklogLimitBytes() {
+    return maxBacklogBytes == FORMER_MAX_BACKLOG_BYTES
+            && !GraphJson.MAPPER.readTree(definitionJson).has("maxBacklog")
+        ? DefinitionParser.DEFAULT_MAX_BACKLOG_BYTES
+        : maxBacklogBytes;
+  }
 
   public NodeLogic getLogic() {
     return NodeLogic.of(logicJson);

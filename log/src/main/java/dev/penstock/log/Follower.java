@@ -68,6 +68,7 @@ final class Follower {
     } else {
       log.truncateFrom(align.offset());
     }
+    replica.getRetention().checkMissingEntries();
     isAligned = true;
     catchUpOffset = align.catchUpOffset();
     acknowledgeAfterSync();
@@ -85,6 +86,9 @@ final class Follower {
         return;
       }
       entries.appendTo(log, Long.MAX_VALUE);
+      if (entries.releasedCount() > 0) {
+        replica.getRetention().checkMissingEntries();
+      }
       acknowledgeAfterSync();
     }
     boolean hadDeferredEntries = log.hasDeferredEntries();

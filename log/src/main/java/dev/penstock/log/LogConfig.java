@@ -1,5 +1,6 @@
 package dev.penstock.log;
 
+import com.github.luben.zstd.Zstd;
 import dev.penstock.log.storage.StorageConfig;
 
 /**
@@ -11,6 +12,9 @@ import dev.penstock.log.storage.StorageConfig;
  */
 public record LogConfig(
     StorageConfig storage, int chunkBytes, int windowBytes, long catchUpBytesPerSecond) {
+  /** See journal/spill-compression.md for other levels and codecs. */
+  private static final int COMPRESSION_LEVEL = 1;
+
   public LogConfig {
     if (chunkBytes <= 0 || windowBytes < chunkBytes || catchUpBytesPerSecond <= 0) {
       throw new IllegalArgumentException(
@@ -21,34 +25,39 @@ public record LogConfig(
 
   public static LogConfig createDefault() {
     StorageConfig storage =
-        new StorageConfig(1 << 20, 64 << 20, 1L << 30, Long.MAX_VALUE, 256 << 20, 64 << 20);
+        new StorageConfig(1 << 20, 64 << 20, 1L << 30, Long.MAX_VALUE, 256 << 20, 64 << 20, COMPRESSION_LEVEL);
     return new LogConfig(storage, 1 << 20, 16 << 20, 64 << 20);
   }
 
   /** Returns limits so small that a short simulation spills, recycles and misses the cache. */
   public static LogConfig createSmall() {
     StorageConfig storage =
-        new StorageConfig(4 << 10, 16 << 10, 64 << 10, Long.MAX_VALUE, 64 << 10, 64 << 10);
+        new StorageConfig(4 << 10, 16 << 10, 64 << 10, Long.MAX_VALUE, 64 << 10, 64 << 10, COMPRESSION_LEVEL);
     return new LogConfig(storage, 4 << 10, 64 << 10, 4 << 20);
   }
 
   public LogConfig withDiskBudgetBytes(long byteCount) {
-    return withStorage(storage.retentionBytes(), byteCount, storage.cacheBytes());
+    return withStorage(byteCount, storage.cacheBytes(), storage.compressionLevel());
   }
 
   public LogConfig withCacheBytes(long byteCount) {
-    return withStorage(storage.retentionBytes(), storage.diskBudgetBytes(), byteCount);
+    return withStorage(storage.diskBudgetBytes(), byteCount, storage.compressionLevel());
   }
 
-  private LogConfig withStorage(long retentionBytes, long diskBudgetBytes, long cacheBytes) {
+  /** Returns limits with which a simulation fills a disk whatever its entries hold. */
+  public LogConfig withoutCompression() {
+    return withStorage(storage.diskBudgetBytes(), storage.cacheBytes(), Zstd.minCompressionLevel());
+  }
+
+  private LogConfig withStorage(long diskBudgetBytes, long cacheBytes, int compressionLevel) {
     return new LogConfig(
         new StorageConfig(
             storage.minSegmentBytes(),
             storage.maxSegmentBytes(),
-            retentionBytes,
+storage.retentionBytes(),
             diskBudgetBytes,
             storage.reserveBytes(),
-            cacheBytes),
+cacheBytes, compressionLevel),
         chunkBytes,
         windowBytes,
         catchUpBytesPerSecond);

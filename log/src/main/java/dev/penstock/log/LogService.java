@@ -13,6 +13,9 @@ public interface LogService {
   /** Deletes the local replica, which the control plane has removed from this server. */
   void removeLog(long logId);
 
+  /** Returns the retention of a replica that has an assignment. */
+  LogRetention getRetention(long logId);
+
   /** Deletes stored replicas that have no assignment. Called after the first complete slice. */
   void removeUnassignedLogs();
 

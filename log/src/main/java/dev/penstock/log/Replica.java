@@ -39,6 +39,7 @@ final class Replica implements ReplicatedLog {
   private final ServerContext context;
   private final StoredLog log;
   private final Repairer repairer;
+  private final ReplicaRetention retention;
 
   /**
    * Entries of this generation may exist that this replica has lost, so it must not append more.
@@ -65,6 +66,7 @@ final class Replica implements ReplicatedLog {
     this.log = log;
     this.isTrusted = isTrusted;
     this.repairer = new Repairer(context, log, this::handleRepair);
+    this.retention = new ReplicaRetention(context, this, log);
     this.spentGeneration = log.getSealedGeneration();
   }
 
@@ -102,6 +104,11 @@ final class Replica implements ReplicatedLog {
   @Override
   public OffsetRanges findDeletedOffsets() {
     return log.findDeletedOffsets();
+  }
+
+  @Override
+  public ReplicaRetention getRetention() {
+    return retention;
   }
 
   @Override
@@ -239,6 +246,7 @@ final class Replica implements ReplicatedLog {
       return;
     }
     repairer.setVoters(Quorums.listVoters(newAssignment));
+    retention.setVoters(Quorums.listVoters(newAssignment));
     discardUnreadableSuffix();
     resolveDeferredEntries(newAssignment);
     if (primary != null) {
@@ -255,6 +263,7 @@ final class Replica implements ReplicatedLog {
       follower.sendRefusal();
     }
     closeRole();
+    retention.setVoters(List.of());
     context.store().removeLog(log);
   }
 
@@ -296,6 +305,8 @@ final class Replica implements ReplicatedLog {
         sealGeneration(report.sealedGeneration());
         reportedServers.add(sender.getName());
       }
+      // The replica manager passes these to the backfiller.
+      case ReplicationMessage.FetchRetained _, ReplicationMessage.FetchedRetained _ -> {}
       case Fetch fetch -> handleFetch(sender, fetch);
       case Fetched fetched -> {
         repairer.handleFetched(fetched.entries());
@@ -307,6 +318,7 @@ final class Replica implements ReplicatedLog {
   }
 
   void handleCorruption() {
+    retention.checkMissingEntries();
     discardUnreadableSuffix();
     repairer.repairIfNeeded();
   }
@@ -317,11 +329,12 @@ final class Replica implements ReplicatedLog {
   }
 
   private void handleRepair() {
+    retention.checkMissingEntries();
     reportToPrimary();
     scheduleUpdate();
   }
 
-  private void reportToPrimary() {
+  void reportToPrimary() {
     if (follower != null) {
       follower.reportChanges();
     }
@@ -336,10 +349,11 @@ final class Replica implements ReplicatedLog {
   }
 
   boolean isReplaying() {
-    return isReplaying;
+    return isReplaying || retention.delaysMove();
   }
 
   void handleServing() {
+    retention.checkMissingEntries();
     isTrusted = true;
     markStatusChanged();
     context.listener().onServing(this);

@@ -46,7 +46,7 @@ public final class ReplicaManager implements LogService {
         new Transport(loop, network, incarnation, config, store::flush, this::receiveMessage);
     context =
         new ServerContext(
-            loop, network.getLocalName(), incarnation, config, store, transport, listener);
+            loop, network.getLocalName(), incarnation, config, store, transport, new Backfiller(loop, store, transport, incarnation), listener);
     for (StoredLog log : store.getLogs()) {
       replicas.put(log.getLogId(), new Replica(context, log, false));
     }
@@ -62,6 +62,7 @@ public final class ReplicaManager implements LogService {
     if (!assignment.replicas().contains(assignment.primary())) {
       throw new IllegalArgumentException("The primary is not a replica: " + assignment);
     }
+    context.store().startReclamation();
     long logId = assignment.logId();
     Replica replica = replicas.get(logId);
     if (replica == null) {
@@ -84,7 +85,13 @@ public final class ReplicaManager implements LogService {
   }
 
   @Override
+  public LogRetention getRetention(long logId) {
+    return Objects.requireNonNull(replicas.get(logId)).getRetention();
+  }
+
+  @Override
   public void removeUnassignedLogs() {
+    context.store().startReclamation();
     for (Replica replica : List.copyOf(replicas.values())) {
       if (!replica.isAssigned()) {
         removeLog(replica.getLogId());
@@ -110,8 +117,13 @@ public final class ReplicaManager implements LogService {
   }
 
   private void receiveMessage(Peer sender, long senderIncarnation, ReplicationMessage message) {
+    context.store().startReclamation();
     Replica replica = replicas.get(message.logId());
-    if (replica != null) {
+    if (message instanceof ReplicationMessage.FetchRetained fetch) {
+      context.backfiller().handleFetch(sender, replica == null ? null : replica.getRetention(), fetch);
+    } else if (message instanceof ReplicationMessage.FetchedRetained fetched) {
+      context.backfiller().handleFetched(sender, fetched);
+    } else if (replica != null) {
       replica.handleMessage(sender, senderIncarnation, message);
     } else if (message instanceof ReplicationMessage.Request request) {
       // Only an assignment creates a replica: a stale primary must not revive a removed one.

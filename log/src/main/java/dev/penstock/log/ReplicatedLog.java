@@ -17,7 +17,7 @@ public interface ReplicatedLog {
 
   long getGeneration();
 
-  /** Returns the first offset that is still readable here. It is at most the release offset. */
+  /** Returns the first offset that {@link #read} can return. It is at most the release offset. */
   long getStartOffset();
 
   /** Returns the highest offset passed to {@link #releaseBefore} that this replica knows. */
@@ -29,8 +29,10 @@ public interface ReplicatedLog {
   /** Returns the first offset from {@code offset} on that is not released. */
   long findUnreleasedOffset(long offset);
 
-  /** Returns the released offsets that this replica no longer stores. */
+  /** Returns the released offsets that this replica neither stores nor retains. */
   OffsetRanges findDeletedOffsets();
+
+  LogRetention getRetention();
 
   /** Returns the end of the entries that this replica holds and knows to be committed. */
   long getCommitOffset();

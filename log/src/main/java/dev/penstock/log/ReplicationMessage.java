@@ -1,5 +1,7 @@
 package dev.penstock.log;
 
+import dev.penstock.log.storage.EntryRange;
+import dev.penstock.log.storage.RetainedChunk;
 import dev.penstock.log.storage.LogState;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.StoredLog;
@@ -164,4 +166,17 @@ sealed interface ReplicationMessage {
 
   /** The answer to {@link Fetch}. No payloads means unknown, never absent. */
   record Fetched(long logId, Entries entries) implements ReplicationMessage {}
+
+  /** Asks for the newest of the released {@code offsets} that a replica has. */
+  record FetchRetained(long logId, long requestId, OffsetRanges offsets)
+      implements ReplicationMessage {}
+
+  /**
+   * The answer to {@link FetchRetained}.
+   *
+   * @param ranges all entries that the replica retains
+   */
+  record FetchedRetained(
+      long logId, long requestId, @Nullable RetainedChunk chunk, List<EntryRange> ranges)
+      implements ReplicationMessage {}
 }

@@ -11,4 +11,5 @@ record ServerContext(
     LogConfig config,
     LogStore store,
     Transport transport,
+    Backfiller backfiller,
     LogService.Listener listener) {}

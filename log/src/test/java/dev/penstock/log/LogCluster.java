@@ -1,5 +1,9 @@
 package dev.penstock.log;
 
+import java.util.HashMap;
+import dev.penstock.log.storage.LogPolicy;
+import java.util.ArrayList;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -21,6 +25,8 @@ final class LogCluster {
   final Simulation simulation;
   final HistoryChecker checker = new HistoryChecker();
   final Map<Long, LogAssignment> assignments = new LinkedHashMap<>();
+
+  final Map<Long, LogPolicy> policies = new HashMap<>();
 
   /** The servers that cannot reach the control plane. */
   final Set<String> disconnected = new HashSet<>();
@@ -193,6 +199,24 @@ final class LogCluster {
     }
   }
 
+  /** Checks each committed entry that a replica can read, and returns the offsets of the others. */
+  OffsetRanges findUnreadableOffsets(long logId, String name) {
+    LogRetention retention = servers.get(name).service.getRetention(logId);
+    List<OffsetRanges.Range> unreadable = new ArrayList<>();
+    for (long offset = 0; offset < retention.getCommitOffset(); ) {
+      List<List<byte[]>> results = new ArrayList<>();
+      retention.readEntries(offset, 8192, results::add);
+      waitUntil(() -> !results.isEmpty());
+      if (results.getFirst().isEmpty()) {
+        unreadable.add(new OffsetRanges.Range(offset, ++offset));
+      }
+      for (byte[] payload : results.getFirst()) {
+        checker.recordEntry(logId, offset++, payload);
+      }
+    }
+    return OffsetRanges.of(unreadable);
+  }
+
   private void publishAssignment(LogAssignment assignment) {
     assignments.put(assignment.logId(), assignment);
     servers.keySet().forEach(this::scheduleSlice);
@@ -221,6 +245,7 @@ final class LogCluster {
         }
       } else if (!assignment.equals(server.slice.put(assignment.logId(), assignment))) {
         server.service.applyAssignment(assignment);
+        server.service.getRetention(assignment.logId()).setPolicy(policies.getOrDefault(assignment.logId(), LogPolicy.NONE));
       }
     }
     server.service.getStatuses().forEach(this::handleStatus);

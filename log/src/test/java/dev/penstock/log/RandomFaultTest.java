@@ -1,5 +1,6 @@
 package dev.penstock.log;
 
+import dev.penstock.log.storage.LogPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.log.storage.OffsetRanges;
@@ -41,6 +42,25 @@ class RandomFaultTest {
     assertThat(entryCount).isGreaterThan(100L * seedCount);
   }
 
+  /**
+   * Log 1 keeps its replicas, one of which has the bad disk, and must lose no released entry. The
+   * other logs move without learners, so their replicas must only end with the same entries.
+   */
+  @Test
+  void retainsReleasedEntriesOnEveryReplica() {
+    int firstSeed = Integer.getInteger("log.firstSeed", 0);
+    IntStream.range(firstSeed, firstSeed + Integer.getInteger("log.seedCount", 100))
+        .parallel()
+        .forEach(seed -> {
+          try {
+            // Only even seeds have a server whose small budget evicts entries.
+            new Scenario(2 * seed + 1, true).runWithRetention();
+          } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("Failed with seed=" + seed + ": " + e, e);
+          }
+        });
+  }
+
   /** In this seed, a follower with deferred entries is to become a log's only replica. */
   @Test
   void keepsDeferredEntriesThroughAChangeOfReplicas() {
@@ -68,6 +88,7 @@ class RandomFaultTest {
     private final List<SimulatedDisk.Snapshot> backups = new ArrayList<>();
     private final boolean hasGaps;
     private boolean hasSmallBudget;
+    private long fixedLogId = -1;
 
     Scenario(int seed, boolean hasGaps) {
       this.hasGaps = hasGaps;
@@ -85,9 +106,32 @@ class RandomFaultTest {
       random = simulation.getRandom();
     }
 
+    void runWithRetention() {
+      fixedLogId = 1;
+      for (long logId = 0; logId < LOG_COUNT; logId++) {
+        cluster.policies.put(logId, new LogPolicy("p", "p.in" + logId, true, Duration.ofDays(1).toNanos()));
+      }
+      run();
+
+      // A read finds the corrupt entries, which the replica then copies again.
+      for (LogAssignment log : cluster.assignments.values()) {
+        Quorums.listVoters(log).forEach(name -> cluster.findUnreadableOffsets(log.logId(), name));
+      }
+      simulation.runFor(LogCluster.TIMEOUT);
+      for (LogAssignment log : cluster.assignments.values()) {
+        OffsetRanges expected =
+            log.logId() == fixedLogId ? OffsetRanges.EMPTY : cluster.findUnreadableOffsets(log.logId(), log.primary());
+        for (String name : Quorums.listVoters(log)) {
+          assertThat(cluster.findUnreadableOffsets(log.logId(), name))
+              .as("logId=%d, server=%s", log.logId(), name)
+              .isEqualTo(expected);
+        }
+      }
+    }
+
     LogCluster run() {
       for (long logId = 0; logId < LOG_COUNT; logId++) {
-        cluster.createLog(logId, drawReplicas());
+        cluster.createLog(logId, logId == fixedLogId ? NAMES.subList(0, 3) : drawReplicas());
       }
       int faultPeriod = random.nextInt(2, 12);
       for (int step = 0; step < STEP_COUNT; step++) {
@@ -156,7 +200,7 @@ class RandomFaultTest {
       } else if (next.isEmpty() && random.nextInt(20) == 0) {
         List<String> learners = NAMES.stream().filter(_ -> random.nextInt(3) == 0).toList();
         cluster.amendAssignment(logId, learners, List.of());
-      } else if (next.isEmpty() && random.nextInt(20) == 0) {
+      } else if (logId != fixedLogId && next.isEmpty() && random.nextInt(20) == 0) {
         cluster.assignGeneration(logId, log.primary(), log.replicas(), drawReplicas(), List.of());
       }
     }
@@ -180,6 +224,10 @@ class RandomFaultTest {
     }
 
     private void corruptDisk(SimulatedServer machine) {
+      if (fixedLogId >= 0 && random.nextInt(3) == 0) {
+        machine.getDisk().setCapacityBytes(random.nextLong(1 + machine.getDisk().getUsedBytes()));
+        return;
+      }
       if (random.nextBoolean()) {
         IntStream.range(0, 3).forEach(_ -> machine.getDisk().flipRandomBit());
         return;
@@ -198,6 +246,9 @@ class RandomFaultTest {
       for (SimulatedServer machine : simulation.getServers()) {
         machine.resume();
         machine.getDisk().setExtraLatency(Duration.ZERO);
+        if (fixedLogId >= 0) {
+          machine.getDisk().setCapacityBytes(1L << 40);
+        }
       }
       simulation.startAll();
       cluster.reconnectAll();

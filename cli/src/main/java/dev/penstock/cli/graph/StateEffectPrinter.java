@@ -14,12 +14,14 @@ final class StateEffectPrinter {
     change
         .path("keyMoves")
         .forEach(move -> printer.accept("Warning: " + formatKeyMove(move) + "."));
+    change.path("warnings").forEach(text -> printer.accept("Warning: " + text.asString() + "."));
     boolean isPlanned = change.path("state").asString("").equals("planned");
     change
         .path("windows")
         .forEach(
             windows -> printer.accept(formatWindows(windows, isPlanned) + formatWait(windows)));
     if (!change.path("discards").isEmpty()
+        || !change.path("warnings").isEmpty()
         || !change.path("windows").isEmpty()
         || !change.path("keyMoves").isEmpty()) {
       printer.accept("");

@@ -45,6 +45,12 @@ public final class StatusCommand extends ApiCommand {
             "NODE", "KIND", "PRIMARY", "IN/S", "OUT/S", "FAILED", "BACKLOG", "SIZE", "AGE",
             "FULL IN"),
         status.path("nodes").valueStream().map(StatusCommand::formatNode).toList());
+    List<List<String>> retentions =
+        status.path("nodes").valueStream().filter(node -> node.has("retention")).map(StatusCommand::formatRetention).toList();
+    if (!retentions.isEmpty()) {
+      terminal.printLine("");
+      terminal.printTable(List.of("INGESTOR", "RETENTION", "REPLAYABLE", "ON DISK", "COPYING TO"), retentions);
+    }
     if (!status.path("pipelines").isEmpty()) {
       terminal.printLine("");
       terminal.printTable(
@@ -129,6 +135,17 @@ public final class StatusCommand extends ApiCommand {
         ByteSizes.formatSize(node.path("backlogBytes").asLong()),
         formatSeconds(ageSeconds),
         isLagging ? formatSeconds(node.path("secondsUntilFull").asDouble()) : "-");
+  }
+
+  private static List<String> formatRetention(JsonNode node) {
+    JsonNode retention = node.path("retention");
+    JsonNode servers = retention.path("backfillingServers");
+    return List.of(
+        node.path("id").asString(),
+        retention.has("seconds") ? formatSeconds(retention.path("seconds").asDouble()) : "free space",
+        formatSeconds(retention.path("reachSeconds").asDouble()) + (retention.path("complete").asBoolean() ? " (all)" : ""),
+        ByteSizes.formatSize(retention.path("sizeBytes").asLong()),
+        servers.isEmpty() ? "-" : ChangePrinter.joinStrings(servers));
   }
 
   private static List<String> formatPipeline(JsonNode pipeline) {

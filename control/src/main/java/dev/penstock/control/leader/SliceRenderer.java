@@ -282,7 +282,7 @@ final class SliceRenderer {
         node.isIngestor() ? SliceItem.LogKind.PARTITION : SliceItem.LogKind.NODE,
         node.definition().nodeId(),
         node.definition().definitionJson(),
-        node.definition().maxBacklogBytes(),
+        node.definition().getBacklogLimitBytes(),
         node.isIngestor() ? getActiveRevision(node) : 0,
         listForcedBarriers(node),
         state.findRecovery(node.getKey()),

@@ -62,23 +62,15 @@ public interface Inspector {
       List<LogUsage> logs,
       List<PipelineUsage> pipelines,
       @Nullable ShardLoad shard,
-      List<Rejections> rejections) {
-    /** Creates the status of a data plane, which knows nothing of rejections. */
-    public ServerStatus(
-        List<TaskStatus> tasks,
-        List<LogUsage> logs,
-        List<PipelineUsage> pipelines,
-        @Nullable ShardLoad shard) {
-      this(tasks, logs, pipelines, shard, List.of());
-    }
-
+      List<Rejections> rejections,
+      List<RetentionUsage> retentions) {
     public ServerStatus withRejections(List<Rejections> newRejections) {
-      return new ServerStatus(tasks, logs, pipelines, shard, newRejections);
+      return new ServerStatus(tasks, logs, pipelines, shard, newRejections, retentions);
     }
 
     /** Creates the status of a server that measures no usage. */
     public ServerStatus(List<TaskStatus> tasks, List<LogUsage> logs) {
-      this(tasks, logs, List.of(), null, List.of());
+      this(tasks, logs, List.of(), null, List.of(), List.of());
     }
   }
 

@@ -225,7 +225,7 @@ public final class ServingLog {
           new Inspector.EntryPage(startOffset, head, endOffset, readOffset, List.of(), deleted));
       return;
     }
-    log.read(
+    log.getRetention().readEntries(
         readOffset,
         maxBytes,
         payloads ->

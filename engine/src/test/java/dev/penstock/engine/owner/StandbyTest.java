@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.log.LogRetention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.entry.EntryFormat;
@@ -102,6 +103,11 @@ class StandbyTest {
     }
 
     @Override
+    public LogRetention getRetention() {
+ throw new UnsupportedOperationException();
+}
+
+@Override
     public OffsetRanges findDeletedOffsets() {
       return OffsetRanges.EMPTY;
     }

@@ -1,6 +1,7 @@
 package dev.penstock.log.storage;
 
-/** Divides the disk between the write-ahead log and spill files. Used only on the event loop. */
+import java.util.concurrent.TimeUnit;
+/** Divides the disk among the write-ahead log, backlogs and retained files. Backlogs count the space of retained files as free. Used only on the event loop. */
 final class DiskBudget {
   /**
    * The write-ahead log gets this fraction of the budget at most. It can grow to twice its size
@@ -18,19 +19,30 @@ final class DiskBudget {
   private static final int OVERSHOOTING_LOG_COUNT = 8;
 
   private static final int MIN_SEGMENT_COUNT = 4;
+  private static final long REQUIREMENT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final StorageConfig config;
   private long budgetBytes;
   private long spilledBytes;
+  private long retainedBytes;
   private long usableBytes;
+
+  /** The size of the retained files and queued deletions when {@link #usableBytes} was measured. */
+  private long measuredRetainedBytes;
+
+  /** The most free space that a checkpoint has asked for since {@link #requiredSinceNanos}. */
+  private long requiredBytes;
+
+  private long requiredSinceNanos;
 
   DiskBudget(StorageConfig config) {
     this.config = config;
   }
 
-  void updateBudget(long walBytes, long usableBytes) {
+  void updateBudget(long walBytes, long usableBytes, long deletingBytes) {
     this.usableBytes = usableBytes;
-    long usedBytes = walBytes + spilledBytes;
+    measuredRetainedBytes = retainedBytes + deletingBytes;
+    long usedBytes = walBytes + spilledBytes + measuredRetainedBytes;
     budgetBytes =
         usedBytes
             + Math.min(config.diskBudgetBytes() - usedBytes, usableBytes - config.reserveBytes());
@@ -38,6 +50,35 @@ final class DiskBudget {
 
   void addSpilledBytes(long byteCount) {
     spilledBytes += byteCount;
+  }
+
+  void addRetainedBytes(long byteCount) {
+    retainedBytes += byteCount;
+  }
+
+  /** Returns the space that backlogs and checkpoints leave to retained files. Can be negative. */
+  long getRetentionLimitBytes() {
+    return Math.min(getSoftLimitBytes() - spilledBytes, measuredRetainedBytes + usableBytes - requiredBytes);
+  }
+
+  void expireRequiredBytes(long nowNanos) {
+    if (requiredBytes == 0 || nowNanos - requiredSinceNanos > REQUIREMENT_NANOS) {
+      requiredSinceNanos = nowNanos;
+      requiredBytes = 0;
+    }
+  }
+
+  /**
+   * Returns how many more bytes an ingestor's log may spill. Any may reach the soft limit, and one
+   * whose pipeline is below its share half of the rest. A quarter of the rest is divided equally,
+   * so no stalled pipeline stops a log whose consumers keep up.
+   */
+  long getIngestorFreeBytes(long unusedShareBytes, long logSpilledBytes, int logCount) {
+    long sharedBytes = getSoftLimitBytes() - spilledBytes;
+    long restBytes = getSpillLimitBytes() - getSoftLimitBytes();
+    return Math.max(
+        Math.max(sharedBytes, Math.min(unusedShareBytes, sharedBytes + restBytes / 2)),
+        restBytes / 4 / Math.max(1, logCount) - logSpilledBytes);
   }
 
   long getWalTargetBytes() {
@@ -55,12 +96,20 @@ final class DiskBudget {
    * system could not then take a checkpoint, which is written once more when it spills.
    */
   long getReserveBytes(long checkpointBytes) {
-    return usableBytes < 2 * (checkpointBytes + getWalTargetBytes()) ? 0 : getWalTargetBytes();
+    return requireSpace(2 * (checkpointBytes + getWalTargetBytes())) ? getWalTargetBytes() : 0;
   }
 
   /** Releases need a segment for their records, and reclamation needs one for its spill files. */
   boolean hasFreeSpace(long byteCount) {
-    return usableBytes >= byteCount + 2L * getMaxSegmentBytes();
+    return requireSpace(byteCount + 2L * getMaxSegmentBytes());
+  }
+
+  /** Returns whether {@code byteCount} bytes are free. If not, retained files yield them soon. */
+  private boolean requireSpace(long byteCount) {
+    if (byteCount <= usableBytes + measuredRetainedBytes) {
+ requiredBytes = Math.max(requiredBytes, byteCount);
+}
+    return usableBytes >= byteCount;
   }
 
   long getSpillLimitBytes() {
@@ -81,15 +130,13 @@ final class DiskBudget {
   }
 
   /**
-   * Returns the size, in spill files and the write-ahead log, at which a log that grows alone is
-   * full.
+   * Returns the spilled bytes at which a log that grows alone is full.
    */
   long estimateLogLimitBytes(long logSpilledBytes, int logCount) {
     long otherBytes = spilledBytes - logSpilledBytes;
     long shareBytes =
         Math.max(getSoftLimitBytes() - otherBytes, getSoftLimitBytes() / Math.max(1, logCount));
-    return Math.max(0, Math.min(shareBytes, getSpillLimitBytes() - otherBytes))
-        + getWalTargetBytes();
+    return Math.max(0, Math.min(shareBytes, getSpillLimitBytes() - otherBytes));
   }
 
   /** Returns whether half of the space between the equal shares and the limit is used. */
@@ -98,7 +145,7 @@ final class DiskBudget {
         >= getSoftLimitBytes() / 2 + getSpillLimitBytes() / 2;
   }
 
-  private long getSoftLimitBytes() {
+  long getSoftLimitBytes() {
     long limitBytes = getSpillLimitBytes();
     return Math.max(
         limitBytes / 2,

@@ -17,8 +17,6 @@ abstract sealed class EntrySource permits SegmentRun, SpillFile {
   final long generation;
   final long firstOffset;
 
-  /** The number of extents that refer to this source. */
-  int referenceCount;
 
   EntrySource(long logId, long generation, long firstOffset) {
     this.logId = logId;
@@ -27,6 +25,9 @@ abstract sealed class EntrySource permits SegmentRun, SpillFile {
   }
 
   abstract long getEndOffset();
+
+  /** Returns the uncompressed size of the entries. */
+  abstract long getByteCount();
 
   /** Returns a reader of the entries that this source holds now. */
   abstract Reader createReader();

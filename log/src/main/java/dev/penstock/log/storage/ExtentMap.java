@@ -1,5 +1,6 @@
 package dev.penstock.log.storage;
 
+import java.util.IdentityHashMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class ExtentMap {
   }
 
   private final TreeMap<Long, Extent> extents = new TreeMap<>();
+  private final IdentityHashMap<EntrySource, Integer> extentCounts = new IdentityHashMap<>(2);
   private final Consumer<EntrySource> onUnreferenced;
 
   /** The extent that was put last, unless a range has been removed since. Most lookups hit it. */
@@ -34,6 +36,10 @@ final class ExtentMap {
 
   Collection<Extent> getExtents() {
     return extents.values();
+  }
+
+  boolean containsSource(EntrySource source) {
+    return extentCounts.containsKey(source);
   }
 
   @Nullable Extent findExtent(long offset) {
@@ -71,7 +77,8 @@ final class ExtentMap {
       if (extent.endOffset > endOffset) {
         addExtent(endOffset, extent.endOffset, extent.source);
       }
-      if (--extent.source.referenceCount == 0) {
+      if (extentCounts.merge(extent.source, -1, Integer::sum) == 0) {
+        extentCounts.remove(extent.source);
         onUnreferenced.accept(extent.source);
       }
     }
@@ -80,7 +87,7 @@ final class ExtentMap {
   private Extent addExtent(long firstOffset, long endOffset, EntrySource source) {
     Extent extent = new Extent(firstOffset, endOffset, source);
     extents.put(firstOffset, extent);
-    source.referenceCount++;
+    extentCounts.merge(source, 1, Integer::sum);
     return extent;
   }
 }

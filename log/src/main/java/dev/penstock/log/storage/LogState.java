@@ -1,5 +1,6 @@
 package dev.penstock.log.storage;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealedGeneration the replica accepts nothing from the primary of an older generation
  * @param releasedRanges the released entries above {@code releaseOffset}; null if there are none
  * @param deferredEndOffset missing entries below it were skipped for lack of space
+ * @param retention null on the wire, and for a log without a policy
  */
 public record LogState(
     long sealedGeneration,
@@ -17,8 +19,13 @@ public record LogState(
     long endOffset,
     GenerationHistory history,
     @Nullable OffsetRanges releasedRanges,
-    long deferredEndOffset) {
-  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null, 0);
+    long deferredEndOffset,
+    @Nullable RetentionState retention) {
+  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null, 0, null);
+
+  RetentionState getRetention() {
+    return Objects.requireNonNullElse(retention, RetentionState.NONE);
+  }
 
   /** Compares by the generation of the last entry, then by the end offset. */
   public boolean isAheadOf(LogState other) {
@@ -37,7 +44,8 @@ public record LogState(
         endOffset,
         history,
         releasedRanges,
-        deferredEndOffset);
+        deferredEndOffset,
+        retention);
   }
 
   /** Returns the end of the longest prefix that both logs are known to share. */

@@ -1,5 +1,6 @@
 package dev.penstock.log.storage;
 
+import java.util.function.Consumer;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
@@ -20,7 +21,7 @@ public final class LogStore {
 
   /** Observes the store. */
   public interface Listener {
-    /** An unreleased entry of the log is unreadable. */
+    /** An unreleased or retained entry of the log is unreadable or missing. */
     void onCorruption(long logId);
 
     /** {@link StoredLog#isOutOfSpace} may have changed for any log. */
@@ -42,10 +43,15 @@ public final class LogStore {
   final DiskBudget budget;
   final GroupCommitter committer;
   final WriteAheadLog wal;
+  final BacklogShares shares;
+  final RetentionPool retention;
+  final FileMerger merger = new FileMerger(this);
 
   private final Reclaimer reclaimer = new Reclaimer(this);
   private final Map<Long, StoredLog> logs = new LinkedHashMap<>();
+  private final SpillFile.Context files;
   private long nextSpillSequence;
+  private long deletedBytes;
   private long logLimitBytes = Long.MAX_VALUE;
   private boolean isWalOversized;
   private boolean isPollScheduled;
@@ -66,15 +72,49 @@ public final class LogStore {
     this.cache = new TailCache(config.cacheBytes());
     this.budget = new DiskBudget(config);
     this.committer = new GroupCommitter(loop, disk, config, this::handleWriteProgress);
+    this.shares = new BacklogShares(budget);
+    this.retention = new RetentionPool(this);
+    this.files =
+        new SpillFile.Context(
+            disk,
+            new BlockCache(config.cacheBytes() / 8),
+            Math.min(BlockFormat.MAX_BLOCK_BYTES, config.maxSegmentBytes() / 4), config.compressionLevel());
     this.wal = new WriteAheadLog(this);
-    StorageScan scan = StorageScan.scanDisk(disk);
+    StorageScan scan = StorageScan.scanDisk(files);
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());
     nextSpillSequence = scan.getNextSpillSequence();
     scan.getLogs()
         .forEach((logId, found) -> logs.put(logId, StoredLog.restore(this, logId, found)));
-    budget.updateBudget(wal.getDiskBytes(), disk.getUsableBytes());
+    budget.updateBudget(wal.getDiskBytes(), disk.getUsableBytes(), 0);
     committer.scheduleFlush();
     refreshBudget();
+  }
+
+  /**
+   * Lets the store write spill files. Call it once the cluster runs this release, because an
+   * earlier one cannot start on them.
+   */
+  public void startReclamation() {
+    if (reclaimer.enable()) {
+      // The codec needs a temporary file, for which a disk that fills later would have no space.
+      maintenance.submit(
+          () -> {
+            BlockFormat.loadCodec();
+            return true;
+          },
+          _ -> refreshBudget(),
+          failure -> LOGGER.error("Cannot write spill files", failure));
+    }
+  }
+
+  /** Returns the space for the retained entries of all logs whose policy has a duration. */
+  public long getRetentionCapacityBytes() {
+    return retention.getCapacityBytes();
+  }
+
+  /** Returns whether a backfill or a merge would delay no reclamation, and has space. */
+  public boolean canWriteRetainedFiles() {
+    return !wal.isReclamationLate() && !isWriteBlocked() && budget.getRetentionLimitBytes() > 0;
   }
 
   public List<StoredLog> getLogs() {
@@ -116,8 +156,19 @@ public final class LogStore {
     committer.scheduleFlush();
   }
 
-  long estimateLogLimitBytes(long logSpilledBytes) {
-    return budget.estimateLogLimitBytes(logSpilledBytes, logs.size());
+  /** Returns about how many spilled bytes make a log full, if no other node's logs grow. */
+  long estimateLogLimitBytes(LogPolicy policy, long spilledBytes) {
+    return policy.isIngestor()
+        ? spilledBytes
+            + Math.max(0, shares.getFreeBytes(policy, spilledBytes, logs.size()))
+                / shares.countNodeLogs(policy)
+        : budget.estimateLogLimitBytes(spilledBytes, logs.size());
+  }
+
+  boolean isLogAtLimit(LogPolicy policy, long spilledBytes) {
+    return policy.isIngestor() && logLimitBytes > 0 && logLimitBytes < Long.MAX_VALUE
+        ? shares.getFreeBytes(policy, spilledBytes, logs.size()) <= 0
+        : spilledBytes >= logLimitBytes;
   }
 
   long getLogLimitBytes() {
@@ -130,21 +181,68 @@ public final class LogStore {
         : budget.getReserveBytes(checkpointBytes) / Math.max(1, logs.size());
   }
 
-  SpillFile createSpillFile(long logId, long generation, long firstOffset, long endOffset) {
-    return new SpillFile(disk, logId, generation, firstOffset, endOffset, nextSpillSequence++);
+  SpillFile createSpillFile(long logId, EntryRange range, long timeNanos) {
+    return new SpillFile(files, logId, range, nextSpillSequence++, timeNanos);
   }
 
-  /** Deletes {@code file} after the state that no longer needs it and any queued read of it. */
+  /** Returns an unwritten file for adjacent extents of one generation. */
+  SpillFile createSpillFile(List<ExtentMap.Extent> group, long timeNanos) {
+    ExtentMap.Extent first = group.getFirst();
+    return createSpillFile(
+        first.source.logId,
+        new EntryRange(first.source.generation, first.firstOffset, group.getLast().endOffset),
+        timeNanos);
+  }
+
+  /** Writes {@code file} durably, and passes the offsets of the unreadable entries. */
+  void writeSpillFile(
+      SpillFile file,
+      List<SpillFile.Input> inputs,
+      Consumer<List<Long>> onSuccess,
+      Runnable onFailure) {
+    maintenance.submit(
+        () -> {
+          List<Long> corruptOffsets = file.writeEntries(inputs);
+          disk.syncDirectory();
+          return corruptOffsets;
+        },
+        onSuccess,
+        failure -> {
+          LOGGER.error("Cannot write file={}: {}", file.getName(), failure.toString());
+          deleteFile(SpillFile.TEMPORARY_NAME);
+          onFailure.run();
+        });
+  }
+
+  /**
+   * Deletes {@code file} after the state that no longer needs it and any queued read of it. A
+   * retained file waits for no write, because the disk may be full.
+   */
   void deleteSpillFile(SpillFile file) {
-    flushThenRun(() ->
-        reader.submit(
-            file::getName,
-            name -> {
-              deleteFile(name);
-              budget.addSpilledBytes(-file.getSize());
-              refreshBudget();
-            },
-            failure -> LOGGER.warn("Cannot delete a spill file", failure)));
+    Runnable deletion =
+        () ->
+            reader.submit(
+                file::getName,
+                name -> {
+                  deleteFile(name);
+                  if (file.isRetained) {
+                    budget.addRetainedBytes(-file.getSize());
+                  } else {
+                    budget.addSpilledBytes(-file.getSize());
+                  }
+                  deletedBytes += file.getSize();
+                  refreshBudget();
+                },
+                failure -> LOGGER.warn("Cannot delete a spill file", failure));
+    if (file.isReleaseDurable) {
+      deletion.run();
+    } else {
+      flushThenRun(deletion);
+    }
+  }
+
+  void reportMissingEntries(long logId) {
+    loop.execute(() -> listener.onCorruption(logId));
   }
 
   void deleteFile(String name) {
@@ -163,10 +261,14 @@ public final class LogStore {
 
   /** Measures the free space, and keeps measuring while it is short. */
   void refreshBudget() {
+    long earlierDeletedBytes = deletedBytes;
     maintenance.submit(
         disk::getUsableBytes,
         usableBytes -> {
-          budget.updateBudget(wal.getDiskBytes(), usableBytes);
+          // Deletions that are queued behind the measurement no longer count as used.
+          budget.updateBudget(wal.getDiskBytes(), usableBytes, deletedBytes - earlierDeletedBytes);
+          retention.evictExcess();
+          budget.expireRequiredBytes(loop.getMonotonicNanos());
           reclaimer.reclaimIfNeeded();
           if (updateLogLimit() || logLimitBytes != Long.MAX_VALUE || isWalOversized) {
             listener.onSpaceChanged();
@@ -199,7 +301,8 @@ public final class LogStore {
     return committer.isOutOfSpace() || wal.isOverloaded();
   }
 
-  void scheduleSpacePoll() {
+  /** Measures the free space again soon. */
+  public void scheduleSpacePoll() {
     if (!isPollScheduled) {
       isPollScheduled = true;
       loop.schedule(

@@ -71,6 +71,10 @@ public record OffsetRanges(List<Range> ranges) {
     return of(Stream.concat(ranges.stream(), other.ranges.stream()).toList());
   }
 
+  public OffsetRanges removeAll(OffsetRanges other) {
+    return getComplement().addAll(other).getComplement();
+  }
+
   public OffsetRanges retainRange(long start, long end) {
     return of(
         ranges.stream()

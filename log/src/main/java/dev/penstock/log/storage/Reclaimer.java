@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the oldest segment: copies its unreleased entries to spill files, writes the state of its
+ * Frees the oldest segment: copies its unreleased and retained entries to spill files, writes the state of its
  * logs again, and invalidates it once both are durable. Used only on the event loop.
  */
 final class Reclaimer {
@@ -15,19 +15,38 @@ final class Reclaimer {
   private static final long RETRY_NANOS = 1_000_000_000;
 
   /** A spill file smaller than this fraction of a segment also takes the log's next entries. */
-  private static final int MIN_FILE_DIVISOR = 16;
+  static final int MIN_FILE_DIVISOR = 16;
 
-  private record Spill(StoredLog log, SpillFile file, List<SpillFile.Input> inputs) {}
+  /** A best-effort log with less than this fraction of a segment does not make reclamation late. */
+  private static final int QUIET_LOG_DIVISOR = 64;
+
+  private record Spill(
+      StoredLog log,
+      boolean isRetained,
+      List<ExtentMap.Extent> extents,
+      SpillFile file,
+      List<SpillFile.Input> inputs) {}
 
   private final LogStore store;
+  private boolean isEnabled;
   private boolean isRunning;
+
+  /** Whether the last attempt has failed. */
+  private boolean hasFailed;
 
   Reclaimer(LogStore store) {
     this.store = store;
   }
 
+  /** Returns whether reclamation was disabled. */
+  boolean enable() {
+    boolean wasEnabled = isEnabled;
+    isEnabled = true;
+    return !wasEnabled;
+  }
+
   void reclaimIfNeeded() {
-    Segment segment = isRunning ? null : store.wal.findReclaimable();
+    Segment segment = isRunning || !isEnabled ? null : store.wal.findReclaimable();
     if (segment == null) {
       return;
     }
@@ -35,31 +54,71 @@ final class Reclaimer {
     List<Spill> spills = new ArrayList<>();
     for (StoredLog log : List.copyOf(segment.logs)) {
       log.dropReleasedEntries(segment);
-      planSpills(log, segment, spills);
+      if (!canRetain(log.getRetained(), segment)) {
+        log.getRetained().dropSegment(segment);
+        store.reportMissingEntries(log.getLogId());
+      }
+      planSpills(log, true, segment, spills);
+      planSpills(log, false, segment, spills);
     }
     store.maintenance.submit(
         () -> writeSpills(spills),
         corruptOffsets -> {
           for (int index = 0; index < spills.size(); index++) {
-            Spill spill = spills.get(index);
-            spill.log.addSpillFile(spill.file);
-            spill.log.dropReleasedFiles();
-            corruptOffsets.get(index).forEach(spill.log::markCorrupt);
+            addFile(spills.get(index), corruptOffsets.get(index));
           }
+          hasFailed = false;
           List.copyOf(segment.logs).forEach(StoredLog::writeState);
           store.flushThenRun(() -> invalidateSegment(segment));
         },
         failure -> {
           spills.forEach(spill -> store.deleteFile(spill.file.getName()));
           store.deleteFile(SpillFile.TEMPORARY_NAME);
+          hasFailed = true;
           retryLater(segment, failure);
         });
   }
 
-  private void planSpills(StoredLog log, Segment segment, List<Spill> spills) {
+  /** Retained entries must not keep a segment, and best-effort ones must not slow any writer. */
+  private boolean canRetain(RetainedEntries retained, Segment segment) {
+    if (retained.getPolicy().retentionNanos() == 0) {
+      return true;
+    }
+    if (store.budget.getRetentionLimitBytes() <= 0) {
+      return false;
+    }
+    if (!retained.getPolicy().isBestEffort() || !(hasFailed || store.wal.isReclamationLate())) {
+      return true;
+    }
+    long byteCount =
+        retained.extents.getExtents().stream()
+            .filter(extent -> extent.source instanceof SegmentRun run && run.segment == segment)
+            .mapToLong(extent -> extent.source.getByteCount())
+            .sum();
+    return !hasFailed && !store.wal.isOversized() && byteCount < segment.size / QUIET_LOG_DIVISOR;
+  }
+
+  private void addFile(Spill spill, List<Long> corruptOffsets) {
+    // The log can have released entries of any spill while it was written.
+    RetainedEntries retained = spill.log.getRetained();
+    retained.replaceExtents(spill.extents, spill.file, corruptOffsets);
+    if (spill.isRetained) {
+      retained.takeFile(spill.file);
+      store.merger.mergeNeighbors(retained, spill.file);
+    } else {
+      spill.log.addSpillFile(spill.file);
+      spill.log.dropReleasedFiles();
+      corruptOffsets.forEach(spill.log::markCorrupt);
+    }
+    if (!corruptOffsets.isEmpty()) {
+      store.reportMissingEntries(spill.log.getLogId());
+    }
+  }
+
+  private void planSpills(StoredLog log, boolean isRetained, Segment segment, List<Spill> spills) {
     List<ExtentMap.Extent> group = new ArrayList<>();
     long groupBytes = 0;
-    for (ExtentMap.Extent extent : log.getExtents()) {
+    for (ExtentMap.Extent extent : (isRetained ? log.getRetained().extents : log.extents).getExtents()) {
       if (!(extent.source instanceof SegmentRun run)) {
         continue;
       }
@@ -68,7 +127,7 @@ final class Reclaimer {
               && group.getLast().endOffset == extent.firstOffset
               && group.getLast().source.generation == run.generation;
       if (run.segment == segment && !continuesGroup) {
-        addSpill(log, group, spills);
+        addSpill(log, isRetained, group, spills);
         groupBytes = 0;
       }
       if (run.segment == segment
@@ -80,23 +139,20 @@ final class Reclaimer {
         groupBytes += run.getByteCount();
       }
     }
-    addSpill(log, group, spills);
+    addSpill(log, isRetained, group, spills);
   }
 
-  private void addSpill(StoredLog log, List<ExtentMap.Extent> group, List<Spill> spills) {
+  private void addSpill(StoredLog log, boolean isRetained, List<ExtentMap.Extent> group, List<Spill> spills) {
     if (group.isEmpty()) {
       return;
     }
-    ExtentMap.Extent first = group.getFirst();
-    SpillFile file =
-        store.createSpillFile(
-            log.getLogId(), first.source.generation, first.firstOffset, group.getLast().endOffset);
-    List<SpillFile.Input> inputs = new ArrayList<>();
-    for (ExtentMap.Extent extent : group) {
-      inputs.add(
-          new SpillFile.Input(extent.source.createReader(), extent.firstOffset, extent.endOffset));
-    }
-    spills.add(new Spill(log, file, inputs));
+    spills.add(
+        new Spill(
+            log,
+            isRetained,
+            List.copyOf(group),
+            store.createSpillFile(group, store.retention.getFileTimeNanos()),
+            group.stream().map(SpillFile.Input::of).toList()));
     group.clear();
   }
 

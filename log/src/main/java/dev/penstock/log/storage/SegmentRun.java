@@ -33,6 +33,7 @@ final class SegmentRun extends EntrySource {
     byteCount += size;
   }
 
+  @Override
   long getByteCount() {
     return byteCount;
   }

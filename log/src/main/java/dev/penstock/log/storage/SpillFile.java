@@ -9,30 +9,55 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Arrays;
 /**
- * An immutable file with unreleased entries from a reclaimed segment, or with repaired entries. Its
- * name identifies the content and its index is on disk, so its memory use does not depend on its
- * size.
+ * An immutable file with entries from a reclaimed segment or from a peer. Its name identifies the
+ * content and its index is on disk, so its memory use does not depend on its size.
  */
 final class SpillFile extends EntrySource {
   /** The name of a file that is still being written. */
   static final String TEMPORARY_NAME = "log.tmp";
 
-  private static final Pattern NAME =
-      Pattern.compile("log-(-?\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)\\.v(\\d+)");
+  private static final int VERSION = 2;
+
+  /** Positions, then uncompressed {@link DiskRecord}s. It is only read. */
+  private static final int UNCOMPRESSED_VERSION = 1;
+
+  private static final Pattern NAME = Pattern.compile("log-(-?\\d+)-(\\d+(?:-\\d+)*)\\.v(\\d+)");
   private static final int MAX_READ_COUNT = 4096;
   private static final int COPY_BYTES = 1 << 20;
+
+  /** What the files of one server share. */
+  record Context(Disk disk, BlockCache cache, int blockBytes, int compressionLevel) {}
 
   /** Orders the files: a later one replaces the entries of an earlier one. */
   final long sequence;
 
-  private final Disk disk;
+  /** No entry was appended after this time since the epoch; 0 if it is unknown. */
+  final long timeNanos;
+
+  /** Whether only {@link RetainedEntries} refers to the file. Used only on the event loop. */
+  boolean isRetained;
+
+  /** Whether the durable state releases all entries. Used only on the event loop. */
+  boolean isReleaseDurable;
+
+  private final Context context;
   private final long endOffset;
+  private int version = VERSION;
   private volatile long size;
+  private volatile long payloadBytes;
 
   /** A range of entries to copy into a file. */
   record Input(Reader reader, long firstOffset, long endOffset) {
+    static Input of(ExtentMap.Extent extent) {
+      return new Input(extent.source.createReader(), extent.firstOffset, extent.endOffset);
+    }
+
+    static Input of(long firstOffset, List<byte[]> payloads) {
+      return new Input((_, _, _) -> payloads, firstOffset, firstOffset + payloads.size());
+    }
+
     /** Treats an unreadable block like a checksum error, so that it cannot stop reclamation. */
     List<byte[]> readEntries(long offset) {
       try {
@@ -43,12 +68,12 @@ final class SpillFile extends EntrySource {
     }
   }
 
-  SpillFile(
-      Disk disk, long logId, long generation, long firstOffset, long endOffset, long sequence) {
-    super(logId, generation, firstOffset);
-    this.disk = disk;
-    this.endOffset = endOffset;
+  SpillFile(Context context, long logId, EntryRange range, long sequence, long timeNanos) {
+    super(logId, range.generation(), range.firstOffset());
+    this.context = context;
+    this.endOffset = range.endOffset();
     this.sequence = sequence;
+    this.timeNanos = timeNanos;
   }
 
   /**
@@ -56,33 +81,53 @@ final class SpillFile extends EntrySource {
    *
    * @throws IOException if the format version is unknown
    */
-  static @Nullable SpillFile open(Disk disk, String name) throws IOException {
+  static @Nullable SpillFile open(Context context, String name) throws IOException {
     Matcher matcher = NAME.matcher(name);
     if (!matcher.matches()) {
       return null;
     }
-    if (!matcher.group(6).equals(Integer.toString(DiskRecord.FORMAT_VERSION))) {
-      throw new IOException(
-          "Unsupported log format: file=%s, supportedVersion=%d"
-              .formatted(name, DiskRecord.FORMAT_VERSION));
-    }
     long[] fields =
-        IntStream.rangeClosed(1, 5).mapToLong(i -> Long.parseLong(matcher.group(i))).toArray();
+        Arrays.stream(matcher.group(2).split("-", -1)).mapToLong(Long::parseLong).toArray();
+    int version = fields.length == 6 ? VERSION : UNCOMPRESSED_VERSION;
+    if (fields.length < 4 || !matcher.group(3).equals(Integer.toString(version))) {
+      throw new IOException(
+          "Unsupported log format: file=%s, supportedVersion=%d".formatted(name, VERSION));
+    }
+
     SpillFile spillFile =
-        new SpillFile(disk, fields[0], fields[1], fields[2], fields[3], fields[4]);
-    try (Disk.File file = disk.openFile(name)) {
+        new SpillFile(
+            context,
+            Long.parseLong(matcher.group(1)),
+            new EntryRange(fields[0], fields[1], fields[2]),
+            fields[3],
+            version == VERSION ? fields[4] : 0);
+    try (Disk.File file = context.disk.openFile(name)) {
       spillFile.size = file.getSize();
     }
+    spillFile.version = version;
+    spillFile.payloadBytes = version == VERSION ? fields[5] : spillFile.size;
     return spillFile;
   }
 
   String getName() {
-    return "log-%s-%s-%s-%s-%s.v%s"
-        .formatted(logId, generation, firstOffset, endOffset, sequence, DiskRecord.FORMAT_VERSION);
+    return "log-%s-%s-%s-%s-%s%s.v%s"
+        .formatted(
+            logId,
+            generation,
+            firstOffset,
+            endOffset,
+            sequence,
+            version == VERSION ? "-" + timeNanos + "-" + payloadBytes : "",
+            version);
   }
 
   long getSize() {
     return size;
+  }
+
+  @Override
+  long getByteCount() {
+    return payloadBytes;
   }
 
   @Override
@@ -97,54 +142,70 @@ final class SpillFile extends EntrySource {
    */
   List<Long> writeEntries(List<Input> inputs) throws IOException {
     List<Long> corruptOffsets = new ArrayList<>();
-    ByteBuffer index = ByteBuffer.allocate((int) (endOffset - firstOffset + 1) * Integer.BYTES);
-    byte[] seed = DiskRecord.createSeed(sequence, logId);
-    try (Disk.File file = disk.openFile(TEMPORARY_NAME)) {
+    long byteCount = 0;
+    try (Disk.File file = context.disk.openFile(TEMPORARY_NAME);
+        BlockFormat.Writer writer = new BlockFormat.Writer(file, this, context)) {
       file.truncate(0);
-      int bufferBytes = (int) Math.min(COPY_BYTES, 1024L * index.capacity());
-      FileAppender output =
-          new FileAppender(file, index.capacity(), ByteBuffer.allocate(bufferBytes));
-      long syncedPosition = output.getPosition();
       for (Input input : inputs) {
         for (long offset = input.firstOffset; offset < input.endOffset; ) {
           List<byte[]> payloads = input.readEntries(offset);
           if (payloads.isEmpty()) {
-            index.putInt((int) output.getPosition());
+            writer.appendEntry(null);
             corruptOffsets.add(offset++);
           }
           for (byte[] payload : payloads) {
-            index.putInt((int) output.getPosition());
-            output.appendRecord(
-                new DiskRecord(DiskRecord.ENTRY, logId, generation, offset++, 0, payload), seed);
-          }
-          if (output.getPosition() - syncedPosition >= COPY_BYTES) {
-            // Commits on the same disk would wait behind one sync of the whole file.
-            output.flush();
-            file.sync();
-            syncedPosition = output.getPosition();
+            writer.appendEntry(payload);
+            byteCount += payload.length;
+            offset++;
           }
         }
       }
-      output.flush();
-      file.write(0, index.putInt((int) output.getPosition()).flip());
-      file.sync();
-      size = output.getPosition();
+      size = writer.finishFile();
     }
-    disk.renameFile(TEMPORARY_NAME, getName());
+    payloadBytes = byteCount;
+    context.disk.renameFile(TEMPORARY_NAME, getName());
     return corruptOffsets;
   }
 
   @Override
   Reader createReader() {
-    return (offset, limitOffset, maxBytes) -> {
-      int count = (int) Math.min(MAX_READ_COUNT, limitOffset - offset);
-      ByteBuffer index = ByteBuffer.allocate((count + 1) * Integer.BYTES);
-      try (Disk.File file = disk.openFile(getName())) {
-        file.read((offset - firstOffset) * Integer.BYTES, index);
-        byte[] seed = DiskRecord.createSeed(sequence, logId);
-        return readRecords(file, seed, new IndexLocations(index), offset, count, maxBytes);
+    return version == VERSION ? this::readCompressed : this::readUncompressed;
+  }
+
+  private List<byte[]> readCompressed(long offset, long limitOffset, int maxBytes)
+      throws IOException {
+    BlockFormat.Block block = context.cache.findBlock(this, offset);
+    if (block == null) {
+      try (Disk.File file = context.disk.openFile(getName())) {
+        block = BlockFormat.readBlock(file, this, offset);
       }
-    };
+      if (block == null) {
+        return List.of();
+      }
+      context.cache.putBlock(this, block);
+    }
+    List<byte[]> payloads = block.selectEntries(offset, limitOffset, maxBytes);
+    long nextOffset = offset + payloads.size();
+    long remainingBytes =
+        maxBytes
+            - payloads.stream().mapToLong(entry -> DiskRecord.HEADER_BYTES + entry.length).sum();
+    if (!block.contains(nextOffset)
+        && nextOffset < limitOffset
+        && remainingBytes >= context.blockBytes) {
+      payloads.addAll(readCompressed(nextOffset, limitOffset, (int) remainingBytes));
+    }
+    return payloads;
+  }
+
+  private List<byte[]> readUncompressed(long offset, long limitOffset, int maxBytes)
+      throws IOException {
+    int count = (int) Math.min(MAX_READ_COUNT, limitOffset - offset);
+    ByteBuffer index = ByteBuffer.allocate((count + 1) * Integer.BYTES);
+    try (Disk.File file = context.disk.openFile(getName())) {
+      file.read((offset - firstOffset) * Integer.BYTES, index);
+      byte[] seed = DiskRecord.createSeed(sequence, logId);
+      return readRecords(file, seed, new IndexLocations(index), offset, count, maxBytes);
+    }
   }
 
   private record IndexLocations(ByteBuffer positions) implements Locations {

@@ -9,6 +9,7 @@ package dev.penstock.log.storage;
  * @param diskBudgetBytes the most that all files may use
  * @param reserveBytes the free space of the file system that records must not use
  * @param cacheBytes the size of the cache of the newest entries, and the limit of unsynced bytes
+ * @param compressionLevel the Zstandard level of spill files
  */
 public record StorageConfig(
     int minSegmentBytes,
@@ -16,7 +17,7 @@ public record StorageConfig(
     long retentionBytes,
     long diskBudgetBytes,
     long reserveBytes,
-    long cacheBytes) {
+    long cacheBytes, int compressionLevel) {
   private static final int SMALLEST_SEGMENT_BYTES = 1 << 10;
   private static final int LARGEST_SEGMENT_BYTES = 1 << 29;
 

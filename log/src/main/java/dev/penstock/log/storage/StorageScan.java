@@ -41,7 +41,8 @@ final class StorageScan {
                 entry.offset() + 1,
                 state.history(),
                 state.releasedRanges(),
-                state.deferredEndOffset());
+                state.deferredEndOffset(),
+ state.retention());
       }
     }
   }
@@ -55,10 +56,11 @@ final class StorageScan {
 
   private StorageScan() {}
 
-  static StorageScan scanDisk(Disk disk) throws IOException {
+  static StorageScan scanDisk(SpillFile.Context files) throws IOException {
+    Disk disk = files.disk();
     StorageScan scan = new StorageScan();
     for (String name : disk.listFiles()) {
-      scan.openFile(disk, name);
+      scan.openFile(files, name);
     }
     scan.segments.sort(Comparator.comparingLong(segment -> segment.sequence));
     for (Segment segment : scan.segments) {
@@ -95,9 +97,10 @@ final class StorageScan {
     return spillFiles.isEmpty() ? 0 : spillFiles.getLast().sequence + 1;
   }
 
-  private void openFile(Disk disk, String name) throws IOException {
+  private void openFile(SpillFile.Context files, String name) throws IOException {
+    Disk disk = files.disk();
     if (!name.startsWith(SegmentFile.NAME_PREFIX)) {
-      SpillFile spillFile = SpillFile.open(disk, name);
+      SpillFile spillFile = SpillFile.open(files, name);
       if (spillFile != null) {
         spillFiles.add(spillFile);
       }

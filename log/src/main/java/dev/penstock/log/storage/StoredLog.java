@@ -1,5 +1,7 @@
 package dev.penstock.log.storage;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import dev.penstock.protocol.RecordCodec;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,12 +27,13 @@ public final class StoredLog {
 
   private final LogStore store;
   private final long logId;
-  private final ExtentMap extents = new ExtentMap(this::discardSource);
+  final ExtentMap extents = new ExtentMap(this::discardSource);
 
   /** The offsets at which an unreadable range is known to start. */
   private final TreeSet<Long> corruptOffsets = new TreeSet<>();
 
   private final List<SpillFile> discardedFiles = new ArrayList<>();
+  private final RetainedEntries retained;
   private long sealedGeneration;
   private long startOffset;
   private long releaseOffset;
@@ -43,6 +46,7 @@ public final class StoredLog {
   private long deferredEndOffset;
   private GenerationHistory history;
   private long spilledBytes;
+  private long spilledPayloadBytes;
   private boolean isRemoved;
 
   StoredLog(LogStore store, long logId, LogState state) {
@@ -56,10 +60,15 @@ public final class StoredLog {
     this.endOffset = state.endOffset();
     this.deferredEndOffset = state.deferredEndOffset();
     this.history = state.history().retainRange(startOffset, endOffset);
+    this.retained = new RetainedEntries(store, this, state.getRetention());
+    store.shares.countLog(retained.getPolicy(), 0, 1);
   }
 
   static StoredLog restore(LogStore store, long logId, StorageScan.FoundLog found) {
     StoredLog log = new StoredLog(store, logId, found.state);
+    List<EntryRange> retainedRanges = found.state.getRetention().ranges();
+    found.runs.forEach(run -> log.retained.restoreSource(run, retainedRanges));
+    found.files.forEach(file -> log.retained.restoreSource(file, retainedRanges));
     for (SegmentRun run : found.runs) {
       run.segment.logs.add(log);
       log.addSource(run);
@@ -68,6 +77,8 @@ public final class StoredLog {
     log.resolveGaps();
     log.dropReleasedFiles();
     log.writeState();
+    // The scan has synced the state, so these can be evicted even if the disk takes no write.
+    found.files.forEach(file -> file.isReleaseDurable = file.isRetained);
     return log;
   }
 
@@ -98,14 +109,39 @@ public final class StoredLog {
 
   /** Returns the released offsets that are no longer stored. */
   public OffsetRanges findDeletedOffsets() {
-    List<OffsetRanges.Range> retained =
-        new ArrayList<>(
-            releasedRanges.getComplement().retainRange(releaseOffset, Long.MAX_VALUE).ranges());
-    extents
-        .getExtents()
-        .forEach(
-            extent -> retained.add(new OffsetRanges.Range(extent.firstOffset, extent.endOffset)));
-    return OffsetRanges.of(retained).getComplement();
+    return getReleasedOffsets().removeAll(findStoredOffsets());
+  }
+
+  /** Returns the end of the last range of {@link #findDeletedOffsets}, or 0. */
+  public long findContiguousOffset() {
+    if (!releasedRanges.isEmpty()) {
+      OffsetRanges deleted = findDeletedOffsets();
+      return deleted.isEmpty() ? 0 : deleted.ranges().getLast().end();
+    }
+    long offset = retained.findContiguousOffset(releaseOffset);
+    for (ExtentMap.Extent extent; (extent = extents.findExtent(offset - 1)) != null; ) {
+      offset = retained.findContiguousOffset(extent.firstOffset);
+    }
+    return offset;
+  }
+
+  public RetainedEntries getRetained() {
+    return retained;
+  }
+
+  public void setPolicy(LogPolicy policy) {
+    store.shares.countLog(retained.getPolicy(), spilledBytes, -1);
+    store.shares.countLog(policy, spilledBytes, 1);
+    retained.setPolicy(policy);
+    writeState();
+  }
+
+  /** Returns the bytes of this log's files for one byte of their payloads, or 0 without files. */
+  public double getStoredRatio() {
+    long payloadBytes = spilledPayloadBytes + retained.getPayloadBytes();
+    return payloadBytes == 0
+        ? 0
+        : Math.min(1, (spilledBytes + retained.getSizeBytes()) / (double) payloadBytes);
   }
 
   /**
@@ -136,6 +172,10 @@ public final class StoredLog {
   }
 
   public LogState getState() {
+    return createState(null);
+  }
+
+  private LogState createState(@Nullable RetentionState retention) {
     return new LogState(
         sealedGeneration,
         startOffset,
@@ -144,12 +184,13 @@ public final class StoredLog {
         endOffset,
         history,
         releasedRanges.isEmpty() ? null : releasedRanges,
-        deferredEndOffset);
+        deferredEndOffset,
+ retention);
   }
 
   /** Returns whether the disk is short of space and this log is one of those that use it. */
   public boolean isOutOfSpace() {
-    return spilledBytes >= store.getLogLimitBytes()
+    return store.isLogAtLimit(retained.getPolicy(), spilledBytes)
         || (store.wal.isOversized()
             && countWalBytes() > store.budget.getWalTargetBytes() / SMALL_WRITER_DIVISOR);
   }
@@ -193,7 +234,10 @@ public final class StoredLog {
 
   /** Returns about how many unreleased bytes make this log full, if no other log grows. */
   public long estimateLimitBytes() {
-    return store.estimateLogLimitBytes(spilledBytes);
+    double storedRatio = getStoredRatio() == 0 ? 1 : getStoredRatio();
+    return (long)
+        (store.estimateLogLimitBytes(retained.getPolicy(), spilledBytes) / storedRatio
+            + store.budget.getWalTargetBytes());
   }
 
   /** Returns the bytes that this log may use beyond its share. */
@@ -285,6 +329,8 @@ public final class StoredLog {
 
   /** Removes all entries and continues at a released offset that follows a known generation. */
   public void restartAt(long offset, long previousGeneration) {
+    retained.addEntries(extents, OffsetRanges.of(0, commitOffset));
+    retained.removeRange(offset, Long.MAX_VALUE);
     extents.removeRange(0, Long.MAX_VALUE);
     corruptOffsets.clear();
     startOffset = releaseOffset = commitOffset = endOffset = offset;
@@ -305,7 +351,7 @@ public final class StoredLog {
     }
     releaseOffset = Math.min(offset, commitOffset);
     releasedRanges = releasedRanges.retainRange(releaseOffset, commitOffset);
-    corruptOffsets.headSet(releaseOffset).clear();
+    forgetCorruptOffsets(corruptOffsets.headSet(releaseOffset));
     long droppedOffset = startOffset;
     for (ExtentMap.Extent extent : extents.getExtents()) {
       if (extent.endOffset > releaseOffset || !(extent.source instanceof SpillFile)) {
@@ -329,7 +375,7 @@ public final class StoredLog {
     }
     releasedRanges = merged;
     for (OffsetRanges.Range range : merged.ranges()) {
-      corruptOffsets.subSet(range.start(), range.end()).clear();
+      forgetCorruptOffsets(corruptOffsets.subSet(range.start(), range.end()));
       markIfMissing(range.end());
     }
     dropReleasedFiles();
@@ -418,14 +464,12 @@ public final class StoredLog {
   public void repairEntries(long generation, long offset, List<byte[]> copies, Runnable onDone) {
     long repairedEnd = Math.min(offset + copies.size(), releasedRanges.findNextStart(offset));
     List<byte[]> payloads = copies.subList(0, (int) (repairedEnd - offset));
-    SpillFile file = store.createSpillFile(logId, generation, offset, repairedEnd);
-    store.maintenance.submit(
-        () -> {
-          file.writeEntries(
-              List.of(new SpillFile.Input((_, _, _) -> payloads, offset, repairedEnd)));
-          store.disk.syncDirectory();
-          return file;
-        },
+    SpillFile file =
+        store.createSpillFile(
+            logId, new EntryRange(generation, offset, repairedEnd), store.retention.getFileTimeNanos());
+    store.writeSpillFile(
+        file,
+        List.of(SpillFile.Input.of(offset, payloads)),
         _ -> {
           addSpillFile(file);
           if (getGenerationAt(offset) == generation) {
@@ -438,24 +482,43 @@ public final class StoredLog {
           }
           onDone.run();
         },
-        failure -> {
-          LOGGER.error("Cannot repair logId={}, offset={}: {}", logId, offset, failure.toString());
-          onDone.run();
-        });
+        onDone);
   }
 
-  Collection<ExtentMap.Extent> getExtents() {
-    return extents.getExtents();
+  void retainReleasedEntries() {
+    retained.addEntries(extents, getReleasedOffsets() );
   }
 
-  /** Queues a state record, and after it the deletion of the files that it makes unnecessary. */
+  /** Returns the offsets that have a copy here, retained ones included. */
+  OffsetRanges findStoredOffsets() {
+    return OffsetRanges.of(
+            extents.getExtents().stream()
+                .map(extent -> new OffsetRanges.Range(extent.firstOffset, extent.endOffset))
+                .toList())
+        .addAll(retained.getOffsets());
+  }
+
+  private OffsetRanges getReleasedOffsets() {
+    return releasedRanges.addAll(OffsetRanges.of(0, releaseOffset));
+  }
+
+  /** Queues a state record, and then retains or deletes the files that it makes unnecessary. */
   void writeState() {
     if (!isRemoved) {
-      byte[] state = RecordCodec.of(LogState.class).encode(getState());
+      RetentionState retention = retained.getPolicy().equals(LogPolicy.NONE) ? null : retained.getState();
+      byte[] state = RecordCodec.of(LogState.class).encode(createState(retention));
       DiskRecord record = new DiskRecord(DiskRecord.STATE, logId, 0, 0, 0, state);
       store.wal.appendRecord(record).logs.add(this);
     }
-    discardedFiles.forEach(store::deleteSpillFile);
+    for (SpillFile file : discardedFiles) {
+      if (retained.extents.containsSource(file)) {
+        store.budget.addSpilledBytes(-file.getSize());
+        retained.takeFile(file);
+        store.scheduleSpacePoll();
+      } else {
+        store.deleteSpillFile(file);
+      }
+    }
     discardedFiles.clear();
   }
 
@@ -464,6 +527,8 @@ public final class StoredLog {
     extents.removeRange(0, Long.MAX_VALUE);
     corruptOffsets.clear();
     startOffset = endOffset;
+    store.shares.countLog(retained.getPolicy(), 0, -1);
+    retained.setPolicy(LogPolicy.NONE);
     writeState();
   }
 
@@ -476,12 +541,12 @@ public final class StoredLog {
         LOGGER.error(
             "Unreadable entry; repairing it from a peer: logId={}, offset={}", logId, offset);
       }
-      store.loop.execute(() -> store.listener.onCorruption(logId));
+      store.reportMissingEntries(logId);
     }
   }
 
   void addSpillFile(SpillFile file) {
-    spilledBytes += file.getSize();
+    countFile(file, 1);
     store.budget.addSpilledBytes(file.getSize());
     if (!addSource(file)) {
       discardSource(file);
@@ -495,6 +560,7 @@ public final class StoredLog {
         if (extent.source instanceof SpillFile
             && extent.firstOffset >= range.start()
             && extent.endOffset <= range.end()) {
+          retained.addEntries(extents, OffsetRanges.of(extent.firstOffset, extent.endOffset));
           extents.removeRange(extent.firstOffset, extent.endOffset);
         }
       }
@@ -503,6 +569,7 @@ public final class StoredLog {
 
   /** Drops the released entries in {@code segment}, and the released prefix before them. */
   void dropReleasedEntries(Segment segment) {
+    retainReleasedEntries();
     for (OffsetRanges.Range range : releasedRanges.ranges()) {
       for (ExtentMap.Extent extent : extents.listExtents(range.start(), range.end())) {
         if (extent.source instanceof SegmentRun run && run.segment == segment) {
@@ -535,16 +602,31 @@ public final class StoredLog {
 
   private void discardSource(EntrySource source) {
     if (source instanceof SpillFile file) {
-      spilledBytes -= file.getSize();
+      countFile(file, -1);
       discardedFiles.add(file);
     }
   }
 
+  private void countFile(SpillFile file, int sign) {
+    spilledBytes += sign * file.getSize();
+    spilledPayloadBytes += sign * file.getByteCount();
+    store.shares.addSpilledBytes(retained.getPolicy(), sign * file.getSize());
+  }
+
   private void dropBefore(long offset) {
     if (offset > startOffset) {
+      retained.addEntries(extents, OffsetRanges.of(startOffset, offset));
       extents.removeRange(0, offset);
       startOffset = offset;
       history = history.retainRange(startOffset, endOffset);
+    }
+  }
+
+  /** Released entries are not repaired. A backfill copies those that are to be retained. */
+  private void forgetCorruptOffsets(Set<Long> releasedOffsets) {
+    if (!releasedOffsets.isEmpty()) {
+      releasedOffsets.clear();
+      store.reportMissingEntries(logId);
     }
   }
 

@@ -90,6 +90,12 @@ final class WriteAheadLog {
     return closedBytes > 2 * store.budget.getWalTargetBytes();
   }
 
+  /** Returns whether reclamation is halfway to making writers wait. */
+  boolean isReclamationLate() {
+    return closedBytes > store.budget.getWalTargetBytes() * 3 / 2
+        || recordCount > MAX_RECORD_COUNT * 3 / 2;
+  }
+
   /** Returns whether all writers must wait. */
   boolean isOverloaded() {
     return closedBytes > 3 * store.budget.getWalTargetBytes() || recordCount > 2 * MAX_RECORD_COUNT;

@@ -101,13 +101,15 @@ class LogStoreTest implements LogStore.Listener {
 
   @Test
   void refusesAnUnknownSpillFileVersion() {
-    disk.openFile("log-1-1-0-5-0.v2");
+    disk.openFile("log-1-1-0-5-0-1-1.v3");
     assertThatThrownBy(this::restartStore).hasMessageContaining("Unsupported log format");
   }
 
   private LogStore restartStore() throws IOException {
     server.restart();
-    return new LogStore(server.getProcess(), disk, LogConfig.createSmall().storage(), this);
+    LogStore store = new LogStore(server.getProcess(), disk, LogConfig.createSmall().storage(), this);
+    store.startReclamation();
+    return store;
   }
 
   private void appendEntries(LogStore store, int entryCount) {

@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import dev.penstock.server.inspection.RetentionPlan;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -53,13 +54,16 @@ final class ChangeEndpoints {
 
     ChangeView change = awaitResult(control.submitChange(request));
     switch (change.state()) {
-      case PLANNED ->
-          call.sendJson(
-              ChangeDocuments.renderChange(
-                  change,
-                  change.plan() == null
-                      ? Map.of()
-                      : StateEffectDocuments.readTables(change.plan(), control, inspector)));
+      case PLANNED -> {
+        ObjectNode document =
+            ChangeDocuments.renderChange(
+                change,
+                change.plan() == null
+                    ? Map.of()
+                    : StateEffectDocuments.readTables(change.plan(), control, inspector));
+        Documents.putStrings(document, "warnings", RetentionPlan.listWarnings(control, inspector, request.operations()));
+        call.sendJson(document);
+      }
       case ACTIVE, RETIRED -> call.sendJson(ChangeDocuments.renderChange(change));
       case COMMITTED -> call.sendJson(202, ChangeDocuments.renderChange(change));
       case PREPARING ->

@@ -1,6 +1,7 @@
 package dev.penstock.server.api;
 
 import dev.penstock.control.api.ClusterView;
+import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
@@ -69,6 +70,7 @@ final class MetricsEndpoint {
           Futures.awaitResult(inspector.getStatus(serverName, null, List.of()));
       appendTaskMetrics(new NodeMetrics<>(text, status.tasks(), Inspector.TaskStatus::nodeId));
       appendPipelineMetrics(text, status);
+      appendRetentionMetrics(new NodeMetrics<>(text, status.retentions(), RetentionUsage::nodeId));
       appendLogMetrics(
           new NodeMetrics<>(
               text, status.logs(), log -> log.nodeId().isEmpty() ? "dead-letters" : log.nodeId()));
@@ -248,6 +250,30 @@ final class MetricsEndpoint {
           "The shard's longest recent work without reading its sockets.",
           shard.longestCycleNanos() / 1e9);
     }
+  }
+
+  private static void appendRetentionMetrics(NodeMetrics<RetentionUsage> replicas) {
+    replicas.append(
+        "penstock_retention_reach_seconds",
+        "How far back the shortest of an ingestor's replicas here reaches.",
+        usage -> usage.reachNanos() / 1e9,
+        // A partition without entries has no reach.
+        (first, second) -> first == 0 || second == 0 ? first + second : Math.min(first, second));
+    replicas.append(
+        "penstock_retention_bytes",
+        "Disk space of an ingestor's delivered records.",
+        RetentionUsage::sizeBytes,
+        Double::sum);
+    replicas.append(
+        "penstock_retention_evicted",
+        "1 while records within an ingestor's retention are missing for lack of space.",
+        usage -> usage.isEvicted() ? 1 : 0,
+        Math::max);
+    replicas.append(
+        "penstock_retention_backfilling",
+        "1 while a replica copies delivered records from its peers.",
+        usage -> usage.isBackfilling() ? 1 : 0,
+        Math::max);
   }
 
   private static void appendLogMetrics(NodeMetrics<Inspector.LogUsage> logs) {

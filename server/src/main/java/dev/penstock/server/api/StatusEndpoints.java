@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import dev.penstock.server.inspection.RetentionReport;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ClusterView;
@@ -105,12 +106,15 @@ final class StatusEndpoints {
 
   private void getNode(Call call) {
     NodePlacement node = awaitResult(control.getNode(call.context().pathParam("id")));
-    NodeStatus status = new NodeStatus(node, new ClusterSample(inspector, List.of(node)));
+    ClusterSample sample = new ClusterSample(inspector, List.of(node));
+    NodeStatus status = new NodeStatus(node, sample);
     if (status.hasUpstreamOwner()) {
       List<NodePlacement> nodes = NodeStatuses.listUpstreamNodes(control, List.of(node));
       status = new NodeStatuses(nodes, new ClusterSample(inspector, nodes)).getStatus(node);
     }
-    call.sendJson(status.renderNode());
+    ObjectNode document = status.renderNode();
+    new RetentionReport(sample).putRetention(document, node);
+    call.sendJson(document);
   }
 
   private void getStatus(Call call) {
@@ -140,11 +144,13 @@ final class StatusEndpoints {
     Documents.putStrings(document, "unreachableServers", sample.getUnreachableServers());
     NodeHealth health = new NodeHealth(cluster, allNodes, sample, call::isInScope);
     NodeStatuses statuses = new NodeStatuses(allNodes, sample);
+    RetentionReport retention = new RetentionReport(sample);
     ArrayNode entries = document.putArray("nodes");
     for (NodePlacement node : nodes) {
       NodeStatus status = statuses.getStatus(node);
       ObjectNode entry = status.renderNode();
       status.putRates(entry, earlier);
+      retention.putRetention(entry, node);
       health.putProblem(entry, node);
       entries.add(entry);
     }

@@ -51,21 +51,17 @@ public final class LogReader {
     }
   }
 
-  private final Inspector inspector;
+  private final ReplicaPages pages;
   private final SliceItem.Location log;
   private final EntryBody.Decoder decoder = new EntryBody.Decoder();
-  private final Map<String, CompletableFuture<Inspector.EntryPage>> boundsByReplica =
-      new TreeMap<>();
 
   public LogReader(Inspector inspector, SliceItem.Location log) {
     this(inspector, log, List.of());
   }
 
-  /** Also reads the entries before the primary's first one that one of {@code replicas} has. */
+  /** Also reads the entries that the primary lacks and one of {@code replicas} has. */
   public LogReader(Inspector inspector, SliceItem.Location log, List<String> replicas) {
-    replicas.forEach(
-        server -> boundsByReplica.put(server, inspector.readReplica(server, log.logId(), 0, 0)));
-    this.inspector = inspector;
+    pages = new ReplicaPages(inspector, log, replicas);
     this.log = log;
   }
 
@@ -76,11 +72,11 @@ public final class LogReader {
   }
 
   public Inspector.EntryPage readBounds() {
-    return read(0, 0);
+    return pages.readPage(0, 0);
   }
 
   public Inspector.EntryPage readPage(long offset) {
-    return read(offset, PAGE_BYTES);
+    return pages.readPage(offset, PAGE_BYTES);
   }
 
   /** Returns the entry's records, divided as for a task so that the same size limits apply. */
@@ -101,7 +97,7 @@ public final class LogReader {
   /** Returns the first stream entry in {@code [offset, endOffset)}, or null. */
   public @Nullable Entry findFirstEntry(long offset, long endOffset) {
     for (long next = offset; next < endOffset; ) {
-      Inspector.EntryPage page = read(next, PROBE_BYTES);
+      Inspector.EntryPage page = pages.readPage(next, PROBE_BYTES);
       if (!page.payloads().isEmpty()) {
         Entry first = getEntries(page).getFirst();
         return first.getOffset() < endOffset ? first : null;
@@ -232,34 +228,4 @@ public final class LogReader {
     return new Junction.Output(output.records().selectRows(rows, rows.length), routes, List.of());
   }
 
-  private Inspector.EntryPage read(long offset, int maxBytes) {
-    Inspector.EntryPage primary =
-        awaitResult(inspector.readEntries(log.primary(), log.logId(), offset, maxBytes));
-    String replica =
-        offset < primary.startOffset() ? findOldestReplica(primary.startOffset()) : null;
-    if (replica == null) {
-      return primary;
-    }
-    Inspector.EntryPage page =
-        awaitResult(inspector.readReplica(replica, log.logId(), offset, maxBytes));
-    return new Inspector.EntryPage(
-        page.startOffset(),
-        primary.head(),
-        primary.endOffset(),
-        page.nextOffset(),
-        page.payloads(),
-        primary.deletedOffsets());
-  }
-
-  /** Returns the replica with the most entries that directly precede {@code endOffset}, or null. */
-  private @Nullable String findOldestReplica(long endOffset) {
-    TreeMap<Long, String> replicasByStart = new TreeMap<>();
-    boundsByReplica.forEach((server, request) ->
-        request
-            .handle((bounds, _) -> Optional.ofNullable(bounds))
-            .join()
-            .filter(bounds -> bounds.startOffset() < endOffset && bounds.endOffset() >= endOffset)
-            .ifPresent(bounds -> replicasByStart.put(bounds.startOffset(), server)));
-    return replicasByStart.isEmpty() ? null : replicasByStart.firstEntry().getValue();
-  }
 }

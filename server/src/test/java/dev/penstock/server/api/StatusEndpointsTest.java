@@ -269,7 +269,7 @@ class StatusEndpointsTest {
         List.of(new Inspector.Rejections("p.in", 2, 2, "kwh=secret"));
     api.answerWith(
         "getStatus",
-        _ -> new Inspector.ServerStatus(List.of(), List.of(), List.of(), null, rejections));
+        _ -> new Inspector.ServerStatus(List.of(), List.of(), List.of(), null, rejections, List.of()));
 
     assertThat(api.get("/v1/status").format("/nodes/0/problem"))
         .contains("'error'", "rejected 4", "kwh=secret");

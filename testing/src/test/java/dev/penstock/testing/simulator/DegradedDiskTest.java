@@ -320,9 +320,9 @@ final class DegradedDiskTest {
   }
 
   private static ScriptedCluster createCluster(int dataServerCount) {
-    ScriptedCluster cluster =
-        new ScriptedCluster(
-            new SimulatedCluster(new Simulation(1), dataServerCount, EngineLimits.DEFAULT));
+    SimulatedCluster members = new SimulatedCluster(new Simulation(1), dataServerCount, EngineLimits.DEFAULT);
+    members.logConfig = members.logConfig.withoutCompression();
+    ScriptedCluster cluster = new ScriptedCluster(members);
     cluster.applyChange(
         List.of(createNode("p.in", "data-1", INGESTOR), createEmitter("p.out", "data-2", "in", 1)));
     return cluster;

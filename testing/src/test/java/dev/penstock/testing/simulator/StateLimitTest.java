@@ -32,19 +32,14 @@ final class StateLimitTest {
       "[{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}]";
   private static final String LEFT = "'kind': 'junction', 'inputs': ['in'], 'steps': []";
 
-  private final ScriptedCluster cluster =
-      new ScriptedCluster(
-          new SimulatedCluster(
-              new Simulation(1),
-              3,
-              new EngineLimits(
-                  1 << 20,
-                  1 << 20,
-                  1 << 20,
-                  160 << 10,
-                  1 << 20,
-                  8 << 10,
-                  ExecutionLimits.DEFAULT)));
+  private final ScriptedCluster cluster = createCluster();
+
+  private static ScriptedCluster createCluster() {
+    SimulatedCluster members =
+        new SimulatedCluster(new Simulation(1), 3, new EngineLimits(1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20, 8 << 10, ExecutionLimits.DEFAULT));
+    members.logConfig = members.logConfig.withoutCompression();
+    return new ScriptedCluster(members);
+  }
 
   @Test
   void largeJunctionsWaitTogetherWhileASmallOneContinues() {
