@@ -1,12 +1,12 @@
 package dev.penstock.engine;
 
-import dev.penstock.engine.owner.LocalRetention;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
+import dev.penstock.engine.owner.LocalRetention;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
@@ -203,7 +203,12 @@ public final class DataPlane implements SliceConsumer {
     partitions.collectStatuses(nodeId, statuses);
     logs.collectStatuses(nodeId, statuses);
     return new Inspector.ServerStatus(
-        statuses, usages, nodeId == null ? tasks.getPipelineUsages() : List.of(), shardLoad.get(), List.of(), retention.getUsages(nodeId));
+        statuses,
+        usages,
+        nodeId == null ? tasks.getPipelineUsages() : List.of(),
+        shardLoad.get(),
+        List.of(),
+        retention.getUsages(nodeId));
   }
 
   LocalLogs getLogs() {

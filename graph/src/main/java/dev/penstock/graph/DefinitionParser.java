@@ -364,7 +364,8 @@ final class DefinitionParser {
   private void checkRetention() {
     String value = readString("retention");
     if (value != null && Durations.parseNanos(value).isEmpty()) {
-      addProblem("retention", "Expected a duration, such as 48h, 7d or 0s, but found '" + value + "'");
+      addProblem(
+          "retention", "Expected a duration, such as 48h, 7d or 0s, but found '" + value + "'");
     }
   }
 

@@ -1,7 +1,8 @@
 package dev.penstock.graph;
 
-import java.util.OptionalLong;
 import dev.penstock.core.Durations;
+import java.util.OptionalLong;
+
 /** The {@code retention} of an ingestor. */
 public final class Retention {
   private Retention() {}
@@ -10,5 +11,15 @@ public final class Retention {
   public static OptionalLong findNanos(String definitionJson) {
     return Durations.parseNanos(
         GraphJson.MAPPER.readTree(definitionJson).path("retention").asString(""));
+  }
+
+  /** Returns {@code targetJson} with the setting of {@code sourceJson}, or without one. */
+  public static String copySetting(String sourceJson, String targetJson) {
+    return GraphJson.MAPPER
+        .readTree(targetJson)
+        .asObject()
+        .without("retention")
+        .setAll(GraphJson.MAPPER.readTree(sourceJson).asObject().retain("retention"))
+        .toString();
   }
 }

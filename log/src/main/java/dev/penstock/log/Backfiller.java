@@ -1,22 +1,22 @@
 package dev.penstock.log;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.List;
-import dev.penstock.log.storage.RetainedEntries;
-import dev.penstock.log.storage.LogStore;
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import dev.penstock.runtime.EventLoop;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.ReplicationMessage.FetchRetained;
 import dev.penstock.log.ReplicationMessage.FetchedRetained;
+import dev.penstock.log.storage.LogStore;
+import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.log.storage.RetainedEntries;
+import dev.penstock.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the retained entries that this server's replicas lack from their peers, newest first. The
@@ -93,10 +93,7 @@ final class Backfiller {
           long byteCount = chunk == null ? 0 : chunk.getByteCount();
           FetchedRetained answer =
               new FetchedRetained(
-                  fetch.logId(),
-                  fetch.requestId(),
-                  chunk,
-                  replica.log.getRetained().getRanges());
+                  fetch.logId(), fetch.requestId(), chunk, replica.log.getRetained().getRanges());
           loop.schedule(
               transport.catchUpThrottle.reserveBytes(byteCount),
               () -> sender.getCatchUpChannel().sendMessage(answer, byteCount));
@@ -156,7 +153,8 @@ final class Backfiller {
     }
     transport
         .getPeer(server)
-        .sendMessage(new FetchRetained(current.replica.log.getLogId(), ++requestId, current.offsets));
+        .sendMessage(
+            new FetchRetained(current.replica.log.getLogId(), ++requestId, current.offsets));
     timeout =
         loop.schedule(
             TIMEOUT_NANOS,

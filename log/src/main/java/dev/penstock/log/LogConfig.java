@@ -25,14 +25,16 @@ public record LogConfig(
 
   public static LogConfig createDefault() {
     StorageConfig storage =
-        new StorageConfig(1 << 20, 64 << 20, 1L << 30, Long.MAX_VALUE, 256 << 20, 64 << 20, COMPRESSION_LEVEL);
+        new StorageConfig(
+            1 << 20, 64 << 20, 1L << 30, Long.MAX_VALUE, 256 << 20, 64 << 20, COMPRESSION_LEVEL);
     return new LogConfig(storage, 1 << 20, 16 << 20, 64 << 20);
   }
 
   /** Returns limits so small that a short simulation spills, recycles and misses the cache. */
   public static LogConfig createSmall() {
     StorageConfig storage =
-        new StorageConfig(4 << 10, 16 << 10, 64 << 10, Long.MAX_VALUE, 64 << 10, 64 << 10, COMPRESSION_LEVEL);
+        new StorageConfig(
+            4 << 10, 16 << 10, 64 << 10, Long.MAX_VALUE, 64 << 10, 64 << 10, COMPRESSION_LEVEL);
     return new LogConfig(storage, 4 << 10, 64 << 10, 4 << 20);
   }
 
@@ -54,10 +56,11 @@ public record LogConfig(
         new StorageConfig(
             storage.minSegmentBytes(),
             storage.maxSegmentBytes(),
-storage.retentionBytes(),
+            storage.retentionBytes(),
             diskBudgetBytes,
             storage.reserveBytes(),
-cacheBytes, compressionLevel),
+            cacheBytes,
+            compressionLevel),
         chunkBytes,
         windowBytes,
         catchUpBytesPerSecond);

@@ -1,8 +1,9 @@
 package dev.penstock.log;
 
-import java.util.function.Consumer;
 import dev.penstock.log.storage.LogPolicy;
 import java.util.List;
+import java.util.function.Consumer;
+
 /** The entries that one replica keeps after their release. Used only on the event loop. */
 public interface LogRetention {
   /**

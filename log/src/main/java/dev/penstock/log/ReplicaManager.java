@@ -46,7 +46,14 @@ public final class ReplicaManager implements LogService {
         new Transport(loop, network, incarnation, config, store::flush, this::receiveMessage);
     context =
         new ServerContext(
-            loop, network.getLocalName(), incarnation, config, store, transport, new Backfiller(loop, store, transport, incarnation), listener);
+            loop,
+            network.getLocalName(),
+            incarnation,
+            config,
+            store,
+            transport,
+            new Backfiller(loop, store, transport, incarnation),
+            listener);
     for (StoredLog log : store.getLogs()) {
       replicas.put(log.getLogId(), new Replica(context, log, false));
     }
@@ -120,7 +127,9 @@ public final class ReplicaManager implements LogService {
     context.store().startReclamation();
     Replica replica = replicas.get(message.logId());
     if (message instanceof ReplicationMessage.FetchRetained fetch) {
-      context.backfiller().handleFetch(sender, replica == null ? null : replica.getRetention(), fetch);
+      context
+          .backfiller()
+          .handleFetch(sender, replica == null ? null : replica.getRetention(), fetch);
     } else if (message instanceof ReplicationMessage.FetchedRetained fetched) {
       context.backfiller().handleFetched(sender, fetched);
     } else if (replica != null) {

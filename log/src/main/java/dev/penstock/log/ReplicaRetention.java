@@ -1,10 +1,11 @@
 package dev.penstock.log;
 
 import dev.penstock.log.storage.LogPolicy;
+import dev.penstock.log.storage.RetainedReader;
 import dev.penstock.log.storage.StoredLog;
 import java.util.List;
 import java.util.function.Consumer;
-import dev.penstock.log.storage.RetainedReader;
+
 /** The {@link LogRetention} of one replica. Used only on the event loop. */
 final class ReplicaRetention implements LogRetention {
   final StoredLog log;
@@ -88,8 +89,8 @@ final class ReplicaRetention implements LogRetention {
   }
 
   /**
-   * Returns whether a move must wait for this learner's backfill, so that moves cannot drop the last
-   * copy. The replacement of a silent server does not wait: the log's redundancy comes first.
+   * Returns whether a move must wait for this learner's backfill, so that moves cannot drop the
+   * last copy. The replacement of a silent server does not wait: the log's redundancy comes first.
    */
   boolean delaysMove() {
     return isLearner

@@ -1,9 +1,9 @@
 package dev.penstock.log;
 
 import dev.penstock.log.storage.EntryRange;
-import dev.penstock.log.storage.RetainedChunk;
 import dev.penstock.log.storage.LogState;
 import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.log.storage.RetainedChunk;
 import dev.penstock.log.storage.StoredLog;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,12 +1,12 @@
 package dev.penstock.log;
 
-import java.util.HashMap;
 import dev.penstock.log.storage.LogPolicy;
-import java.util.ArrayList;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -245,7 +245,10 @@ final class LogCluster {
         }
       } else if (!assignment.equals(server.slice.put(assignment.logId(), assignment))) {
         server.service.applyAssignment(assignment);
-        server.service.getRetention(assignment.logId()).setPolicy(policies.getOrDefault(assignment.logId(), LogPolicy.NONE));
+        server
+            .service
+            .getRetention(assignment.logId())
+            .setPolicy(policies.getOrDefault(assignment.logId(), LogPolicy.NONE));
       }
     }
     server.service.getStatuses().forEach(this::handleStatus);

@@ -1,8 +1,8 @@
 package dev.penstock.log;
 
-import dev.penstock.log.storage.LogPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.log.storage.LogPolicy;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.simulation.SimulatedDisk;
 import dev.penstock.simulation.SimulatedServer;
@@ -109,7 +109,8 @@ class RandomFaultTest {
     void runWithRetention() {
       fixedLogId = 1;
       for (long logId = 0; logId < LOG_COUNT; logId++) {
-        cluster.policies.put(logId, new LogPolicy("p", "p.in" + logId, true, Duration.ofDays(1).toNanos()));
+        cluster.policies.put(
+            logId, new LogPolicy("p", "p.in" + logId, true, Duration.ofDays(1).toNanos()));
       }
       run();
 
@@ -120,7 +121,9 @@ class RandomFaultTest {
       simulation.runFor(LogCluster.TIMEOUT);
       for (LogAssignment log : cluster.assignments.values()) {
         OffsetRanges expected =
-            log.logId() == fixedLogId ? OffsetRanges.EMPTY : cluster.findUnreadableOffsets(log.logId(), log.primary());
+            log.logId() == fixedLogId
+                ? OffsetRanges.EMPTY
+                : cluster.findUnreadableOffsets(log.logId(), log.primary());
         for (String name : Quorums.listVoters(log)) {
           assertThat(cluster.findUnreadableOffsets(log.logId(), name))
               .as("logId=%d, server=%s", log.logId(), name)

@@ -1,15 +1,17 @@
 package dev.penstock.log;
 
-import java.util.stream.LongStream;
-import dev.penstock.simulation.SimulatedDisk;
-import java.util.List;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.penstock.log.storage.LogPolicy;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.log.storage.LogPolicy;
+import dev.penstock.simulation.SimulatedDisk;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Retained entries on three replicas: their copies, their expiry and their disk space. */
 class RetentionTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d");

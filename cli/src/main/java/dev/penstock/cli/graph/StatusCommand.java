@@ -46,10 +46,16 @@ public final class StatusCommand extends ApiCommand {
             "FULL IN"),
         status.path("nodes").valueStream().map(StatusCommand::formatNode).toList());
     List<List<String>> retentions =
-        status.path("nodes").valueStream().filter(node -> node.has("retention")).map(StatusCommand::formatRetention).toList();
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.has("retention"))
+            .map(StatusCommand::formatRetention)
+            .toList();
     if (!retentions.isEmpty()) {
       terminal.printLine("");
-      terminal.printTable(List.of("INGESTOR", "RETENTION", "REPLAYABLE", "ON DISK", "COPYING TO"), retentions);
+      terminal.printTable(
+          List.of("INGESTOR", "RETENTION", "REPLAYABLE", "ON DISK", "COPYING TO"), retentions);
     }
     if (!status.path("pipelines").isEmpty()) {
       terminal.printLine("");
@@ -142,8 +148,11 @@ public final class StatusCommand extends ApiCommand {
     JsonNode servers = retention.path("backfillingServers");
     return List.of(
         node.path("id").asString(),
-        retention.has("seconds") ? formatSeconds(retention.path("seconds").asDouble()) : "free space",
-        formatSeconds(retention.path("reachSeconds").asDouble()) + (retention.path("complete").asBoolean() ? " (all)" : ""),
+        retention.has("seconds")
+            ? formatSeconds(retention.path("seconds").asDouble())
+            : "free space",
+        formatSeconds(retention.path("reachSeconds").asDouble())
+            + (retention.path("complete").asBoolean() ? " (all)" : ""),
         ByteSizes.formatSize(retention.path("sizeBytes").asLong()),
         servers.isEmpty() ? "-" : ChangePrinter.joinStrings(servers));
   }

@@ -9,8 +9,27 @@ import java.util.List;
  *
  * @param nodes each after its inputs, so the ingestor is the first
  * @param logs the ingestor's partitions by index, and then the logs that other nodes own
+ * @param layouts the partitions that a replay reads, oldest layout first; only in {@link NodeFlows}
  */
-public record FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs) {
+public record FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs, List<Layout> layouts) {
+  /**
+   * The ingestor's partitions between two edits of their count.
+   *
+   * @param lacksParent whether the previous layout has been deleted
+   */
+  public record Layout(List<Partition> partitions, boolean lacksParent) {}
+
+  /** One partition, and the servers that have its entries. */
+  public record Partition(SliceItem.Location log, List<String> replicas) {}
+
+  public FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs) {
+    this(nodes, logs, List.of());
+  }
+
+  public FlowGraph withLayouts(List<Layout> newLayouts) {
+    return new FlowGraph(nodes, logs, newLayouts);
+  }
+
   public FlowNode getIngestor() {
     return nodes.getFirst();
   }

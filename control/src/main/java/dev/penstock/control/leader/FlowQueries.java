@@ -10,6 +10,7 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.JunctionReprocessor;
 import dev.penstock.control.state.NodeRecord;
+import dev.penstock.control.state.RetainedParents;
 import dev.penstock.graph.Flow;
 import dev.penstock.graph.FlowChange;
 import dev.penstock.graph.FlowNode;
@@ -88,6 +89,9 @@ final class FlowQueries {
             inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
             state.getGraph().getFlows(nodeId).values().stream()
                 .map(flow -> locateLogs(sortUpstream(List.of(flow))))
+                .map(flow ->
+                    flow.withLayouts(
+                        RetainedParents.listLayouts(state, flow.getIngestor().nodeKey())))
                 .toList(),
             JunctionReprocessor.findHeldConsumers(state, newest),
             newest.definition().kind() == NodeKind.JUNCTION && !newest.definition().ownsLog()

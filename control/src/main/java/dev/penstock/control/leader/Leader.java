@@ -29,6 +29,7 @@ final class Leader {
   private final CostTable costs;
   private final ProgressTracker progress;
   private final ReceiptReleaser receipts;
+  private final ParentReleaser parents;
   private final SlicePublisher slices;
   private final SessionManager sessions;
   private final Reconciler reconciler;
@@ -46,6 +47,7 @@ final class Leader {
     SegmentWindows windows = new SegmentWindows(context.state);
     progress =
         new ProgressTracker(context, windows, this::handleActivation, this::handleWindowChange);
+    parents = new ParentReleaser(context, holderAges);
     receipts = new ReceiptReleaser(context, holderAges);
     SliceRenderer renderer = new SliceRenderer(context.state, progress, windows);
     slices = new SlicePublisher(context, renderer);
@@ -74,6 +76,7 @@ final class Leader {
     }
     slices.indexState();
     detector.start();
+    parents.scheduleCheck();
     context.schedule(TICK_NANOS, this::runTick);
   }
 

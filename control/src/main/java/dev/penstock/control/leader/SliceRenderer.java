@@ -6,6 +6,7 @@ import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.PendingRecord;
+import dev.penstock.control.state.RetainedParents;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
@@ -281,7 +282,7 @@ final class SliceRenderer {
         assignment,
         node.isIngestor() ? SliceItem.LogKind.PARTITION : SliceItem.LogKind.NODE,
         node.definition().nodeId(),
-        node.definition().definitionJson(),
+        RetainedParents.getDefinitionJson(state, node),
         node.definition().getBacklogLimitBytes(),
         node.isIngestor() ? getActiveRevision(node) : 0,
         listForcedBarriers(node),

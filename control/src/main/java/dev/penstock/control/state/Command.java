@@ -58,6 +58,9 @@ public sealed interface Command {
   /** Forgets a removed source that has finished. */
   record ReleaseSource(RemovedSource source) implements Command {}
 
+  /** Deletes the logs of these {@link RetainedParents}. */
+  record ReleaseParents(List<Long> ingestorKeys) implements Command {}
+
   /** Stops keeping the logs of these deleted ingestors for their receipts. */
   record ReleaseReceipts(List<Long> ingestorKeys) implements Command {}
 

@@ -42,6 +42,8 @@ public final class CommandApplier {
       case Command.CommitSourceChange change ->
           applier.revisions.commitChange(change.commit(), change.edits(), plannedEdits);
       case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
+      case Command.ReleaseParents(List<Long> keys) ->
+          keys.forEach(key -> applier.revisions.releaseNode(key, true));
       case Command.ReleaseReceipts(List<Long> keys) ->
           keys.forEach(applier.revisions::releaseReceipts);
       case Command.RecordLoss loss -> applier.recordLoss(loss);

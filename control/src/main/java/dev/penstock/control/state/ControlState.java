@@ -190,6 +190,14 @@ public final class ControlState {
         && getPendingRevision(node.getKey()) == 0;
   }
 
+  /** Returns whether a node is drained, and is needed at most for replays. */
+  public boolean isUnused(NodeRecord node) {
+    // A deleted ingestor's partitions still order the backlog that the logs downstream hold.
+    return isDrained(node)
+        && !receiptHolders.contains(node)
+        && sharedSinks.findSinks(node.getKey()).isEmpty();
+  }
+
   /**
    * Scans all flows, so unlike {@link FlowTable#findReaders} it includes the ingestors for which
    * the node's own flow has retired.

@@ -306,6 +306,10 @@ final class RevisionEditor {
   }
 
   private void editNode(GraphEdit.NodeEdit edit, boolean retainsHeaders) {
+    // Parents have the retention of their descendant.
+    edit.node().formerKeys().stream()
+        .filter(key -> state.findNode(key) != null)
+        .forEach(delta.nodeKeys()::add);
     NodeRecord node = state.findNode(edit.node().nodeKey());
     if (node == null) {
       node = NodeRecord.create(edit.node(), edit.instanceCount());
@@ -354,14 +358,17 @@ final class RevisionEditor {
 
   /** Drops a removed node that nothing uses, or else the sink settings that no segment uses. */
   void releaseNode(long nodeKey) {
+    releaseNode(nodeKey, false);
+  }
+
+  /** With {@code endsRetention}, also drops one of the {@link RetainedParents}. */
+  void releaseNode(long nodeKey, boolean endsRetention) {
     NodeRecord node = state.findNode(nodeKey);
     if (node == null) {
       return;
     }
-    // A deleted ingestor's partitions still order the backlog that the logs downstream hold.
-    if (state.isDrained(node)
-        && !state.receiptHolders.contains(node)
-        && state.sharedSinks.findSinks(nodeKey).isEmpty()) {
+    if (state.isUnused(node)
+        && (endsRetention || RetainedParents.findDescendant(state, node) == null)) {
       if (node.repair().paused()) {
         delta.flowIds().addAll(state.findFlowsUsingNode(nodeKey));
       }

@@ -1,19 +1,20 @@
 package dev.penstock.engine.owner;
 
-import java.util.List;
-import dev.penstock.engine.entry.EntryFormat;
-import java.util.LinkedHashMap;
-import dev.penstock.log.storage.LogPolicy;
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
-import dev.penstock.log.LogRetention;
-import dev.penstock.graph.NodeIds;
-import dev.penstock.slice.SliceItem;
-import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.api.RetentionUsage;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Retention;
-import org.jspecify.annotations.Nullable;
+import dev.penstock.log.LogRetention;
+import dev.penstock.log.storage.LogPolicy;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.SliceItem;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** Gives each local replica its policy, and measures how far back those of ingestors reach. */
 public final class LocalRetention {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -95,7 +96,9 @@ public final class LocalRetention {
           policy.nodeId(),
           policy.retentionNanos(),
           oldest == null ? 0 : Math.max(0, loop.getEpochNanos() - oldest.mark().ingestTimeNanos()),
-          contiguousOffset == 0 || (oldest != null && oldest.origin().firstRecordNumber() == 0),
+          contiguousOffset == 0
+              || (oldest != null
+                  && oldest.origin().firstRecordNumber() == oldest.mark().skippedNumberCount()),
           status.sizeBytes(),
           status.capacityBytes(),
           status.storedRatio(),

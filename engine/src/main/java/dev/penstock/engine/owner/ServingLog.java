@@ -225,21 +225,22 @@ public final class ServingLog {
           new Inspector.EntryPage(startOffset, head, endOffset, readOffset, List.of(), deleted));
       return;
     }
-    log.getRetention().readEntries(
-        readOffset,
-        maxBytes,
-        payloads ->
-            callback.accept(
-                new Inspector.EntryPage(
-                    payloads.isEmpty() ? readOffset + 1 : startOffset,
-                    head,
-                    endOffset,
-                    readOffset + Math.max(1, payloads.size()),
-                    payloads.stream()
-                        .filter(payload -> EntryFormat.readPartitionId(payload) != 0)
-                        .map(EntryFormat::removeUpdates)
-                        .toList(),
-                    deleted)));
+    log.getRetention()
+        .readEntries(
+            readOffset,
+            maxBytes,
+            payloads ->
+                callback.accept(
+                    new Inspector.EntryPage(
+                        payloads.isEmpty() ? readOffset + 1 : startOffset,
+                        head,
+                        endOffset,
+                        readOffset + Math.max(1, payloads.size()),
+                        payloads.stream()
+                            .filter(payload -> EntryFormat.readPartitionId(payload) != 0)
+                            .map(EntryFormat::removeUpdates)
+                            .toList(),
+                        deleted)));
   }
 
   void setItem(SliceItem.Log newItem) {

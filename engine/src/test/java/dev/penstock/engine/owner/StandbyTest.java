@@ -1,12 +1,12 @@
 package dev.penstock.engine.owner;
 
-import dev.penstock.log.LogRetention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
+import dev.penstock.log.LogRetention;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.simulation.Simulation;
@@ -104,10 +104,10 @@ class StandbyTest {
 
     @Override
     public LogRetention getRetention() {
- throw new UnsupportedOperationException();
-}
+      throw new UnsupportedOperationException();
+    }
 
-@Override
+    @Override
     public OffsetRanges findDeletedOffsets() {
       return OffsetRanges.EMPTY;
     }

@@ -2,6 +2,7 @@ package dev.penstock.log.storage;
 
 import java.util.HashMap;
 import java.util.Map;
+
 /**
  * Divides the space for backlogs among pipelines, by limiting their ingestors. A pipeline's share
  * does not depend on its number of logs. Used only on the event loop.

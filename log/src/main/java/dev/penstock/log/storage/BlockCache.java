@@ -2,6 +2,7 @@ package dev.penstock.log.storage;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+
 /** The blocks that were decompressed last, for readers that take a part at a time. Thread-safe. */
 final class BlockCache {
   private static final int MAX_BLOCK_COUNT = 64;

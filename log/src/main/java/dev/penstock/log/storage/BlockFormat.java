@@ -1,25 +1,26 @@
 package dev.penstock.log.storage;
 
-import java.util.List;
-import java.nio.ByteBuffer;
-import java.io.DataOutputStream;
-import java.io.InputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
-import java.io.DataInputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import dev.penstock.runtime.Disk;
-import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdIOException;
-import java.io.OutputStream;
-import java.io.BufferedInputStream;
-import java.util.ArrayList;
-import java.io.Closeable;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.github.luben.zstd.util.Native;
+import dev.penstock.runtime.Disk;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Version 2 of a spill file: Zstandard frames of consecutive entries, then their index.
  * docs/storage.md has the layout. Blocks, and runs on a worker.

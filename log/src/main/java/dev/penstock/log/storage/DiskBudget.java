@@ -1,7 +1,11 @@
 package dev.penstock.log.storage;
 
 import java.util.concurrent.TimeUnit;
-/** Divides the disk among the write-ahead log, backlogs and retained files. Backlogs count the space of retained files as free. Used only on the event loop. */
+
+/**
+ * Divides the disk among the write-ahead log, backlogs and retained files. Backlogs count the space
+ * of retained files as free. Used only on the event loop.
+ */
 final class DiskBudget {
   /**
    * The write-ahead log gets this fraction of the budget at most. It can grow to twice its size
@@ -58,7 +62,8 @@ final class DiskBudget {
 
   /** Returns the space that backlogs and checkpoints leave to retained files. Can be negative. */
   long getRetentionLimitBytes() {
-    return Math.min(getSoftLimitBytes() - spilledBytes, measuredRetainedBytes + usableBytes - requiredBytes);
+    return Math.min(
+        getSoftLimitBytes() - spilledBytes, measuredRetainedBytes + usableBytes - requiredBytes);
   }
 
   void expireRequiredBytes(long nowNanos) {
@@ -107,8 +112,8 @@ final class DiskBudget {
   /** Returns whether {@code byteCount} bytes are free. If not, retained files yield them soon. */
   private boolean requireSpace(long byteCount) {
     if (byteCount <= usableBytes + measuredRetainedBytes) {
- requiredBytes = Math.max(requiredBytes, byteCount);
-}
+      requiredBytes = Math.max(requiredBytes, byteCount);
+    }
     return usableBytes >= byteCount;
   }
 
@@ -129,9 +134,7 @@ final class DiskBudget {
     return spilledBytes < softLimitBytes ? Long.MAX_VALUE : softLimitBytes / Math.max(1, logCount);
   }
 
-  /**
-   * Returns the spilled bytes at which a log that grows alone is full.
-   */
+  /** Returns the spilled bytes at which a log that grows alone is full. */
   long estimateLogLimitBytes(long logSpilledBytes, int logCount) {
     long otherBytes = spilledBytes - logSpilledBytes;
     long shareBytes =

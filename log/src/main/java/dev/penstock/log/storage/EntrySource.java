@@ -17,7 +17,6 @@ abstract sealed class EntrySource permits SegmentRun, SpillFile {
   final long generation;
   final long firstOffset;
 
-
   EntrySource(long logId, long generation, long firstOffset) {
     this.logId = logId;
     this.generation = generation;

@@ -1,7 +1,7 @@
 package dev.penstock.log.storage;
 
-import java.util.IdentityHashMap;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,11 +1,12 @@
 package dev.penstock.log.storage;
 
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
+
 /**
  * Merges small retained files, which quiet logs and backfills create. A merge at least triples a
  * file's size, so an entry is copied only a few times. Used only on the event loop.
@@ -71,7 +72,8 @@ final class FileMerger {
   }
 
   /** Files of the size that reclamation aims at are not worth a second compression. */
-  private boolean isMergeable(RetainedEntries log, ExtentMap.Extent origin, ExtentMap.Extent other) {
+  private boolean isMergeable(
+      RetainedEntries log, ExtentMap.Extent origin, ExtentMap.Extent other) {
     return other.source instanceof SpillFile file
         && file.isRetained
         && file.generation == origin.source.generation
@@ -87,7 +89,10 @@ final class FileMerger {
     SpillFile file =
         store.createSpillFile(
             group,
-            group.stream().mapToLong(extent -> log.getTimeNanos(extent.source)).max().orElseThrow());
+            group.stream()
+                .mapToLong(extent -> log.getTimeNanos(extent.source))
+                .max()
+                .orElseThrow());
     store.writeSpillFile(
         file,
         group.stream().map(SpillFile.Input::of).toList(),

@@ -21,7 +21,8 @@ public record LogState(
     @Nullable OffsetRanges releasedRanges,
     long deferredEndOffset,
     @Nullable RetentionState retention) {
-  static final LogState EMPTY = new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null, 0, null);
+  static final LogState EMPTY =
+      new LogState(-1, 0, 0, 0, 0, GenerationHistory.EMPTY, null, 0, null);
 
   RetentionState getRetention() {
     return Objects.requireNonNullElse(retention, RetentionState.NONE);

@@ -1,6 +1,5 @@
 package dev.penstock.log.storage;
 
-import java.util.function.Consumer;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,7 +78,8 @@ public final class LogStore {
         new SpillFile.Context(
             disk,
             new BlockCache(config.cacheBytes() / 8),
-            Math.min(BlockFormat.MAX_BLOCK_BYTES, config.maxSegmentBytes() / 4), config.compressionLevel());
+            Math.min(BlockFormat.MAX_BLOCK_BYTES, config.maxSegmentBytes() / 4),
+            config.compressionLevel());
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(files);
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());
@@ -166,7 +167,7 @@ public final class LogStore {
   }
 
   boolean isLogAtLimit(LogPolicy policy, long spilledBytes) {
-    return policy.isIngestor() && logLimitBytes > 0 && logLimitBytes < Long.MAX_VALUE
+    return (policy.isIngestor() && logLimitBytes > 0 && logLimitBytes < Long.MAX_VALUE)
         ? shares.getFreeBytes(policy, spilledBytes, logs.size()) <= 0
         : spilledBytes >= logLimitBytes;
   }

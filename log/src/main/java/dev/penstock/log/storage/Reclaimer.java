@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the oldest segment: copies its unreleased and retained entries to spill files, writes the state of its
- * logs again, and invalidates it once both are durable. Used only on the event loop.
+ * Frees the oldest segment: copies its unreleased and retained entries to spill files, writes the
+ * state of its logs again, and invalidates it once both are durable. Used only on the event loop.
  */
 final class Reclaimer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reclaimer.class);
@@ -118,7 +118,8 @@ final class Reclaimer {
   private void planSpills(StoredLog log, boolean isRetained, Segment segment, List<Spill> spills) {
     List<ExtentMap.Extent> group = new ArrayList<>();
     long groupBytes = 0;
-    for (ExtentMap.Extent extent : (isRetained ? log.getRetained().extents : log.extents).getExtents()) {
+    for (ExtentMap.Extent extent :
+        (isRetained ? log.getRetained().extents : log.extents).getExtents()) {
       if (!(extent.source instanceof SegmentRun run)) {
         continue;
       }
@@ -142,7 +143,8 @@ final class Reclaimer {
     addSpill(log, isRetained, group, spills);
   }
 
-  private void addSpill(StoredLog log, boolean isRetained, List<ExtentMap.Extent> group, List<Spill> spills) {
+  private void addSpill(
+      StoredLog log, boolean isRetained, List<ExtentMap.Extent> group, List<Spill> spills) {
     if (group.isEmpty()) {
       return;
     }

@@ -1,6 +1,7 @@
 package dev.penstock.log.storage;
 
 import java.util.List;
+
 /**
  * Consecutive committed entries of one generation, for a peer. Part of the wire format.
  *

@@ -1,13 +1,14 @@
 package dev.penstock.log.storage;
 
+import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.ArrayList;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The released entries that one replica keeps for replays. They have an index of their own, which
  * no commit, failover or standby reads, so each replica can drop them alone and at any time. Used
@@ -53,9 +54,7 @@ public final class RetainedEntries {
 
   /** Returns whether entries within the policy's duration are missing for lack of space. */
   public boolean isEvicted() {
-    return policy.retentionNanos() > 0
-        && evictedOffset > expiredOffset
-        && !isExpired(evictedNanos);
+    return policy.retentionNanos() > 0 && evictedOffset > expiredOffset && !isExpired(evictedNanos);
   }
 
   /** Returns whether more entries may count as missing once there is space. */
@@ -73,7 +72,8 @@ public final class RetainedEntries {
     long startOffset =
         policy.isBestEffort()
             ? deleted.findNextAbsent(0)
-            : Math.max(expiredOffset, evictedOffset == 0 || store.retention.hasRoom() ? 0 : evictedOffset);
+            : Math.max(
+                expiredOffset, evictedOffset == 0 || store.retention.hasRoom() ? 0 : evictedOffset);
     return deleted.retainRange(startOffset, log.getCommitOffset());
   }
 

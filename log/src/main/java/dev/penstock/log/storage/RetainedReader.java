@@ -1,12 +1,13 @@
 package dev.penstock.log.storage;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Reads the committed entries of one replica, retained ones included. Used on the event loop. */
 public final class RetainedReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedReader.class);
@@ -68,7 +69,10 @@ public final class RetainedReader {
                 },
                 failure -> {
                   LOGGER.warn(
-                      "Cannot read logId={}, offset={}: {}", log.getLogId(), offset, failure.toString());
+                      "Cannot read logId={}, offset={}: {}",
+                      log.getLogId(),
+                      offset,
+                      failure.toString());
                   callback.accept(List.of());
                 });
     if (extent.source instanceof SegmentRun run && !store.committer.isComplete(run.segment)) {

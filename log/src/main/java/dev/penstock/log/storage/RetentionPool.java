@@ -1,18 +1,19 @@
 package dev.penstock.log.storage;
 
-import java.util.function.Function;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
-import java.util.function.ToLongFunction;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
-import java.util.Map;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Expires the retained files of all logs, and keeps them within the space that backlogs leave. It
  * evicts the oldest file of the largest node of the largest pipeline. Used only on the event loop.
@@ -62,8 +63,10 @@ final class RetentionPool {
 
   /** Returns whether entries that were evicted would stay if they were copied again. */
   boolean hasRoom() {
-    return sumUsage(selectLogs(false), RetainedEntries::getSizeBytes) + store.budget.getMaxSegmentBytes() < getCapacityBytes() / 8 * 7
- && sumUsage(logs, RetainedEntries::getFileCount) < MAX_FILE_COUNT / 8 * 7;
+    return sumUsage(selectLogs(false), RetainedEntries::getSizeBytes)
+                + store.budget.getMaxSegmentBytes()
+            < getCapacityBytes() / 8 * 7
+        && sumUsage(logs, RetainedEntries::getFileCount) < MAX_FILE_COUNT / 8 * 7;
   }
 
   void updateLog(RetainedEntries log) {
@@ -125,7 +128,9 @@ final class RetentionPool {
         candidates.stream()
             .collect(
                 Collectors.groupingBy(
-                    log -> getGroup.apply(log.getPolicy()), LinkedHashMap::new, Collectors.toList()));
+                    log -> getGroup.apply(log.getPolicy()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     return Collections.max(
         groups.values(), Comparator.comparingLong(group -> sumUsage(group, getUsage)));
   }

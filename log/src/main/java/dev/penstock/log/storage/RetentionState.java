@@ -1,6 +1,7 @@
 package dev.penstock.log.storage;
 
 import java.util.List;
+
 /**
  * The stored form of {@link RetainedEntries}.
  *

@@ -4,12 +4,12 @@ import dev.penstock.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
+
 /**
  * An immutable file with entries from a reclaimed segment or from a peer. Its name identifies the
  * content and its index is on disk, so its memory use does not depend on its size.

@@ -17,7 +17,8 @@ public record StorageConfig(
     long retentionBytes,
     long diskBudgetBytes,
     long reserveBytes,
-    long cacheBytes, int compressionLevel) {
+    long cacheBytes,
+    int compressionLevel) {
   private static final int SMALLEST_SEGMENT_BYTES = 1 << 10;
   private static final int LARGEST_SEGMENT_BYTES = 1 << 29;
 

@@ -42,7 +42,7 @@ final class StorageScan {
                 state.history(),
                 state.releasedRanges(),
                 state.deferredEndOffset(),
- state.retention());
+                state.retention());
       }
     }
   }

@@ -1,14 +1,13 @@
 package dev.penstock.log.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import dev.penstock.protocol.RecordCodec;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -185,7 +184,7 @@ public final class StoredLog {
         history,
         releasedRanges.isEmpty() ? null : releasedRanges,
         deferredEndOffset,
- retention);
+        retention);
   }
 
   /** Returns whether the disk is short of space and this log is one of those that use it. */
@@ -466,7 +465,9 @@ public final class StoredLog {
     List<byte[]> payloads = copies.subList(0, (int) (repairedEnd - offset));
     SpillFile file =
         store.createSpillFile(
-            logId, new EntryRange(generation, offset, repairedEnd), store.retention.getFileTimeNanos());
+            logId,
+            new EntryRange(generation, offset, repairedEnd),
+            store.retention.getFileTimeNanos());
     store.writeSpillFile(
         file,
         List.of(SpillFile.Input.of(offset, payloads)),
@@ -486,7 +487,7 @@ public final class StoredLog {
   }
 
   void retainReleasedEntries() {
-    retained.addEntries(extents, getReleasedOffsets() );
+    retained.addEntries(extents, getReleasedOffsets());
   }
 
   /** Returns the offsets that have a copy here, retained ones included. */
@@ -505,7 +506,8 @@ public final class StoredLog {
   /** Queues a state record, and then retains or deletes the files that it makes unnecessary. */
   void writeState() {
     if (!isRemoved) {
-      RetentionState retention = retained.getPolicy().equals(LogPolicy.NONE) ? null : retained.getState();
+      RetentionState retention =
+          retained.getPolicy().equals(LogPolicy.NONE) ? null : retained.getState();
       byte[] state = RecordCodec.of(LogState.class).encode(createState(retention));
       DiskRecord record = new DiskRecord(DiskRecord.STATE, logId, 0, 0, 0, state);
       store.wal.appendRecord(record).logs.add(this);

@@ -107,7 +107,8 @@ class LogStoreTest implements LogStore.Listener {
 
   private LogStore restartStore() throws IOException {
     server.restart();
-    LogStore store = new LogStore(server.getProcess(), disk, LogConfig.createSmall().storage(), this);
+    LogStore store =
+        new LogStore(server.getProcess(), disk, LogConfig.createSmall().storage(), this);
     store.startReclamation();
     return store;
   }

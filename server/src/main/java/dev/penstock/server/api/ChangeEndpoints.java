@@ -1,6 +1,5 @@
 package dev.penstock.server.api;
 
-import dev.penstock.server.inspection.RetentionPlan;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -12,6 +11,7 @@ import dev.penstock.graph.GraphLimits;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.inspection.RetentionPlan;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;
 import java.io.IOException;
@@ -61,7 +61,10 @@ final class ChangeEndpoints {
                 change.plan() == null
                     ? Map.of()
                     : StateEffectDocuments.readTables(change.plan(), control, inspector));
-        Documents.putStrings(document, "warnings", RetentionPlan.listWarnings(control, inspector, request.operations()));
+        Documents.putStrings(
+            document,
+            "warnings",
+            RetentionPlan.listWarnings(control, inspector, request.operations()));
         call.sendJson(document);
       }
       case ACTIVE, RETIRED -> call.sendJson(ChangeDocuments.renderChange(change));

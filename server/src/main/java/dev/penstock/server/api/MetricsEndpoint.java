@@ -1,10 +1,10 @@
 package dev.penstock.server.api;
 
 import dev.penstock.control.api.ClusterView;
-import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
 import io.netty.util.internal.PlatformDependent;

@@ -1,6 +1,5 @@
 package dev.penstock.server.api;
 
-import dev.penstock.server.inspection.RetentionReport;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ClusterView;
@@ -15,6 +14,7 @@ import dev.penstock.server.inspection.DeadLetterReader;
 import dev.penstock.server.inspection.NodeHealth;
 import dev.penstock.server.inspection.NodeStatus;
 import dev.penstock.server.inspection.NodeStatuses;
+import dev.penstock.server.inspection.RetentionReport;
 import dev.penstock.server.inspection.UsageReport;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;

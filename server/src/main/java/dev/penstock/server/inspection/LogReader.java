@@ -1,7 +1,5 @@
 package dev.penstock.server.inspection;
 
-import static dev.penstock.server.response.Futures.awaitResult;
-
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -14,11 +12,7 @@ import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -227,5 +221,4 @@ public final class LogReader {
     }
     return new Junction.Output(output.records().selectRows(rows, rows.length), routes, List.of());
   }
-
 }

@@ -1,16 +1,17 @@
 package dev.penstock.server.inspection;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import dev.penstock.slice.SliceItem;
-import java.util.TreeMap;
-import java.util.Optional;
-import dev.penstock.log.storage.OffsetRanges;
-import dev.penstock.engine.api.Inspector;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import static dev.penstock.server.response.Futures.awaitResult;
+
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.slice.SliceItem;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a log from its primary, and the retained entries that the primary lacks from the other
@@ -60,20 +61,25 @@ final class ReplicaPages {
   private Map<String, OffsetRanges> getStoredOffsets() {
     if (storedOffsetsByReplica == null) {
       Map<String, CompletableFuture<Inspector.EntryPage>> requests = new TreeMap<>();
-      replicas.forEach(server -> requests.put(server, inspector.readReplica(server, log.logId(), 0, 0)));
+      replicas.forEach(
+          server -> requests.put(server, inspector.readReplica(server, log.logId(), 0, 0)));
       Map<String, OffsetRanges> stored = new TreeMap<>();
       requests.forEach((server, request) ->
           request
               .handle((bounds, _) -> Optional.ofNullable(bounds))
               .join()
               .ifPresent(bounds ->
-                  stored.put(server, OffsetRanges.of(0, bounds.endOffset()).removeAll(getDeletedOffsets(bounds)))));
+                  stored.put(
+                      server,
+                      OffsetRanges.of(0, bounds.endOffset())
+                          .removeAll(getDeletedOffsets(bounds)))));
       storedOffsetsByReplica = stored;
     }
     return storedOffsetsByReplica;
   }
 
   private static OffsetRanges getDeletedOffsets(Inspector.EntryPage page) {
-    return Objects.requireNonNullElse(page.deletedOffsets(), OffsetRanges.of(0, page.startOffset()));
+    return Objects.requireNonNullElse(
+        page.deletedOffsets(), OffsetRanges.of(0, page.startOffset()));
   }
 }

@@ -1,15 +1,16 @@
 package dev.penstock.server.inspection;
 
-import java.util.List;
-import dev.penstock.graph.Retention;
-import dev.penstock.control.api.ControlClient;
+import static dev.penstock.server.response.Futures.awaitResult;
+
 import dev.penstock.control.api.ClusterView;
+import dev.penstock.control.api.ControlClient;
+import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
+import dev.penstock.graph.Retention;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import dev.penstock.engine.api.Inspector;
-import java.util.Map;
-import static dev.penstock.server.response.Futures.awaitResult;
 
 /** Compares the retentions that a change states with the servers' disks. Blocks. */
 public final class RetentionPlan {

@@ -1,23 +1,24 @@
 package dev.penstock.server.inspection;
 
 import dev.penstock.control.api.NodePlacement;
-import java.util.ArrayList;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.graph.ByteSizes;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.List;
 import dev.penstock.graph.NodeKind;
-import java.util.HashMap;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.Locale;
 import dev.penstock.server.response.Documents;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
-import dev.penstock.engine.api.RetentionUsage;
 import java.util.function.Predicate;
-import dev.penstock.engine.api.Inspector;
-import java.util.Collections;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ObjectNode;
+
 /** How far back the ingestors in a sample reach, and whether the disks can hold their retention. */
 public final class RetentionReport {
   /** The bytes on disk for one byte of entries, until a replica has written a file. */
@@ -40,10 +41,13 @@ public final class RetentionReport {
     Map<String, Inspector.ServerStatus> statuses = sample.getStatuses();
     statuses.values().stream()
         .flatMap(status -> status.logs().stream())
-        .forEach(log -> bytesPerSecondByLogId.merge(log.logId(), log.appendBytesPerSecond(), Math::max));
+        .forEach(
+            log -> bytesPerSecondByLogId.merge(log.logId(), log.appendBytesPerSecond(), Math::max));
     statuses.forEach((server, status) -> {
       for (RetentionUsage usage : status.retentions()) {
-        replicasByNode.computeIfAbsent(usage.nodeId(), _ -> new ArrayList<>()).add(new Replica(server, usage));
+        replicasByNode
+            .computeIfAbsent(usage.nodeId(), _ -> new ArrayList<>())
+            .add(new Replica(server, usage));
         requiredBytesByServer.merge(server, estimateRequiredBytes(usage), Double::sum);
       }
     });
@@ -67,7 +71,8 @@ public final class RetentionReport {
         .put("sizeBytes", longest.stream().mapToLong(RetentionUsage::sizeBytes).sum());
     List<String> evictingServers = listServers(replicas, RetentionUsage::isEvicted);
     Documents.putStrings(retention, "evictingServers", evictingServers);
-    Documents.putStrings(retention, "backfillingServers", listServers(replicas, RetentionUsage::isBackfilling));
+    Documents.putStrings(
+        retention, "backfillingServers", listServers(replicas, RetentionUsage::isBackfilling));
     if (!evictingServers.isEmpty()) {
       document.put(
           "warning",
@@ -106,7 +111,8 @@ public final class RetentionReport {
             formatDuration(nanos),
             replica.usage.nodeId(),
             replica.server,
-            ByteSizes.formatSize(requiredBytesByServer.getOrDefault(replica.server, 0.0).longValue()),
+            ByteSizes.formatSize(
+                requiredBytesByServer.getOrDefault(replica.server, 0.0).longValue()),
             ByteSizes.formatSize(replica.usage.capacityBytes()));
   }
 
@@ -116,7 +122,8 @@ public final class RetentionReport {
 
   /** A long history gives the mean rate, which a burst or an idle moment does not distort. */
   private double estimateRequiredBytes(RetentionUsage usage) {
-    long nanos = Math.max(0, plannedNanosByNode.getOrDefault(usage.nodeId(), usage.retentionNanos()));
+    long nanos =
+        Math.max(0, plannedNanosByNode.getOrDefault(usage.nodeId(), usage.retentionNanos()));
     double currentRate =
         bytesPerSecondByLogId.getOrDefault(usage.logId(), 0L)
             * (usage.storedRatio() == 0 ? DEFAULT_STORED_RATIO : usage.storedRatio());
@@ -156,7 +163,8 @@ public final class RetentionReport {
         .orElseGet(() -> logs.stream().mapToLong(RetentionUsage::reachNanos).max().orElse(0));
   }
 
-  private static List<String> listServers(List<Replica> replicas, Predicate<RetentionUsage> isIncluded) {
+  private static List<String> listServers(
+      List<Replica> replicas, Predicate<RetentionUsage> isIncluded) {
     return replicas.stream()
         .filter(replica -> isIncluded.test(replica.usage))
         .map(Replica::server)

@@ -1,13 +1,11 @@
 package dev.penstock.server.replay;
 
-import static dev.penstock.server.response.Futures.awaitResult;
-
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
-import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
@@ -17,7 +15,7 @@ import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
-import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.Barrier;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -90,49 +88,56 @@ public final class Replay {
     redelivery = new Redelivery(services);
   }
 
-  /** Finds the requested records in each partition. */
+  /** Finds the requested records in each partition, parents before their children. */
   public void findRanges() {
     new ReplayHistory(services.control(), flows, request).findGaps().forEach(this::reportGap);
     for (FlowGraph flow : flows.flows()) {
-      for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
-        LogReader reader = getReader(flow, partition);
-        Inspector.EntryPage bounds = reader.readBounds();
-        LogReader.Entry oldest = reader.findFirstEntry(bounds.startOffset(), bounds.endOffset());
-        if (oldest == null) {
-          if (bounds.head().getRecordCount() > 0
-              && bounds.head().ingestTimeNanos() >= request.fromNanos()) {
-            reportGap(flow, "it holds no record");
-          }
-          continue;
+      for (FlowGraph.Layout layout : flow.layouts()) {
+        findRanges(flow, layout);
+      }
+    }
+  }
+
+  private void findRanges(FlowGraph flow, FlowGraph.Layout layout) {
+    for (FlowGraph.Partition partition : layout.partitions()) {
+      LogReader reader = getReader(partition);
+      Inspector.EntryPage bounds = reader.readBounds();
+      LogReader.Entry oldest = reader.findFirstEntry(bounds.startOffset(), bounds.endOffset());
+      if (oldest == null) {
+        if ((bounds.head().getRecordCount() > 0 || layout.lacksParent())
+            && bounds.head().ingestTimeNanos() >= request.fromNanos()) {
+          reportGap(flow, "it holds no record");
         }
-        Origin origin = oldest.getOrigin();
-        if (oldest.getPrecedingRecordCount() > 0 && request.hasStarted(origin)) {
-          reportGap(
-              flow,
-              "its oldest record has revision %s and time %s"
-                  .formatted(
-                      origin.revision(), Instant.ofEpochSecond(0, origin.ingestTimeNanos())));
-        }
-        LogReader.Entry first = reader.searchEntry(bounds, request::hasStarted);
-        LogReader.Entry end =
-            request.beforeRevision() > flows.revision()
-                ? null
-                : reader.searchEntry(bounds, request::hasEnded);
-        if (hasDeletedRecords(reader, bounds, end == null ? bounds.endOffset() : end.getOffset())) {
-          reportGap(flow, "it has dropped records that follow an older backlog");
-        }
-        if (first != null && !request.hasEnded(first.getOrigin())) {
-          requireSuffixes(flow, reader, bounds, first.getOrigin().revision());
-          long endRecordCount =
-              end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
-          ranges.add(
-              new Range(
-                  partition.logId(),
-                  first.getOffset(),
-                  end == null ? bounds.endOffset() : end.getOffset(),
-                  endRecordCount - first.getPrecedingRecordCount(),
-                  0));
-        }
+        continue;
+      }
+      Origin origin = oldest.getOrigin();
+      if (oldest.getPrecedingRecordCount() > 0 && request.hasStarted(origin)) {
+        reportGap(
+            flow,
+            "its oldest record has revision %s and time %s"
+                .formatted(origin.revision(), Instant.ofEpochSecond(0, origin.ingestTimeNanos())));
+      } else if (layout.lacksParent()) {
+        checkDeletedParent(flow, oldest);
+      }
+      LogReader.Entry first = reader.searchEntry(bounds, request::hasStarted);
+      LogReader.Entry end =
+          request.beforeRevision() > flows.revision()
+              ? null
+              : reader.searchEntry(bounds, request::hasEnded);
+      if (hasDeletedRecords(reader, bounds, end == null ? bounds.endOffset() : end.getOffset())) {
+        reportGap(flow, "it has dropped records that follow an older backlog");
+      }
+      if (first != null && !request.hasEnded(first.getOrigin())) {
+        requireSuffixes(flow, reader, bounds, first.getOrigin());
+        long endRecordCount =
+            end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
+        ranges.add(
+            new Range(
+                partition.log().logId(),
+                first.getOffset(),
+                end == null ? bounds.endOffset() : end.getOffset(),
+                endRecordCount - first.getPrecedingRecordCount(),
+                0));
       }
     }
   }
@@ -142,9 +147,9 @@ public final class Replay {
    * idSuffix}.
    */
   private void requireSuffixes(
-      FlowGraph flow, LogReader reader, Inspector.EntryPage bounds, long firstRevision) {
-    long ingestorKey = flow.getIngestor().nodeKey();
-    for (long revision : getIds(flow).listUnknownRevisions(ingestorKey, firstRevision)) {
+      FlowGraph flow, LogReader reader, Inspector.EntryPage bounds, Origin first) {
+    long ingestorKey = FlowNode.getNodeKey(first.partitionId());
+    for (long revision : getIds(flow).listUnknownRevisions(ingestorKey, first.revision())) {
       LogReader.Entry start =
           reader.searchEntry(
               bounds, origin -> origin.revision() >= revision && request.hasStarted(origin));
@@ -152,6 +157,16 @@ public final class Replay {
       if (entry != null && !request.hasEnded(entry.getOrigin())) {
         var _ = getIds(flow).restoreSuffixes(ingestorKey, entry.getOrigin().revision());
       }
+    }
+  }
+
+  /** Reports a gap if the replay starts before {@code first}, the first entry of a child. */
+  private void checkDeletedParent(FlowGraph flow, LogReader.Entry first) {
+    Barrier barrier = EntryFormat.readBarrier(first.payload());
+    long revision = barrier == null ? first.getOrigin().revision() : barrier.revision();
+    if (revision > request.fromRevision()
+        && first.getOrigin().ingestTimeNanos() >= request.fromNanos()) {
+      reportGap(flow, "its partitions from before revision " + revision + " have been deleted");
     }
   }
 
@@ -240,9 +255,11 @@ public final class Replay {
   /** Queues the outputs of the range's first entries, and returns the rest of the range. */
   private Range replayPage(Range range) {
     for (FlowGraph flow : flows.flows()) {
-      for (SliceItem.Location partition : flow.getLogs(flow.getIngestor().nodeKey())) {
-        if (partition.logId() == range.partitionId()) {
-          return replayPage(range, flow, getReader(flow, partition));
+      for (FlowGraph.Layout layout : flow.layouts()) {
+        for (FlowGraph.Partition partition : layout.partitions()) {
+          if (partition.log().logId() == range.partitionId()) {
+            return replayPage(range, flow, getReader(partition));
+          }
         }
       }
     }
@@ -288,7 +305,9 @@ public final class Replay {
   private long replayEntry(
       FlowGraph flow, LogReader.Entry entry, List<Junction.Output> inputs, long firstNumber) {
     List<FlowNode> nodes =
-        getIds(flow).restoreSuffixes(flow.getIngestor().nodeKey(), entry.getOrigin().revision());
+        getIds(flow)
+            .restoreSuffixes(
+                FlowNode.getNodeKey(entry.getOrigin().partitionId()), entry.getOrigin().revision());
     long inputNumber = entry.getOrigin().firstRecordNumber();
     try (FlowEvaluator evaluator = new FlowEvaluator(junctions, nodes)) {
       for (Junction.Output input : inputs) {
@@ -315,19 +334,10 @@ public final class Replay {
     return entry.header().mark().nextRecordNumber();
   }
 
-  private LogReader getReader(FlowGraph flow, SliceItem.Location partition) {
+  private LogReader getReader(FlowGraph.Partition partition) {
     return readersByLogId.computeIfAbsent(
-        partition.logId(),
-        logId -> {
-          NodePlacement ingestor =
-              awaitResult(services.control().getNode(flow.getIngestor().nodeId()));
-          return new LogReader(
-              services.inspector(),
-              partition,
-              ingestor.nodeKey() == FlowNode.getNodeKey(logId)
-                  ? ingestor.instances().get((int) (logId - ingestor.nodeKey())).replicas()
-                  : List.of());
-        });
+        partition.log().logId(),
+        _ -> new LogReader(services.inspector(), partition.log(), partition.replicas()));
   }
 
   private void evaluateRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {

@@ -342,8 +342,13 @@ class RepairEndpointsTest {
             0,
             null,
             List.of());
+    SliceItem.Location log = new SliceItem.Location(INGESTOR_KEY, 1, "s1");
+    FlowGraph.Partition partition = new FlowGraph.Partition(log, List.of("s1", "s2"));
     FlowGraph flow =
-        new FlowGraph(List.of(ingestor), List.of(new SliceItem.Location(INGESTOR_KEY, 1, "s1")));
+        new FlowGraph(
+            List.of(ingestor),
+            List.of(log),
+            List.of(new FlowGraph.Layout(List.of(partition), false)));
     return new NodeFlows(
         10,
         emitter,

@@ -8,9 +8,13 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.server.inspection.ClusterSample;
+import dev.penstock.server.inspection.RetentionReport;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +50,59 @@ class StatusEndpointsTest {
   @BeforeEach
   void placeNodes() {
     api.answerWith("getNode", arguments -> arguments[0].equals("p.in") ? INGESTOR : EMITTER);
+  }
+
+  @Test
+  void reportsTheReachOfTheShortestIncompletePartition() throws Exception {
+    answerRetentions(
+        new RetentionUsage(
+            INGESTOR_KEY,
+            "p.in",
+            7200_000_000_000L,
+            90_000_000_000L,
+            false,
+            500,
+            600,
+            0.5,
+            true,
+            false),
+        new RetentionUsage(
+            INGESTOR_KEY + 1, "p.in", 7200_000_000_000L, 1, true, 7, 600, 0, false, true));
+
+    ApiFixture.Response response = api.get("/v1/nodes/p.in");
+
+    assertThat(response.format("/retention"))
+        .isEqualTo(
+            "{'seconds':7200.0,'reachSeconds':90.0,'complete':false,'sizeBytes':507,'evictingServers':['s1'],'backfillingServers':['s1']}");
+    assertThat(response.format("/warning")).contains("[s1]", "retention=2h");
+  }
+
+  @Test
+  void warnsOfARetentionThatTheDiskCannotHold() {
+    answerRetentions(
+        new RetentionUsage(INGESTOR_KEY, "p.in", -1, 1, true, 0, 1 << 20, 0.25, false, false));
+    ClusterSample sample = new ClusterSample(api.createProxy(Inspector.class), List.of(INGESTOR));
+
+    assertThat(
+            new RetentionReport(sample, Map.of("p.in", Duration.ofHours(1).toNanos()))
+                .listPlanWarnings())
+        .isEmpty();
+    assertThat(
+            new RetentionReport(sample, Map.of("p.in", Duration.ofHours(2).toNanos()))
+                .listPlanWarnings())
+        .singleElement()
+        .asString()
+        .contains("cannot hold retention=2h of p.in", "s1 need 1.7MiB", "it has 1.0MiB");
+  }
+
+  private void answerRetentions(RetentionUsage... usages) {
+    Inspector.LogUsage log =
+        new Inspector.LogUsage(INGESTOR_KEY, "p.in", 0, 0, 1, 1000, List.of(), List.of(), Map.of());
+    api.answerWith(
+        "getStatus",
+        _ ->
+            new Inspector.ServerStatus(
+                List.of(), List.of(log), List.of(), null, List.of(), List.of(usages)));
   }
 
   @Test
@@ -269,7 +326,9 @@ class StatusEndpointsTest {
         List.of(new Inspector.Rejections("p.in", 2, 2, "kwh=secret"));
     api.answerWith(
         "getStatus",
-        _ -> new Inspector.ServerStatus(List.of(), List.of(), List.of(), null, rejections, List.of()));
+        _ ->
+            new Inspector.ServerStatus(
+                List.of(), List.of(), List.of(), null, rejections, List.of()));
 
     assertThat(api.get("/v1/status").format("/nodes/0/problem"))
         .contains("'error'", "rejected 4", "kwh=secret");

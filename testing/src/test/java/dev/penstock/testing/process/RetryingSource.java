@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,7 +34,7 @@ final class RetryingSource {
 
   private final TestCluster cluster;
   private final String ingestorId;
-  private final String padding;
+  private final int paddingLength;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private final List<Reading> readings = Collections.synchronizedList(new ArrayList<>());
@@ -46,7 +49,7 @@ final class RetryingSource {
   RetryingSource(TestCluster cluster, String ingestorId, int paddingLength) {
     this.cluster = cluster;
     this.ingestorId = ingestorId;
-    padding = "x".repeat(paddingLength);
+    this.paddingLength = paddingLength;
     var _ =
         timer.scheduleWithFixedDelay(
             this::sendNextRequest, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -83,7 +86,7 @@ final class RetryingSource {
         IntStream.range(0, KEY_COUNT)
             .mapToObj(key ->
                 "{\"key\":\"k%d\",\"sequence\":%d,\"padding\":\"%s\"}\n"
-                    .formatted(key, sequence, padding))
+                    .formatted(key, sequence, createPadding(Objects.hash(key, sequence * 1000))))
             .collect(Collectors.joining());
     try {
       List<ClusterFile.Server> servers = cluster.readFile().servers();
@@ -122,5 +125,12 @@ final class RetryingSource {
     if (isStopping) {
       finished.complete(true);
     }
+  }
+
+  /** Returns text that compresses little, so that it fills a disk. */
+  private String createPadding(long seed) {
+    byte[] bytes = new byte[paddingLength];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes).substring(0, paddingLength);
   }
 }

@@ -33,6 +33,8 @@ final class Pipeline {
   /** Further properties of the sink, each after a comma. */
   String sinkProperties = "";
 
+  String ingestorProperties = "partitions: 2";
+
   /** Whether the junction {@code gate}, which passes every record, precedes {@code step}. */
   boolean hasGate;
 
@@ -65,12 +67,13 @@ final class Pipeline {
         pipelines:
           %s:
             nodes:
-              source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+              source: {kind: ingestor, key: key, %s, schema: {key: string, value: int}}
               step: {kind: junction, inputs: [%s], steps: [%s]}
         %s
         """
             .formatted(
                 name,
+                ingestorProperties,
                 hasGate ? "gate" : "source",
                 steps,
                 (sinkPath.isEmpty() ? "" : emitter) + gate);

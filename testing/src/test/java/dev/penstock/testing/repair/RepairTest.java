@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -373,6 +374,37 @@ class RepairTest {
         .isZero();
     assertThat(pipeline.runCommand("replay", "replay.out", "--from-time=today", "--yes").err())
         .contains("RFC 3339");
+  }
+
+  @Test
+  void replaysRetainedParentsBeforeTheirChildren() throws IOException {
+    Pipeline pipeline = createPipeline("retained");
+    pipeline.ingestorProperties = "retention: 48h, partitions: 2";
+    String firstRevision = pipeline.applyGraph("{filter: value < 0}", "retained");
+    List<String> ids = new ArrayList<>();
+    for (int partitionCount : List.of(5, 1, 3)) {
+      ids.addAll(pipeline.sendValues(ids.size() + 1, ids.size() + 20));
+      pipeline.ingestorProperties = "retention: 48h, partitions: " + partitionCount;
+      pipeline.applyGraph(partitionCount == 3 ? PASS : "{filter: value < 0}", "retained");
+    }
+    String[] replay = {"replay", "retained.out", "--from-revision", firstRevision, "--yes"};
+
+    pipeline.runJson(replay);
+
+    assertThat(getIds("retained")).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(
+            sink.getValues("retained", "value").stream()
+                .collect(Collectors.groupingBy(value -> value % 7)))
+        .allSatisfy((_, values) -> assertThat(values).isSorted());
+    assertThat(pipeline.runCommand("status", "retained").out())
+        .containsPattern("retained.source +48h +\\S+ \\(all\\)");
+
+    pipeline.ingestorProperties = "retention: 0s, partitions: 3";
+    assertThat(pipeline.runCommand("plan", "-f", pipeline.writeGraph(PASS, "retained")).out())
+        .contains("retention=0s deletes its older delivered records");
+    pipeline.applyGraph(PASS, "retained");
+    waitUntil(() ->
+        assertThat(pipeline.runCommand(replay).err()).contains("partitions from before revision"));
   }
 
   @Test

@@ -26,8 +26,13 @@ final class DeadLetterTest {
           .findFirst()
           .orElseThrow();
 
-  private final ScriptedCluster cluster =
-      new ScriptedCluster(new SimulatedCluster(new Simulation(1), 3));
+  private final ScriptedCluster cluster = createCluster();
+
+  private static ScriptedCluster createCluster() {
+    SimulatedCluster members = new SimulatedCluster(new Simulation(1), 3);
+    members.logConfig = members.logConfig.withoutCompression();
+    return new ScriptedCluster(members);
+  }
 
   @Test
   void stopsOnlyThePipelineThatFloodsAndFreesItsSpaceBehindAnOlderLetter() {

@@ -320,7 +320,8 @@ final class DegradedDiskTest {
   }
 
   private static ScriptedCluster createCluster(int dataServerCount) {
-    SimulatedCluster members = new SimulatedCluster(new Simulation(1), dataServerCount, EngineLimits.DEFAULT);
+    SimulatedCluster members =
+        new SimulatedCluster(new Simulation(1), dataServerCount, EngineLimits.DEFAULT);
     members.logConfig = members.logConfig.withoutCompression();
     ScriptedCluster cluster = new ScriptedCluster(members);
     cluster.applyChange(

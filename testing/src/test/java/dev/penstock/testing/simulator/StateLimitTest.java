@@ -36,7 +36,11 @@ final class StateLimitTest {
 
   private static ScriptedCluster createCluster() {
     SimulatedCluster members =
-        new SimulatedCluster(new Simulation(1), 3, new EngineLimits(1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20, 8 << 10, ExecutionLimits.DEFAULT));
+        new SimulatedCluster(
+            new Simulation(1),
+            3,
+            new EngineLimits(
+                1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20, 8 << 10, ExecutionLimits.DEFAULT));
     members.logConfig = members.logConfig.withoutCompression();
     return new ScriptedCluster(members);
   }
