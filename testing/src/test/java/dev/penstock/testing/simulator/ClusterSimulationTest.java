@@ -2,12 +2,9 @@ package dev.penstock.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.testing.KnownBugs;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the seeds from {@code -Dsimulation.firstSeed}, {@code -Dsimulation.seedCount} of them. */
 final class ClusterSimulationTest {
@@ -44,27 +41,6 @@ final class ClusterSimulationTest {
   @Test
   void passesAnEntryThatAnEarlierBarrierOfItsSortAwaits() {
     assertThat(StreamRun.runSeed(8483).outputCount()).isPositive();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "streams-3, 20467",
-    "streams-3, 20780",
-    "streams-3, 22486",
-    "streams-5, 33447",
-    "streams-6, 34738",
-    "streams-7, 20593",
-    "streams-7, 24592",
-    "streams-8, 21232",
-    "streams-8, 21303"
-  })
-  void passesTheSeedOfAKnownBug(String bugId, long seed) {
-    KnownBugs.expectFailure(bugId, () -> StreamRun.runSeed(seed));
-  }
-
-  @Test
-  void ordersTheExplodedCopiesOfAWindowAtASharedSink() {
-    KnownBugs.expectFailure("streams-4", () -> ClusterRun.runSeed(1055));
   }
 
   private static void checkSeeds(LongFunction<ClusterRun.Summary> run, long defaultSeedCount)

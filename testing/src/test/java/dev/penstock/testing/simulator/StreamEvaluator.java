@@ -5,7 +5,6 @@ import dev.penstock.testing.simulator.StreamHistory.Reading;
 import dev.penstock.testing.simulator.StreamHistory.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,15 +81,30 @@ final class StreamEvaluator {
   /** Removes one row for each delivery, and returns whether all exist with one valid revision. */
   private static boolean removeDeliveries(
       Results results, List<Row> rows, LongPredicate isValidRevision) {
-    Set<Long> revisions = new HashSet<>();
-    for (Delivery delivery : results.deliveries) {
-      int index = rows.stream().map(StreamEvaluator::toDelivery).toList().indexOf(delivery);
-      if (index < 0) {
-        return false;
-      }
-      revisions.add(rows.remove(index).output().revision());
+    if (results.deliveries.isEmpty()) {
+      return true;
     }
-    return revisions.size() <= 1 && revisions.stream().allMatch(isValidRevision::test);
+    // Through a kept window, a reading can reach a later one twice, and leave it under two
+    // revisions.
+    for (long revision :
+        rows.stream().mapToLong(row -> row.output().revision()).distinct().toArray()) {
+      List<Row> remaining = new ArrayList<>(rows);
+      if (results.deliveries.stream().allMatch(delivery -> removeRow(remaining, delivery, revision))
+          && isValidRevision.test(revision)) {
+        rows.clear();
+        rows.addAll(remaining);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean removeRow(List<Row> rows, Delivery delivery, long revision) {
+    return rows.stream()
+        .filter(row -> row.output().revision() == revision && toDelivery(row).equals(delivery))
+        .findFirst()
+        .map(rows::remove)
+        .orElse(false);
   }
 
   private static Delivery toDelivery(Row row) {

@@ -4,6 +4,7 @@ import dev.penstock.testing.simulator.StreamGraph.RecordClass;
 import dev.penstock.testing.simulator.StreamHistory.Reading;
 import dev.penstock.testing.simulator.StreamHistory.Row;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -36,13 +37,21 @@ final class StreamOrderChecker {
   }
 
   void checkRows(String destination, List<Row> rows) {
+    // Of the copies that several emitters deliver, only the first is ordered among them.
+    Map<List<Object>, String> emitterIdsByRecord = new HashMap<>();
     List<Span> spans = rows.stream().filter(row -> !row.isLate()).map(Span::of).toList();
     for (int index = 0; index < spans.size(); index++) {
       Span span = spans.get(index);
+      String emitterId = span.row.output().nodeId();
+      boolean isCopy =
+          !emitterIdsByRecord
+              .computeIfAbsent(List.of(span.row.windowIndex(), span.row.readings()), _ -> emitterId)
+              .equals(emitterId);
       for (Span overtaker : spans.subList(0, index)) {
         boolean isOlder = span.maxSeconds < overtaker.minSeconds;
         boolean isSentEarlier = span.maxSendIndex < overtaker.minSendIndex;
         if ((isOlder || isSentEarlier)
+            && (!isCopy || overtaker.row.output().nodeId().equals(emitterId))
             && mustPrecede(destination, span.row, overtaker.row, isOlder, isSentEarlier)) {
           violations.computeIfAbsent(
               isSentEarlier ? "P8: a row is overtaken" : "P8: sorted records are out of order",
@@ -78,6 +87,8 @@ final class StreamOrderChecker {
         && !firstSorts.isEmpty()
         && firstHolders.equals(secondHolders)
         && !history.features.contains(StreamFeature.SHORT_HOLD_TIME)
+        // A later sort finds a key idle while an earlier one still holds its records.
+        && !(firstSorts.size() > 1 && history.mayBeIdle(second))
         && !mayWaitForOtherPath(destination, firstSorts, readings.getFirst(), readings.getLast())
         && !mayBeDrained(firstSorts.getLast(), readings.getFirst(), readings.getLast())) {
       return true;
@@ -98,7 +109,9 @@ final class StreamOrderChecker {
     return lastRevision > newer.revision()
         && LongStream.rangeClosed(1, lastRevision)
             .anyMatch(revision ->
-                history.getGraph(revision).hasBypass(getSortIndex(sorts.getLast()), destination));
+                history
+                    .getGraph(revision)
+                    .hasOtherStream(getSortIndex(sorts.getLast()), destination));
   }
 
   private static int getSortIndex(String sortName) {

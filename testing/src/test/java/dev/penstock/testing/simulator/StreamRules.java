@@ -49,9 +49,11 @@ final class StreamRules {
           if (history.keepingRevisions.contains(revision)) {
             return false;
           }
-          return editsFlow(revision, ingestorIndex, windowIndex)
-              || (before.isUpstream(ingestorIndex, before.nodes.get(windowIndex))
-                  && changesDestinations(
+          // A change that only connects an ingestor splits nothing, although a kept window can have
+          // its records.
+          return before.isUpstream(ingestorIndex, before.nodes.get(windowIndex))
+              && (editsFlow(revision, ingestorIndex, windowIndex)
+                  || changesDestinations(
                       revision, windowIndex, before.findDestinations(ingestorIndex)));
         });
   }

@@ -59,6 +59,7 @@ final class StreamWindowChecker {
           && (other != null
               || history.keepingRevisions.stream()
                   .noneMatch(kept -> kept > reading.revision() && kept <= revision))
+          && !isFilteredOut(reading, window)
           && !((other == null || other.isLate()) && mayBeLate(row, window))) {
         violations.putIfAbsent(
             "P5: a window with partial=false lacks a reading",
@@ -74,6 +75,19 @@ final class StreamWindowChecker {
         violations.putIfAbsent("P10: a window is split without a reason", row + " and " + other);
       }
     }
+  }
+
+  /**
+   * Returns whether a filter or route has kept {@code reading} from {@code window} and all others.
+   */
+  private boolean isFilteredOut(Reading reading, StreamNode window) {
+    StreamGraph graph = history.getGraph(reading.revision());
+    StreamNode version = graph.nodes.get(window.index());
+    return version != null
+        && version.hasWindow()
+        && graph.isUpstream(reading.recordClass().ingestorIndex(), version)
+        && graph.getHolderPaths(reading.recordClass()).keySet().stream()
+            .noneMatch(name -> name.startsWith("window"));
   }
 
   /**
