@@ -36,3 +36,4 @@ One simulator JVM (Temurin 25.0.3) crashed in C2's `PhiNode::Ideal`.
 
 streams-1 and streams-2 have one cause. Old rows can pass new ones only between two segments of an emitter: a log has
 one order, and a segment outside the change has rows of both revisions. Waiting there could deadlock, so those two do not wait.
+[stream-deferral.md](stream-deferral.md) closes both; their causes differed.

@@ -148,7 +148,7 @@ final class FakeDataPlane implements SliceConsumer {
       reports.add(new Report.BarrierDurable(log.logId(), revisions.last()));
     }
     if (shared.deletedPartitionIds.contains(log.logId())) {
-      reports.add(new Report.NoReceipts(log.logId()));
+      reports.add(new Report.NoReceipts(log.logId(), false));
     }
   }
 

@@ -201,7 +201,8 @@ public final class Planner {
       List<PlanSummary.KeyMove> keyMoves =
           new KeyMoves(graph, transition.graph()).findMoves(transition.flowChanges());
       Set<Long> receivingKeys =
-          new RecordMoves(graph, transition.graph()).findReceivingKeys(transition.flowChanges());
+          new RecordMoves(graph, transition.graph(), renames)
+              .findReceivingKeys(transition.flowChanges());
       Collection<GraphNode> repartitioned = repartitioning.applyCounts(transition);
       if (!repartitioned.isEmpty()) {
         delta = delta.withUpserts(repartitioned);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,22 @@ final class RecordMoves {
   private record SelectionEdit(Set<Long> removed, Set<Long> added, boolean endsFlow) {
     static final SelectionEdit NONE = new SelectionEdit(Set.of(), Set.of(), false);
     static final SelectionEdit END = new SelectionEdit(Set.of(), Set.of(), true);
+
+    static SelectionEdit compareConditions(Set<Long> before, @Nullable Set<Long> after) {
+      return after == null
+          ? END
+          : new SelectionEdit(
+              Sets.difference(before, after), Sets.difference(after, before), false);
+    }
   }
 
   private final FlowSelections selections = new FlowSelections();
   private final Graph oldGraph;
   private final Graph graph;
+  private final Renames renames;
 
-  RecordMoves(Graph oldGraph, Graph graph) {
+  RecordMoves(Graph oldGraph, Graph graph, Renames renames) {
+    this.renames = renames;
     this.oldGraph = oldGraph;
     this.graph = graph;
   }
@@ -35,24 +45,56 @@ final class RecordMoves {
   Set<Long> findReceivingKeys(List<FlowChange> changes) {
     Set<Long> nodeKeys = new HashSet<>();
     Map<Long, Map<Long, SelectionEdit>> editsByIngestor = new HashMap<>();
+    Set<Long> deletedKeys = new HashSet<>();
     for (FlowChange change : changes) {
-      Set<Long> before = findConditions(oldGraph, change);
-      Set<Long> after = findConditions(graph, change);
+      Set<Long> before = findConditions(oldGraph, change.nodeKey(), change.ingestorKey());
       if (before != null) {
         editsByIngestor
             .computeIfAbsent(change.ingestorKey(), _ -> new HashMap<>())
             .put(
                 change.nodeKey(),
-                after == null
-                    ? SelectionEdit.END
-                    : new SelectionEdit(
-                        Sets.difference(before, after), Sets.difference(after, before), false));
-      } else if (after != null && oldGraph.findNodeByKey(change.ingestorKey()) != null) {
-        nodeKeys.add(change.nodeKey());
+                SelectionEdit.compareConditions(
+                    before, findConditions(graph, change.nodeKey(), change.ingestorKey())));
+        if (graph.findNodeByKey(change.ingestorKey()) == null) {
+          deletedKeys.add(change.ingestorKey());
+        }
+      }
+    }
+    for (FlowChange change : changes) {
+      long nodeKey = change.nodeKey();
+      Set<Long> after =
+          editsByIngestor.getOrDefault(change.ingestorKey(), Map.of()).containsKey(nodeKey)
+              ? null
+              : findConditions(graph, nodeKey, change.ingestorKey());
+      if (after == null) {
+        continue;
+      }
+      if (oldGraph.findNodeByKey(change.ingestorKey()) != null) {
+        nodeKeys.add(nodeKey);
+        continue;
+      }
+      for (long key : findReplacedKeys(change.ingestorId(), deletedKeys)) {
+        Set<Long> before = findConditions(oldGraph, nodeKey, key);
+        if (before != null) {
+          Objects.requireNonNull(editsByIngestor.get(key))
+              .merge(
+                  nodeKey,
+                  SelectionEdit.compareConditions(before, after),
+                  (first, second) -> first.removed.isEmpty() ? second : first);
+        } else if (oldGraph.startsStream(nodeKey)) {
+          nodeKeys.add(nodeKey);
+        }
       }
     }
     editsByIngestor.forEach((key, edits) -> addReceivingKeys(key, edits, nodeKeys));
     return nodeKeys;
+  }
+
+  /** Returns the deleted ingestor that had the name of a new one, or else all of them. */
+  private Set<Long> findReplacedKeys(String ingestorId, Set<Long> deletedKeys) {
+    GraphNode renamed = renames.findOldNode(ingestorId);
+    GraphNode old = renamed == null ? oldGraph.findNode(ingestorId) : renamed;
+    return old == null ? deletedKeys : Sets.intersection(Set.of(old.nodeKey()), deletedKeys);
   }
 
   private void addReceivingKeys(
@@ -81,11 +123,10 @@ final class RecordMoves {
     return state != null && state.outlivesWindow();
   }
 
-  private @Nullable Set<Long> findConditions(Graph version, FlowChange change) {
+  private @Nullable Set<Long> findConditions(Graph version, long nodeKey, long ingestorKey) {
     Flow flow =
-        version.startsStream(change.nodeKey())
-                && !version.getNodeByKey(change.nodeKey()).isKeyedRelay()
-            ? version.findFlow(change.nodeKey(), change.ingestorKey())
+        version.startsStream(nodeKey) && !version.getNodeByKey(nodeKey).isKeyedRelay()
+            ? version.findFlow(nodeKey, ingestorKey)
             : null;
     return flow == null
         ? null

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,10 @@ public final class RecordSelections {
   private final Set<String> ingestorIds;
   private final @Nullable String markedId;
   private final boolean startsAtRelease;
+
+  /** Tests whether a node ends the marked paths. */
+  private final Predicate<String> startsStream;
+
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
 
   /** Unlike {@link Output#writesByNodeId}, it names the fields of all steps except a window. */
@@ -76,14 +81,16 @@ public final class RecordSelections {
       Function<String, @Nullable String> definitionLookup,
       Set<String> ingestorIds,
       @Nullable String markedId) {
-    this(definitionLookup, ingestorIds, markedId, false);
+    this(definitionLookup, ingestorIds, markedId, false, _ -> false);
   }
 
   private RecordSelections(
       Function<String, @Nullable String> definitionLookup,
       Set<String> ingestorIds,
       @Nullable String markedId,
-      boolean startsAtRelease) {
+      boolean startsAtRelease,
+      Predicate<String> startsStream) {
+    this.startsStream = startsStream;
     this.startsAtRelease = startsAtRelease;
     this.markedId = markedId;
     this.definitionLookup = definitionLookup;
@@ -95,7 +102,26 @@ public final class RecordSelections {
    */
   static RecordSelections createAfterRelease(
       Function<String, @Nullable String> definitionLookup, String junctionId) {
-    return new RecordSelections(definitionLookup, Set.of(junctionId), null, true);
+    return new RecordSelections(definitionLookup, Set.of(junctionId), null, true, _ -> false);
+  }
+
+  /**
+   * Returns selections for {@link #getStreamPaths}, of the stream that starts at {@code streamId}.
+   */
+  public static RecordSelections createForStream(
+      Function<String, @Nullable String> definitionLookup,
+      Set<String> ingestorIds,
+      String streamId,
+      Predicate<String> startsStream) {
+    return new RecordSelections(definitionLookup, ingestorIds, streamId, false, startsStream);
+  }
+
+  /**
+   * Returns the paths that reach the input of {@code nodeId} in the stream, with the node's own
+   * filters.
+   */
+  public List<Set<String>> getStreamPaths(String nodeId) {
+    return getPaths(nodeId).stream().filter(path -> path.contains(MARKER)).toList();
   }
 
   /** Returns no path if the revision lacks the node. */
@@ -134,7 +160,13 @@ public final class RecordSelections {
         dominatorIds =
             paths.isEmpty() ? source.dominatorIds() : dominatorIds.intersect(source.dominatorIds());
       }
-      paths.addAll(edge.route() == null ? source.paths() : selectRoute(source, edge.route()));
+      boolean endsMarkedPaths = !edge.nodeId().equals(markedId) && startsStream.test(edge.nodeId());
+      for (Set<String> path :
+          edge.route() == null ? source.paths() : selectRoute(source, edge.route())) {
+        if (!endsMarkedPaths || !path.contains(MARKER)) {
+          paths.add(path);
+        }
+      }
     }
     if (startsAtRelease) {
       sources.removeIf(source -> source.paths().isEmpty());

@@ -1,9 +1,12 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +36,13 @@ final class WindowSplits {
 
   private final Graph graph;
   private final Map<Set<Long>, Reach> reachesByIngestors = new HashMap<>();
-  private final Set<Long> keysWithChanges = new HashSet<>();
+
+  /** The identities of the sinks and states of which any node is in scope. */
+  private final Set<String> destinationsInScope = new HashSet<>();
+
+  /** The hash of each sink whose backlog the change redirects, and that of the new sink. */
+  private final SetMultimap<Long, Long> redirectedHashes = HashMultimap.create();
+
   private final Set<Long> splitKeys = new HashSet<>();
   private final Map<Long, List<String>> reroutedIdsByKey = new TreeMap<>();
   private final List<GraphNode> amendedNodes = new ArrayList<>();
@@ -63,10 +72,22 @@ final class WindowSplits {
     graph = transition.graph();
     flowChanges = transition.flowChanges();
     Set<Long> ingestorKeys = new HashSet<>();
+    Set<Long> keysWithChanges = new HashSet<>();
     Set<Long> keysInScope = new HashSet<>();
     for (FlowChange change : flowChanges) {
       ingestorKeys.add(change.ingestorKey());
-      keysWithChanges.add(change.nodeKey());
+      if (!oldGraph.streams.isEmpty() && keysWithChanges.add(change.nodeKey())) {
+        Stream.of(oldGraph, graph)
+            .flatMap(version -> Stream.ofNullable(version.findNodeByKey(change.nodeKey())))
+            .flatMap(node -> Stream.ofNullable(Destinations.findIdentity(node)))
+            .forEach(destinationsInScope::add);
+        GraphNode old = oldGraph.findNodeByKey(change.nodeKey());
+        if (old != null
+            && !Objects.equals(old.sink(), redirectedGraph.getNodeByKey(old.nodeKey()).sink())) {
+          redirectedHashes.put(
+              hashDestination(old), hashDestination(redirectedGraph.getNodeByKey(old.nodeKey())));
+        }
+      }
       if (oldGraph.startsStream(change.nodeKey()) && !hasSameRecords.test(change)) {
         keysInScope.add(change.nodeKey());
       }
@@ -75,6 +96,15 @@ final class WindowSplits {
       if (old.getLogic().hasWindow()
           && !Collections.disjoint(oldGraph.getFlows(old.nodeId()).keySet(), ingestorKeys)) {
         decideJunction(old, keysInScope.contains(old.nodeKey()), isKept);
+      } else if (old.getLogic().hasWindow() && !redirectedHashes.isEmpty()) {
+        GraphNode node = graph.findNodeByKey(old.nodeKey());
+        if (node != null && node.state() != null) {
+          amendNode(
+              node,
+              node.state().splitCount(),
+              followRedirects(node.state().formerDestinationHashes()),
+              false);
+        }
       }
     }
   }
@@ -106,20 +136,27 @@ final class WindowSplits {
     before.values().stream().filter(this::losesStatefulStep).forEach(leaving::add);
     List<GraphNode> joining = subtract(after, before);
     GraphNode.State state = Objects.requireNonNull(node.state());
-    Set<Long> formerHashes = new TreeSet<>(state.formerDestinationHashes());
+    Set<Long> formerHashes = followRedirects(state.formerDestinationHashes());
     Reach reach =
         reachesByIngestors.computeIfAbsent(
             oldGraph.getFlows(old.nodeId()).keySet(), this::findReach);
+    Set<Long> oldHashes =
+        Sets.union(
+            reach.oldHashes,
+            followRedirects(
+                Sets.difference(
+                    Sets.intersection(redirectedHashes.keySet(), reach.oldHashes),
+                    hashDestinations(before))));
     boolean movesRecords =
         joining.stream()
             .map(WindowSplits::hashDestination)
             .anyMatch(hash ->
-                reach.oldHashes.contains(hash)
+                oldHashes.contains(hash)
                     || formerHashes.contains(hash)
                     || formerHashes.size() >= MAX_FORMER_DESTINATION_COUNT);
     if (!Collections.disjoint(reach.endedHashes, hashDestinations(before))
-        || Stream.concat(before.values().stream(), after.values().stream())
-            .anyMatch(destination -> keysWithChanges.contains(destination.nodeKey()))) {
+        || !Collections.disjoint(
+            destinationsInScope, Sets.union(before.keySet(), after.keySet()))) {
       Set<Long> oldBypassed = findBypassed(oldGraph, old, before);
       oldBypassed.addAll(
           findBypassed(redirectedGraph, old, findDestinations(redirectedGraph, old)));
@@ -144,11 +181,24 @@ final class WindowSplits {
             .distinct()
             .sorted()
             .toList());
+    amendNode(node, splitCount, formerHashes, reach.endsWindow);
+  }
+
+  /** Returns {@code hashes}, and those of the sinks that get their backlogs. */
+  private Set<Long> followRedirects(Collection<Long> hashes) {
+    Set<Long> followed = new TreeSet<>(hashes);
+    hashes.forEach(hash -> followed.addAll(redirectedHashes.get(hash)));
+    return followed;
+  }
+
+  private void amendNode(
+      GraphNode node, long splitCount, Set<Long> formerHashes, boolean endsWindow) {
+    GraphNode.State state = Objects.requireNonNull(node.state());
     GraphNode.State amended =
         state.withSplits(
             splitCount,
             formerHashes.stream().limit(MAX_FORMER_DESTINATION_COUNT).toList(),
-            reach.endsWindow);
+            endsWindow);
     if (!amended.equals(state)) {
       amendedNodes.add(node.withState(amended));
     }

@@ -34,7 +34,7 @@ public sealed interface Report {
   record SourceFinished(SliceItem.RemovedSource source) implements Report {}
 
   /** The partition is closed, and has no receipts for a later ingestor of its name. */
-  record NoReceipts(long partitionId) implements Report {}
+  record NoReceipts(long partitionId, boolean hadRecords) implements Report {}
 
   /** A new log serves, and has copied what it can before the logs that it continues are closed. */
   record SuccessorReady(long logId) implements Report {}

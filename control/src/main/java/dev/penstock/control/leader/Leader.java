@@ -135,7 +135,7 @@ final class Leader {
       case Report.SegmentFinished finished -> progress.handleFinished(finished);
       case Report.PartlyDelivered _ -> {}
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
-      case Report.NoReceipts(long partitionId) -> receipts.handleEmptyPartition(partitionId);
+      case Report.NoReceipts empty -> receipts.handleEmptyPartition(empty);
       case Report.SuccessorReady(long logId) -> barrierHolds.handleReadySuccessor(logId);
       case Report.GatePassed gate -> progress.handleGate(gate);
       case Report.CostsChanged changed -> costs.recordCosts(changed.costsById());

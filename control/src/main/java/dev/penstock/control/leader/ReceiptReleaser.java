@@ -5,6 +5,8 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.ReceiptHolders;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.PlanSummary;
+import dev.penstock.slice.Report;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,9 +14,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Releases the logs of the deleted ingestors that have no receipts, or have kept them long enough.
+ * One whose windows were split counts as having receipts, so that the next ingestor of its name
+ * marks their other parts as partial.
  */
 final class ReceiptReleaser {
   private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -24,6 +29,11 @@ final class ReceiptReleaser {
   private final ControlState state;
   private final HolderAges ages;
   private final Map<Long, Set<Long>> emptyPartitionIdsByIngestor = new HashMap<>();
+
+  /** The ingestors of the windows that changes up to {@link #scannedRevision} have split. */
+  private final Set<Long> splitIngestorKeys = new HashSet<>();
+
+  private long scannedRevision;
   private boolean isProposing;
 
   ReceiptReleaser(LeaderContext context, HolderAges ages) {
@@ -32,9 +42,10 @@ final class ReceiptReleaser {
     state = context.state;
   }
 
-  void handleEmptyPartition(long partitionId) {
+  void handleEmptyPartition(Report.NoReceipts report) {
+    long partitionId = report.partitionId();
     long ingestorKey = FlowNode.getNodeKey(partitionId);
-    if (isHolder(ingestorKey)) {
+    if (isHolder(ingestorKey) && !(report.hadRecords() && hasSplitWindows(ingestorKey))) {
       emptyPartitionIdsByIngestor
           .computeIfAbsent(ingestorKey, _ -> new HashSet<>())
           .add(partitionId);
@@ -65,6 +76,19 @@ final class ReceiptReleaser {
       isProposing = true;
       context.propose(new Command.ReleaseReceipts(List.copyOf(keys)), () -> isProposing = false);
     }
+  }
+
+  private boolean hasSplitWindows(long ingestorKey) {
+    if (scannedRevision < state.getHistory().getRevision()) {
+      state.getHistory().copyCommittedAfter(scannedRevision).stream()
+          .flatMap(change -> Stream.ofNullable(change.view().plan()))
+          .flatMap(plan -> plan.windows().stream())
+          .filter(windows -> windows.effect() == PlanSummary.WindowEffect.SPLIT)
+          .forEach(windows -> splitIngestorKeys.addAll(windows.ingestorKeys()));
+      splitIngestorKeys.removeIf(key -> state.findNode(key) == null);
+      scannedRevision = state.getHistory().getRevision();
+    }
+    return splitIngestorKeys.contains(ingestorKey);
   }
 
   private boolean isHolder(long ingestorKey) {

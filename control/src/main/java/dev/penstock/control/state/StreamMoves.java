@@ -25,18 +25,22 @@ final class StreamMoves {
    */
   private record BacklogIngestors(Set<String> ids, Set<String> remainingIds) {}
 
-  /** The filters and routes before and after the latest change. */
+  private record StreamRecords(String streamId, Set<String> ingestorIds) {}
+
+  /** The filters and routes of one stream's records, before and after the latest change. */
   private record Selections(
       RecordSelections before, RecordSelections after, Map<String, String> renames) {
-    boolean differAt(String nodeId) {
-      Set<Set<String>> oldPaths = before.getPaths(renames.getOrDefault(nodeId, nodeId));
-      return !oldPaths.isEmpty() && !oldPaths.equals(after.getPaths(nodeId));
+    /** A path that has all conditions of a former one brings no other records. */
+    boolean mayWidenAt(String nodeId) {
+      List<Set<String>> oldPaths = before.getStreamPaths(renames.getOrDefault(nodeId, nodeId));
+      return after.getStreamPaths(nodeId).stream()
+          .anyMatch(path -> oldPaths.stream().noneMatch(path::containsAll));
     }
   }
 
   private final ControlState state;
   private final Map<SegmentId, BacklogIngestors> ingestorsByBacklog = new HashMap<>();
-  private final Map<Set<String>, Selections> selectionsByIngestors = new HashMap<>();
+  private final Map<StreamRecords, Selections> selectionsByStream = new HashMap<>();
 
   StreamMoves(ControlState state) {
     this.state = state;
@@ -70,31 +74,42 @@ final class StreamMoves {
     }
     return !state.flows.getSelection(previous).equals(state.flows.getSelection(segment))
         && (!backlog.remainingIds.containsAll(sharedIds)
-            || maySelectOtherRecords(segment, Set.copyOf(sharedIds)));
+            || maySelectOtherRecords(
+                segment, new StreamRecords(flow.ingestorId(), Set.copyOf(sharedIds))));
   }
 
   /** Only the graph of the latest revision is known. A repair can ask about earlier ones. */
-  private boolean maySelectOtherRecords(FlowRecord.Segment segment, Set<String> ingestorIds) {
+  private boolean maySelectOtherRecords(FlowRecord.Segment segment, StreamRecords records) {
     if (segment.openRevision() != state.history.getRevision()) {
       return true;
     }
-    Selections selections =
-        selectionsByIngestors.computeIfAbsent(ingestorIds, this::readSelections);
-    return segment.version().programSignatures().stream()
-        .anyMatch(signature -> selections.differAt(state.flows.getProgram(signature).nodeId()));
+    return selectionsByStream
+        .computeIfAbsent(records, this::readSelections)
+        .mayWidenAt(state.flows.getProgram(segment.version().signature()).nodeId());
   }
 
-  private Selections readSelections(Set<String> ingestorIds) {
+  private Selections readSelections(StreamRecords records) {
     ChangeRecord change =
         state.history.copyCommittedAfter(state.history.getRevision() - 1).getFirst();
     PlanSummary plan = Objects.requireNonNull(change.view().plan());
     Map<String, @Nullable String> oldDefinitions = new HashMap<>();
     plan.diff().forEach(diff -> oldDefinitions.put(diff.node(), diff.beforeJson()));
+    Map<String, String> newIds = new HashMap<>();
+    plan.renames().forEach((newId, oldId) -> newIds.put(oldId, newId));
     return new Selections(
-        new RecordSelections(
-            id -> oldDefinitions.getOrDefault(id, findDefinition(id)), ingestorIds),
-        new RecordSelections(this::findDefinition, ingestorIds),
+        RecordSelections.createForStream(
+            id -> oldDefinitions.getOrDefault(id, findDefinition(id)),
+            records.ingestorIds,
+            plan.renames().getOrDefault(records.streamId, records.streamId),
+            id -> startsStream(newIds.getOrDefault(id, id))),
+        RecordSelections.createForStream(
+            this::findDefinition, records.ingestorIds, records.streamId, this::startsStream),
         plan.renames());
+  }
+
+  private boolean startsStream(String nodeId) {
+    GraphNode node = state.graph.findNode(nodeId);
+    return node != null && state.graph.startsStream(node.nodeKey());
   }
 
   private @Nullable String findDefinition(String nodeId) {

@@ -32,7 +32,7 @@ public final class OrderedSender implements LogLink.Participant {
     final Records records;
     final long endRecordNumber;
     final RevisionRange revisions;
-    final long openRevision;
+
     final long sizeBytes;
     final BiConsumer<Records, Runnable> sink;
     final Runnable onDone;
@@ -40,15 +40,11 @@ public final class OrderedSender implements LogLink.Participant {
     int deliveredCount;
 
     HeldRecords(
-        Records records,
-        StreamHeader header,
-        long openRevision,
-        BiConsumer<Records, Runnable> sink,
-        Runnable onDone) {
+        Records records, StreamHeader header, BiConsumer<Records, Runnable> sink, Runnable onDone) {
       this.records = records;
       endRecordNumber = header.mark().nextRecordNumber();
       revisions = header.getRevisionRange();
-      this.openRevision = openRevision;
+
       this.sink = sink;
       this.onDone = onDone;
       sizeBytes = records.getSizeBytes();
@@ -139,12 +135,8 @@ public final class OrderedSender implements LogLink.Participant {
    * @param onDone runs once every part is acknowledged
    */
   public void addRecords(
-      Records records,
-      StreamHeader header,
-      long openRevision,
-      BiConsumer<Records, Runnable> sink,
-      Runnable onDone) {
-    HeldRecords held = new HeldRecords(records, header, openRevision, sink, onDone);
+      Records records, StreamHeader header, BiConsumer<Records, Runnable> sink, Runnable onDone) {
+    HeldRecords held = new HeldRecords(records, header, sink, onDone);
     heldBytes += held.sizeBytes;
     budget.addUsage(0, held.sizeBytes);
     unadmitted.add(held);
@@ -185,10 +177,10 @@ public final class OrderedSender implements LogLink.Participant {
     return isClosed ? Long.MAX_VALUE : deferredRevision;
   }
 
-  /** Returns whether a segment that opens from {@code revision} on has a row without a grant. */
+  /** Returns whether an undelivered row has at least {@code revision}. */
   public boolean holdsRowsFrom(long revision) {
-    return Stream.concat(unadmitted.stream(), waitingRows.values().stream().map(Row::held))
-        .anyMatch(held -> held.openRevision >= revision);
+    return Stream.concat(unadmitted.stream(), undeliveredRows.values().stream().map(Row::held))
+        .anyMatch(held -> held.records.origin().revision() >= revision);
   }
 
   public boolean hasUndeliveredRows() {
@@ -309,7 +301,7 @@ public final class OrderedSender implements LogLink.Participant {
     }
     HeldRecords next = unadmitted.peek();
     if (!hasUndeliveredRows() && lastOrder.recordNumber() > laneProgress.nextRow().recordNumber()) {
-      // The held rows of an older segment have passed a deferred one.
+      // Rows of an older revision have passed the deferred ones.
       lastOrder = laneProgress.nextRow();
     }
     reportedProgress =
@@ -317,11 +309,13 @@ public final class OrderedSender implements LogLink.Participant {
             ? new LogRequest.LaneProgress(
                 laneProgress.passedRevision(),
                 RowOrder.max(laneProgress.nextRow(), lastOrder),
-                laneProgress.waitingRevision())
+                laneProgress.waitingRevision(),
+                laneProgress.oldestRevision())
             : new LogRequest.LaneProgress(
                 reportedProgress.passedRevision(),
                 RowOrder.max(next.getOrder(next.admittedCount), lastOrder),
-                laneProgress.waitingRevision());
+                laneProgress.waitingRevision(),
+                reportedProgress.oldestRevision());
     List<LogRequest.PendingRow> addedRows =
         undeliveredRows.tailMap(firstUnreportedRowId).values().stream()
             .map(OrderedSender::describeRow)
@@ -349,7 +343,6 @@ public final class OrderedSender implements LogLink.Participant {
         records.origin().revision(),
         row.order(),
         Keys.hashKey(records.keys(), row.index()),
-        row.held().revisions,
-        row.held().openRevision);
+        row.held().revisions);
   }
 }

@@ -26,7 +26,7 @@ final class KeyQueues<S> {
     final S sender;
     final long rowId;
     final long revision;
-    final long openRevision;
+
     final RevisionRange revisions;
     final RowOrder order;
     final long keyHash;
@@ -46,7 +46,7 @@ final class KeyQueues<S> {
       this.sender = sender;
       rowId = pending.rowId();
       revision = pending.revision();
-      openRevision = pending.openRevision();
+
       revisions = pending.revisions();
       order = pending.order();
       keyHash = pending.keyHash();

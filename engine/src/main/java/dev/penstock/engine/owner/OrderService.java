@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows are granted in stream order, with one exception. A segment's predecessors can wait for
  * the older rows that a sort still holds, which follow the segment's own in the stream. While a
- * segment waits, all segments from its revision on are therefore deferred until the older ones are
+ * segment waits, all rows from its revision on are therefore deferred until the older ones are
  * delivered.
  */
 final class OrderService {
@@ -63,7 +63,7 @@ final class OrderService {
     }
 
     void enqueueRow(KeyQueues.Row<Session> row) {
-      if (queues != null && row.openRevision < deferredRevision) {
+      if (queues != null && row.revision < deferredRevision) {
         row.isEligible = false;
         row.range =
             ranges.stream()
@@ -119,7 +119,7 @@ final class OrderService {
     session.progress = report.progress();
     for (long rowId : report.deliveredRowIds()) {
       KeyQueues.Row<Session> row = Objects.requireNonNull(session.rowsById.remove(rowId));
-      if (session.queues != null && row.openRevision < session.deferredRevision) {
+      if (session.queues != null && row.revision < session.deferredRevision) {
         session.ineligibleRows.remove(row);
         session.queues.finishRow(row);
       }
@@ -200,13 +200,21 @@ final class OrderService {
       Session session = findSession(member);
       if (session != null) {
         session.queues = queues;
-        session.deferredRevision = deferredRevision;
+        session.deferredRevision =
+            isUnaffected(member, session, deferredRevision) ? Long.MAX_VALUE : deferredRevision;
         session.ineligibleRows.clear();
         session.ranges = member.ranges();
         session.rowsById.values().forEach(session::enqueueRow);
       }
     }
     return new Group(sink, queues, deferredRevision);
+  }
+
+  /** Returns whether {@code member} gets every record, in segments from before {@code revision}. */
+  private static boolean isUnaffected(SharedSink.Member member, Session session, long revision) {
+    return member.copyRevision() != 0
+        && session.unrepairedRevision <= member.copyRevision()
+        && member.ranges().getLast().lastOpenRevision() < revision;
   }
 
   private void markEligibleRows(Group group) {
@@ -248,7 +256,7 @@ final class OrderService {
     return group.sink.members().stream()
         .filter(member ->
             !passesDeferredSegments
-                || getProgress(member).passedRevision() + 1 < group.deferredRevision)
+                || getProgress(member).oldestRevision() < group.deferredRevision)
         .map(member -> computeLimit(member, revisions.barrierRevision()))
         .min(RowOrder::compareTo)
         .orElse(RowOrder.MAX);
@@ -269,7 +277,7 @@ final class OrderService {
   /** Returns whether {@code member} can have undelivered rows up to {@code revision}. */
   private boolean hasUndeliveredRows(SharedSink.Member member, long revision) {
     Session session = findSession(member);
-    return (getProgress(member).passedRevision() < revision
+    return (getProgress(member).oldestRevision() <= revision
             && !computeLimit(member, revision).equals(RowOrder.MAX))
         || (session != null
             && session.rowsById.values().stream().anyMatch(row -> row.revision <= revision));

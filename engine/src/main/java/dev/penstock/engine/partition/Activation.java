@@ -257,7 +257,16 @@ public final class Activation {
 
   private static void reportIfDispensable(Partition partition, Consumer<Report> receiver) {
     if (partition.isDispensable()) {
-      receiver.accept(new Report.NoReceipts(partition.getLog().getLogId()));
+      long partitionId = partition.getLog().getLogId();
+      long nextRecordNumber =
+          partition
+              .getLog()
+              .getWriter()
+              .getState()
+              .getStream(partitionId)
+              .head()
+              .nextRecordNumber();
+      receiver.accept(new Report.NoReceipts(partitionId, nextRecordNumber > 0));
     }
   }
 

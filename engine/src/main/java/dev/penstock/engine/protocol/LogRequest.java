@@ -111,24 +111,20 @@ public sealed interface LogRequest {
    * passedRevision}, and all below {@code nextRow}.
    *
    * @param waitingRevision the opening revision of a segment that waits for earlier ones, or 0
+   * @param oldestRevision the lane has also reported or delivered all its rows below this revision
    */
-  record LaneProgress(long passedRevision, RowOrder nextRow, long waitingRevision) {
-    public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), 0);
+  record LaneProgress(
+      long passedRevision, RowOrder nextRow, long waitingRevision, long oldestRevision) {
+    public static final LaneProgress NONE = new LaneProgress(0, RowOrder.of(0), 0, 0);
   }
 
   /**
    * A row that a lane has to deliver.
    *
    * @param revisions those of the stream at the row, including its own
-   * @param openRevision that of its segment
    */
   record PendingRow(
-      long rowId,
-      long revision,
-      RowOrder order,
-      long keyHash,
-      RevisionRange revisions,
-      long openRevision) {}
+      long rowId, long revision, RowOrder order, long keyHash, RevisionRange revisions) {}
 
   /** One cursor's progress. */
   record Advance(CursorKey key, long generation, Mark mark) {}

@@ -243,7 +243,6 @@ final class EmitterOutput implements TaskOutput {
     sender.addRecords(
         records,
         step.getHeader(),
-        step.getOpenRevision(),
         (part, onPartDone) -> {
           lease.markUsed();
           sendRecords(program, part, lease, onPartDone);

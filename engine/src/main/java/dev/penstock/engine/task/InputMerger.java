@@ -218,13 +218,17 @@ final class InputMerger {
   /**
    * Returns false if it has unread entries instead. Any one log suffices, because every log
    * upstream has an entry for each of the partition's. But any of them can be the full one that
-   * delays held rows.
+   * delays held rows, also before it has the barrier that opens the segment.
    */
   boolean tryRequestHeartbeat(boolean releasesHeldRows) {
     int[] idleIndexes =
-        IntStream.range(0, readers.size()).filter(i -> getReader(i).isCaughtUp()).toArray();
+        IntStream.range(0, readers.size())
+            .filter(i -> readers.get(i) == null ? releasesHeldRows : getReader(i).isCaughtUp())
+            .toArray();
     int requestCount =
-        releasesHeldRows ? idleIndexes.length : idleIndexes.length == readers.size() ? 1 : 0;
+        releasesHeldRows || readers.isEmpty()
+            ? idleIndexes.length
+            : idleIndexes.length == readers.size() ? 1 : 0;
     for (int i = 0; i < requestCount; i++) {
       long logId = logIds.get(idleIndexes[i]);
       context

@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.execution.Scheduler;
+import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.task.SegmentReader.State;
@@ -140,8 +141,9 @@ final class Lane implements Scheduler.Pollable {
     if (!isClosed) {
       context.sharing().runSender(context.completions(), isPaused || context.output().isPaused());
       advanceReaders();
-      if (context.sharing().findSender() != null) {
-        order.reportProgress(getPassedRevision());
+      OrderedSender sender = context.sharing().findSender();
+      if (sender != null) {
+        order.reportProgress(sender, getPassedRevision());
       }
     }
     isScheduled = isWoken;
@@ -206,7 +208,7 @@ final class Lane implements Scheduler.Pollable {
   /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */
   void requestHeartbeat() {
     isHeartbeatDeferred =
-        !hasReaders()
+        readers.isEmpty()
             || !readers
                 .getFirst()
                 .getInputs()
@@ -350,8 +352,8 @@ final class Lane implements Scheduler.Pollable {
   private void advanceReaders() {
     reportFinishedSegments();
     if (!context.output().isLog()
-        && (readers.size() > 1 || !finishingCursors.isEmpty() || order.hasDeferredSegment())) {
-      updateDeferredSegments();
+        && (readers.size() > 1 || !finishingCursors.isEmpty() || order.mayDeferRows())) {
+      updateDeferredRows();
     }
     SliceItem.Segment next = readers.isEmpty() ? segments.findNextSegment(lastOpenRevision) : null;
     if (next != null) {
@@ -381,12 +383,13 @@ final class Lane implements Scheduler.Pollable {
     return readers.getLast();
   }
 
-  private void updateDeferredSegments() {
+  private void updateDeferredRows() {
     SliceItem.Segment oldest = segments.findNextSegment(finishedRevision);
-    if (order.updateDeferredSegments(
-        oldest != null && (oldest.closed() || lastOpenRevision > oldest.openRevision())
-            ? oldest.openRevision()
-            : Long.MAX_VALUE)) {
+    long oldestRevision = oldest == null ? Long.MAX_VALUE : oldest.openRevision();
+    if (order.hasReadOlderRows() && context.completions().awaitEmpty(context.wake())) {
+      order.endDeferral();
+      rewind();
+    } else if (order.startDeferral(oldestRevision)) {
       rewind();
     }
   }

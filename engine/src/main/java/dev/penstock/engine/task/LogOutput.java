@@ -105,6 +105,13 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
+  public void onSegmentOpening(Program program) {
+    if (results.getOwnStream().holdsOlderRows()) {
+      watermark.startHeartbeats(program);
+    }
+  }
+
+  @Override
   public boolean admitsSegment(Program program, long partitionId, long openRevision) {
     return program.getJunction() == null
         || alignment.admitsSegment(program, partitionId, openRevision);

@@ -1,13 +1,17 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.link.OrderedSender;
+import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.protocol.RowOrder;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Orders the overlapping segments of a lane. They follow the stream, unless one waits for
- * predecessors: those can be older segments of the lane or of its shared sink, or can wait for
- * them. It is then <i>deferred</i>, with all later ones, until the older segments have finished.
+ * Orders the rows of a lane's overlapping segments. They follow the stream, unless a segment of the
+ * lane or of its shared sink waits for predecessors, which can in turn wait for older rows that
+ * follow in the stream. All rows from its revision on are then <i>deferred</i>, in whichever
+ * segment, until the older ones are delivered.
  */
 final class ReaderOrder {
   private static final long NONE = Long.MAX_VALUE;
@@ -17,8 +21,11 @@ final class ReaderOrder {
 
   private final SinkSharing sharing;
 
-  /** The opening revision of the first deferred segment. */
+  /** The lowest revision of a deferred row. */
   private long deferredRevision = NONE;
+
+  /** The sink has acknowledged the lane's rows below this revision. */
+  private long deliveredRevision;
 
   ReaderOrder(List<SegmentReader> readers, SinkSharing sharing) {
     this.readers = readers;
@@ -39,12 +46,21 @@ final class ReaderOrder {
     return true;
   }
 
+  /** Returns whether all further rows of {@code reader} are deferred. */
   boolean isDeferred(SegmentReader reader) {
-    return reader.getOpenRevision() >= deferredRevision;
+    return deferredRevision != NONE && isDeferred(reader.getOldestRevision());
   }
 
-  boolean hasDeferredSegment() {
-    return deferredRevision != NONE;
+  boolean isDeferred(long revision) {
+    return revision >= deferredRevision;
+  }
+
+  boolean isDelivered(long revision) {
+    return revision < deliveredRevision;
+  }
+
+  boolean mayDeferRows() {
+    return deferredRevision != NONE || getSharedDeferredRevision() != NONE;
   }
 
   boolean hasOlderReader(SegmentReader reader) {
@@ -52,45 +68,80 @@ final class ReaderOrder {
   }
 
   /**
-   * Returns whether the lane must restart, because the rows of a deferred segment would occupy the
-   * memory that the older ones need.
+   * Defers the rows from the revision of the first waiting segment on. Returns whether the lane
+   * must restart, because such rows would occupy the memory that the older ones need.
    *
-   * @param oldestRevision the opening revision of the lane's oldest unfinished segment, or {@link
-   *     Long#MAX_VALUE} unless that is closed
+   * @param oldestRevision the opening revision of the lane's oldest unfinished segment
    */
-  boolean updateDeferredSegments(long oldestRevision) {
-    if (deferredRevision <= oldestRevision) {
-      deferredRevision = NONE;
-    }
-    OrderedSender sender = sharing.findSender();
+  boolean startDeferral(long oldestRevision) {
     long revision =
         LongStream.concat(
                 readers.stream()
                     .filter(SegmentReader::waitsBeforeHeldRows)
                     .mapToLong(SegmentReader::getOpenRevision),
-                LongStream.of(sender == null ? NONE : sender.getDeferredRevision()))
-            .filter(waiting -> waiting > oldestRevision)
+                LongStream.of(getSharedDeferredRevision()))
+            .filter(waiting -> waiting > Math.max(oldestRevision, deliveredRevision))
             .min()
             .orElse(NONE);
     if (revision >= deferredRevision) {
       return false;
     }
     deferredRevision = revision;
+    OrderedSender sender = sharing.findSender();
     return sender != null && sender.holdsRowsFrom(revision);
   }
 
-  /** Tells a shared sink how far the readers that are not deferred have come. */
-  void reportProgress(long passedRevision) {
-    SegmentReader first = readers.isEmpty() ? null : readers.getFirst();
-    long nextNumber = first == null ? 0 : first.getNextRecordNumber();
-    for (int i = 1; i < readers.size() && !isDeferred(readers.get(i)); i++) {
-      if (readers.get(i).getState() != SegmentReader.State.EXHAUSTED) {
-        nextNumber = Math.min(nextNumber, readers.get(i).getNextRecordNumber());
+  /** Returns whether rows are deferred, and the readers have passed all others. */
+  boolean hasReadOlderRows() {
+    return deferredRevision != NONE
+        && !readers.isEmpty()
+        && streamUnexhaustedReaders().allMatch(this::isDeferred);
+  }
+
+  /**
+   * Call it once the sink has acknowledged all rows that are not deferred, and then restart the
+   * lane.
+   */
+  void endDeferral() {
+    deliveredRevision = deferredRevision;
+    deferredRevision = NONE;
+  }
+
+  /** Tells a shared sink how far the lane has read its older rows, or else its deferred ones. */
+  void reportProgress(OrderedSender sender, long passedRevision) {
+    boolean hasReadOlderRows = hasReadOlderRows();
+    long nextNumber = Long.MAX_VALUE;
+    long oldestRevision = deferredRevision;
+    for (int i = 0; i < readers.size(); i++) {
+      SegmentReader reader = readers.get(i);
+      if (reader.getState() != SegmentReader.State.EXHAUSTED
+          && (hasReadOlderRows || !isDeferred(reader))) {
+        nextNumber =
+            Math.min(
+                nextNumber,
+                hasReadOlderRows ? reader.getFirstUnreadNumber() : reader.getNextRecordNumber());
+        oldestRevision = Math.min(oldestRevision, reader.getOldestRevision());
       }
     }
+    SegmentReader first = readers.isEmpty() ? null : readers.getFirst();
     long waitingRevision =
-        first != null && first.waitsBeforeHeldRows() ? first.getOpenRevision() : deferredRevision;
-    sharing.reportProgress(
-        passedRevision, nextNumber, waitingRevision == NONE ? 0 : waitingRevision);
+        first != null && first.waitsBeforeHeldRows()
+            ? Math.min(first.getOpenRevision(), deferredRevision)
+            : deferredRevision;
+    sender.setProgress(
+        new LogRequest.LaneProgress(
+            passedRevision,
+            RowOrder.of(first == null ? 0 : nextNumber),
+            waitingRevision == NONE ? 0 : waitingRevision,
+            Math.max(deliveredRevision, first == null ? passedRevision + 1 : oldestRevision)));
+  }
+
+  private Stream<SegmentReader> streamUnexhaustedReaders() {
+    return readers.stream().filter(reader -> reader.getState() != SegmentReader.State.EXHAUSTED);
+  }
+
+  private long getSharedDeferredRevision() {
+    OrderedSender sender = sharing.findSender();
+    return sender == null ? NONE : sender.getDeferredRevision();
   }
 }

@@ -13,6 +13,7 @@ import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,11 +22,15 @@ import org.slf4j.LoggerFactory;
  * Reads one segment on one partition. It compiles the program, opens the cursors, waits at the
  * gate, and passes the entries of the segment's revisions to the task's output. In a junction's own
  * stream those can follow the closing barrier, between the entries of later segments, which it
- * skips.
+ * skips. It also skips its own entries that {@link ReaderOrder} defers, and then commits no cursor,
+ * so that the lane can read them again.
  */
 final class SegmentReader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
   private static final Mark[] NO_MARKS = {};
+
+  /** A deferral interrupts the order of a sort, so a shorter wait for predecessors causes none. */
+  private static final long DEFERRAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A reader moves through the states in this order, and can skip to {@link #EXHAUSTED}. */
   enum State {
@@ -57,7 +62,11 @@ final class SegmentReader {
   /** See {@link #getPendingRank}. */
   private long pendingRank = Long.MIN_VALUE;
 
+  /** The record number of the first deferred entry that it has skipped. */
+  private long firstDeferredNumber = Long.MAX_VALUE;
+
   private boolean awaitsPredecessors;
+  private boolean hasDeferralDelayExpired;
   private boolean hasUncommittedMarks;
   private long closedNanos;
 
@@ -89,6 +98,21 @@ final class SegmentReader {
     return inputs.getPassedMark().nextRecordNumber();
   }
 
+  /** Returns the record number below which it has passed all its rows, deferred ones included. */
+  long getFirstUnreadNumber() {
+    return Math.min(firstDeferredNumber, getNextRecordNumber());
+  }
+
+  private boolean hasDeferredRows() {
+    return firstDeferredNumber != Long.MAX_VALUE;
+  }
+
+  /** Returns a lower bound on the revisions of its further entries. */
+  long getOldestRevision() {
+    RevisionRange revisions = inputs.getPassedMark().revisions();
+    return Math.max(key.openRevision(), revisions == null ? 0 : revisions.oldestHeldRevision());
+  }
+
   State getState() {
     return state;
   }
@@ -113,7 +137,7 @@ final class SegmentReader {
    * Returns whether it waits for predecessors at a point that rows of older segments can follow.
    */
   boolean waitsBeforeHeldRows() {
-    return awaitsPredecessors
+    return hasDeferralDelayExpired
         && !gate.isOpen()
         && inputs.getPassedMark().holdsRowsBefore(key.openRevision());
   }
@@ -169,7 +193,10 @@ final class SegmentReader {
           && Objects.equals(program.getNode().destination(), context.destination())) {
         cursors = inputs.openSegment(key, context.task().generation(), program);
         state = State.OPENING_CURSORS;
-      } else if (program != null) {
+        output.onSegmentOpening(program);
+      } else if (program != null
+          && (findSliceSegment() != null || !lane.getOrder().hasOlderReader(this))) {
+        // Until the slice arrives, older segments wait: the change may have redirected them.
         stopReading(State.OTHER_DESTINATION);
       }
     }
@@ -227,10 +254,15 @@ final class SegmentReader {
       context.sharing().readBarrier(barrier);
     }
     boolean opensSegment = barrier != null && barrier.revision() == key.openRevision();
-    boolean isOwn = barrier == null ? containsRevision(entry.getHeader()) : closeRevision == 0;
+    boolean isOwn = barrier == null ? selectEntry(entry.getHeader()) : closeRevision == 0;
     boolean isDiscarded = isDiscarded(entry.getPosition());
     setPendingRank(getRank(entry.getPosition(), isOwn));
-    boolean needsOrder = output.isLog() || (isOwn && !isDiscarded && barrier == null);
+    // A later segment can wait for capacity before an entry that the log already has.
+    boolean needsOrder =
+        output.isLog()
+            ? barrier != null
+                || entry.getPosition() > output.getProcessedMark(key.partitionId()).position()
+            : isOwn && !isDiscarded && barrier == null;
     if ((needsOrder && !lane.getOrder().isNext(this))
         || !output.prepareEntry(entry, opensSegment)) {
       return;
@@ -238,8 +270,8 @@ final class SegmentReader {
     if (!isDiscarded && (isBlocked || (!gate.isOpen() && !opensSegment))) {
       // Until the change is active, the reader needs its subscription to hear of that.
       if (!gate.isOpen() && gate.isActive(findSliceSegment(), lane.getActiveRevision())) {
-        if (!awaitsPredecessors) {
-          lane.wakeOtherReaders();
+        if (!awaitsPredecessors && inputs.getPassedMark().holdsRowsBefore(key.openRevision())) {
+          context.server().loop().schedule(DEFERRAL_DELAY_NANOS, this::expireDeferralDelay);
         }
         awaitsPredecessors = true;
         inputs.markBlocked();
@@ -254,6 +286,11 @@ final class SegmentReader {
     } else if (admitsRecords(current, step)) {
       passRecords(current, step);
     }
+  }
+
+  private void expireDeferralDelay() {
+    hasDeferralDelayExpired = true;
+    lane.wake();
   }
 
   /** Opens the gate if it can, and returns whether the reader may not even read a barrier. */
@@ -280,10 +317,22 @@ final class SegmentReader {
         || !context.sharing().admitsRecords(output.isPaused());
   }
 
-  private boolean containsRevision(StreamHeader header) {
+  /** Returns whether the reader evaluates the entry now, and takes note if it is deferred. */
+  private boolean selectEntry(StreamHeader header) {
+    if (header.mark().revisions() == null) {
+      return true;
+    }
     long revision = header.origin().revision();
-    return header.mark().revisions() == null
-        || (revision >= key.openRevision() && (closeRevision == 0 || revision < closeRevision));
+    if (revision < key.openRevision()
+        || (closeRevision != 0 && revision >= closeRevision)
+        || lane.getOrder().isDelivered(revision)) {
+      return false;
+    }
+    if (lane.getOrder().isDeferred(revision)) {
+      firstDeferredNumber = getFirstUnreadNumber();
+      return false;
+    }
+    return true;
   }
 
   private static long getRank(long position, boolean isOwn) {
@@ -336,7 +385,7 @@ final class SegmentReader {
     if (step != null) {
       if (context.destination() != null) {
         step.setLease(lane.useLease());
-        step.setSender(context.sharing().findSender(), key.openRevision());
+        step.setSender(context.sharing().findSender());
       }
       CompletionQueue.Completion completion = createCompletion();
       finishStep(step, completion, output.processRecords(current, step, completion));
@@ -391,6 +440,7 @@ final class SegmentReader {
       // Before a repair, another lane may have advanced or finished the next cursors. Adopting them
       // would resend records for which no successor waits.
       if (!inputs.getPassedMark().holdsRowsBefore(revision)
+          && !hasDeferredRows()
           && next.signature.equals(change.signature())
           && !lane.isInheritedDelivery(revision)) {
         InputMerger unused = next.inputs;
@@ -406,7 +456,7 @@ final class SegmentReader {
 
   private void finishMarks(
       CompletionQueue.Completion completion, Mark[] marks, boolean isPending, Mark passed) {
-    if (closeRevision != 0 && !passed.holdsRowsBefore(closeRevision)) {
+    if (closeRevision != 0 && !passed.holdsRowsBefore(closeRevision) && !hasDeferredRows()) {
       context.completions().add(completion, NO_MARKS, isPending);
       stopReading(State.EXHAUSTED);
     } else {
@@ -421,7 +471,7 @@ final class SegmentReader {
    */
   private void addCompletion(
       CompletionQueue.Completion completion, Mark[] marks, boolean isPending) {
-    hasUncommittedMarks = closeRevision != 0 && !lane.isClosedInSlice(this);
+    hasUncommittedMarks = hasDeferredRows() || (closeRevision != 0 && !lane.isClosedInSlice(this));
     context.completions().add(completion, hasUncommittedMarks ? NO_MARKS : marks, isPending);
     reportPassedStep(marks);
   }

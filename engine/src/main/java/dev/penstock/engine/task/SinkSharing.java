@@ -1,8 +1,6 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.link.OrderedSender;
-import dev.penstock.engine.protocol.LogRequest;
-import dev.penstock.engine.protocol.RowOrder;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -69,14 +67,6 @@ final class SinkSharing {
               destination,
               task.repair().getUnrepairedRevision(FlowNode.getNodeKey(partitionId)),
               wakeLane);
-    }
-  }
-
-  void reportProgress(long passedRevision, long nextRecordNumber, long waitingRevision) {
-    if (sender != null) {
-      sender.setProgress(
-          new LogRequest.LaneProgress(
-              passedRevision, RowOrder.of(nextRecordNumber), waitingRevision));
     }
   }
 

@@ -41,7 +41,6 @@ final class Step {
 
   private @Nullable SendLease lease;
   private @Nullable OrderedSender sender;
-  private long openRevision;
 
   /**
    * Creates a step.
@@ -165,13 +164,8 @@ final class Step {
     lease = laneLease;
   }
 
-  void setSender(@Nullable OrderedSender laneSender, long segmentOpenRevision) {
+  void setSender(@Nullable OrderedSender laneSender) {
     sender = laneSender;
-    openRevision = segmentOpenRevision;
-  }
-
-  long getOpenRevision() {
-    return openRevision;
   }
 
   /** Returns the sender that must hold the step's rows, or null if the sink is not shared. */

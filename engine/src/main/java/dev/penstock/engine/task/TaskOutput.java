@@ -47,6 +47,9 @@ interface TaskOutput {
     return false;
   }
 
+  /** Takes note that a lane opens the cursors of a segment, whose barrier may be yet to come. */
+  default void onSegmentOpening(Program program) {}
+
   /** Returns whether a lane may start the segment that opens at {@code openRevision}. */
   default boolean admitsSegment(Program program, long partitionId, long openRevision) {
     return true;

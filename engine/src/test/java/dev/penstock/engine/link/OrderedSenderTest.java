@@ -45,7 +45,6 @@ final class OrderedSenderTest {
                     records,
                     new StreamHeader(
                         records.origin(), -1, new Mark(0, 1, batch.rowCount(), 0, 0, 0)),
-                    1,
                     (_, _) -> {},
                     () -> {});
           }

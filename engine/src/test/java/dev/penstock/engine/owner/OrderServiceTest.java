@@ -38,8 +38,8 @@ final class OrderServiceTest {
     List<LogResponse> responses = new ArrayList<>();
     List<LogRequest.PendingRow> rows =
         List.of(
-            new LogRequest.PendingRow(0, 1, RowOrder.of(0), 5, new RevisionRange(1, 1), 1),
-            new LogRequest.PendingRow(1, 2, RowOrder.of(1), 5, new RevisionRange(2, 2), 2));
+            new LogRequest.PendingRow(0, 1, RowOrder.of(0), 5, new RevisionRange(1, 1)),
+            new LogRequest.PendingRow(1, 2, RowOrder.of(1), 5, new RevisionRange(2, 2)));
     simulation.addServer(
         "primary",
         process -> {
@@ -55,7 +55,7 @@ final class OrderServiceTest {
                   7,
                   1,
                   "sink",
-                  new LogRequest.LaneProgress(0, RowOrder.of(2), 0),
+                  new LogRequest.LaneProgress(0, RowOrder.of(2), 0, 1),
                   rows,
                   List.of(),
                   unrepairedRevision));

@@ -103,7 +103,7 @@ final class StubDataPlane implements SliceConsumer {
         }
         reports.add(new Report.BarrierDurable(barrier.ingestorKey(), barrier.revision()));
         if (barrier.ingestor() == null) {
-          reports.add(new Report.NoReceipts(barrier.ingestorKey()));
+          reports.add(new Report.NoReceipts(barrier.ingestorKey(), false));
         }
       }
     }

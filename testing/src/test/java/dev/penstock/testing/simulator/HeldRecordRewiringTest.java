@@ -10,6 +10,7 @@ import dev.penstock.testing.simulator.NodeSpec.Input;
 import dev.penstock.testing.simulator.StreamHistory.Row;
 import dev.penstock.testing.simulator.StreamNode.Holder;
 import dev.penstock.testing.simulator.StreamNode.Selector;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +47,62 @@ final class HeldRecordRewiringTest {
 
     assertThat(countReadings(cluster, BILLING_SINK))
         .isEqualTo(readsIngestor ? List.of(10, 1, 1, 1, 1, 1) : List.of(10, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 36})
+  void splitsWindowsWhenEitherEmitterOfASharedSinkIsRerouted(int emitterIndex) {
+    StreamNode.Logic routing = StreamNode.Logic.EMPTY.withRoute(Selector.LOW_METERS);
+    StreamNode windowRouter = createJunction(18, createInputs(ENERGY.index()), routing);
+    StreamNode recordRouter = createJunction(21, ENERGY.inputs(), routing);
+    StreamNode sibling =
+        createEmitter(33, List.of(new Input(18, NodeSpec.DEFAULT_ROUTE)), BILLING_SINK);
+    StreamNode emitter =
+        createEmitter(emitterIndex, List.of(new Input(18, NodeSpec.SELECTED_ROUTE)), BILLING_SINK);
+    StreamCluster cluster = startCluster(ENERGY, windowRouter, recordRouter, sibling, emitter);
+    sendReadings(cluster, LongStream.range(0, 10));
+    cluster.applyGraph(
+        createGraph(
+            ENERGY,
+            windowRouter,
+            recordRouter,
+            sibling,
+            emitter.withInputs(List.of(new Input(21, NodeSpec.SELECTED_ROUTE)))));
+    sendReadings(cluster, LongStream.of(10));
+
+    cluster.releaseAndCheck();
+    assertThat(countReadings(cluster, BILLING_SINK)).containsExactly(10, 1);
+  }
+
+  @Test
+  void splitsWindowsForASinkThatWasRedirectedAfterItHadTheirRecords() {
+    StreamNode otherMeters = StreamNode.createIngestor(3, 1);
+    StreamCluster cluster =
+        startCluster(otherMeters, ENERGY, createOther(ENERGY), createBilling(METERS));
+    sendReadings(cluster, LongStream.range(0, 2));
+    cluster.applyGraph(
+        createGraph(otherMeters, ENERGY, createOther(ENERGY), createBilling(otherMeters)));
+    cluster.submitRedirect(createBilling(otherMeters), () -> {});
+    servers.simulation.runFor(Duration.ofSeconds(5));
+    cluster.applyGraph(
+        createGraph(otherMeters, ENERGY, createOther(ENERGY), createBilling(ENERGY)));
+    sendReadings(cluster, LongStream.range(2, 5));
+
+    cluster.releaseAndCheck();
+    assertThat(countReadings(cluster, BILLING_SINK)).containsExactly(1, 1, 3);
+  }
+
+  @Test
+  void marksAWindowPartialIfItsRecordsMoveWhileTheIngestorIsReplaced() {
+    StreamCluster cluster = new StreamCluster(servers, Set.of(), createCanary(Selector.ODD_TIMES));
+    sendReadings(cluster, LongStream.of(15, 16));
+    StreamGraph graph = createCanary(Selector.LOW_METERS);
+    graph.nodes.put(METERS.index(), StreamNode.createIngestor(METERS.index(), 3));
+    cluster.applyGraph(graph);
+    sendReadings(cluster, LongStream.range(17, 40));
+
+    cluster.releaseAndCheck();
+    assertThat(listValues(cluster, BILLING_SINK, "isPartial")).containsOnly(true);
   }
 
   @Test
@@ -163,7 +220,7 @@ final class HeldRecordRewiringTest {
   private Stream<Row> streamRows(StreamCluster cluster, int sink) {
     Set<String> ids = new HashSet<>();
     return servers.history.outputs.stream()
-        .filter(output -> output.destination() == sink && ids.add(output.id()))
+        .filter(output -> StreamNames.getSink(output) == sink && ids.add(output.id()))
         .map(cluster.history::decodeOutput);
   }
 

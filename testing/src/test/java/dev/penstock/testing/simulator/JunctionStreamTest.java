@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.core.data.Batch;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stream of {@code p.sorted} across changes while it holds records. */
 final class JunctionStreamTest {
+  private static final int LARGE_RECORD_COUNT = 40;
+
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
   @BeforeEach
@@ -153,10 +156,7 @@ final class JunctionStreamTest {
         createFilter("left", "a", "size(key) == 1"),
         createFilter("right", "a", "size(key) != 1"),
         createSort("'left'", 1),
-        createNode(
-            "p.other",
-            "data-7",
-            "'kind': 'junction', 'inputs': ['right'], 'steps': [{'sort': {'time': 'time', 'lateness': '10s', 'idleTimeout': '1h'}}]"),
+        createOtherSort("right"),
         createNode(
             "p.relay",
             "data-3",
@@ -169,8 +169,9 @@ final class JunctionStreamTest {
         createFilter("left", "a", "size(key) != 1"), createFilter("right", "a", "size(key) == 1"));
     cluster.appendTimes("p.a", 6, 100);
 
-    List<String> outputs = awaitOutputs();
-    expectFailure("streams-1", () -> assertThat(outputs).isEmpty());
+    assertThat(awaitOutputs()).isEmpty();
+    expireIdleTimeouts();
+    assertThat(awaitOutputs()).hasSize(4).containsSubsequence("5 json", "6 json", "100 json");
   }
 
   @Test
@@ -191,14 +192,134 @@ final class JunctionStreamTest {
     cluster.appendTimes("p.a", 1, 2, 100);
     cluster.setPaused("p.direct", false);
 
-    List<String> outputs = awaitOutputs();
-    assertThat(outputs).hasSize(2);
-    expectFailure("streams-2", () -> assertThat(outputs).containsExactly("1 json", "2 json"));
+    assertThat(awaitOutputs()).containsExactly("1 json", "2 json");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersTheLaterRowsOfAnEmitterOutsideTheScope(boolean failsOver) {
+    String sibling = "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': 1}";
+    applyChange(
+        createFilter("even", "sorted", "int(time) % 2 == 0"),
+        createFilter("odd", "sorted", "int(time) % 2 == 1"),
+        createFilter("direct", "a", "false"),
+        createEmitter("even", "json"),
+        createNode("p.sibling", "data-8", sibling.formatted("direct")));
+    cluster.setPaused("p.direct", true);
+    cluster.appendTimes("p.a", 6);
+    applyChange(createNode("p.sibling", "data-8", sibling.formatted("odd")));
+    cluster.appendTimes("p.a", 1, 2, 3, 4, 15);
+    assertThat(awaitOutputs()).isEmpty();
+    if (failsOver) {
+      cluster.simulation.getServer("data-9").kill();
+    }
+    cluster.appendTimes("p.a", 100);
+    assertThat(awaitOutputs()).containsExactly("6 json");
+    cluster.setPaused("p.direct", false);
+
+    assertThat(awaitOutputs())
+        .containsExactly("6 json", "1 json", "2 json", "3 json", "4 json", "15 json");
+    assertRetired();
+  }
+
+  @Test
+  void keepsTheSortOrderDuringAShortWaitForPredecessors() {
+    applyChange(
+        createFilter("even", "sorted", "int(time) % 2 == 0"),
+        createFilter("direct", "a", "false"),
+        createEmitter("even', 'direct", "json"));
+    cluster.setPaused("p.direct", true);
+    cluster.setPaused("p.out", true);
+    cluster.appendTimes("p.a", 12, 16);
+    applyChange(createEmitter("sorted", "json"));
+    cluster.appendTimes("p.a", 11, 14, 30);
+    cluster.members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.PauseEmitter("p.out", false)));
+    cluster.simulation.runFor(Duration.ofMillis(300));
+    cluster.setPaused("p.direct", false);
+
+    assertThat(awaitOutputs()).containsExactly("11 json", "12 json", "14 json", "16 json");
+  }
+
+  @Test
+  void keepsTheSortOrderIfAChangeOnlyNarrowsThePathsOfTwoSorts() {
+    applyChange(
+        createFilter("left", "a", "size(key) == 1"),
+        createFilter("right", "a", "size(key) != 1"),
+        createSort("'left'", 1),
+        createOtherSort("right"),
+        createEmitter("sorted', 'other", "json"));
+    cluster.appendTimes("p.a", 12, 15);
+    cluster.appendRecords("p.a", List.of("other"));
+    applyChange(
+        createFilter("valid", "sorted', 'other", "size(key) > 0"), createEmitter("valid", "json"));
+    cluster.appendTimes("p.a", 11, 14, 30);
+
+    assertThat(awaitOutputs()).containsExactly("11 json", "12 json", "14 json", "15 json");
+  }
+
+  @Test
+  void finishesTheOlderSegmentsOfARelayWhoseLogIsFull() {
+    String relay =
+        "'kind': 'relay', 'durability': 'replicated', 'maxBacklog': '64KiB', 'inputs': ['%s']";
+    applyChange(
+        createFilter("all", "sorted", "true"),
+        createNode("p.relay", "data-3", relay.formatted("sorted")),
+        createEmitter("relay", "json"));
+    cluster.appendTimes("p.a", 1);
+    for (String input : List.of("all", "a", "sorted")) {
+      applyChange(createNode("p.relay", "data-3", relay.formatted(input)));
+    }
+    appendLargeRecords();
+    expireIdleTimeouts();
+
+    assertThat(awaitOutputs()).hasSize(LARGE_RECORD_COUNT + 1).startsWith("1 json");
+    assertRetired();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesHeldRecordsThroughANewInputThatIsFullBeforeItsBarrier(boolean failsOver) {
+    cluster.appendTimes("p.a", 1);
+    applyChange(createOtherSort("a"), createEmitter("other", "json"));
+    appendLargeRecords();
+    applyChange(createSort("'other'", 1));
+    if (failsOver) {
+      cluster.simulation.getServer("data-7").kill();
+    }
+    cluster.appendTimes("p.a", 100, 200);
+
+    assertThat(awaitOutputs()).hasSize(LARGE_RECORD_COUNT + 1).startsWith("1 json");
   }
 
   @Test
   void finishesASegmentWhileALaterOneWaitsAtASharedSink() {
     assertThat(StreamRun.runSeed(3451).outputCount()).isPositive();
+  }
+
+  private void expireIdleTimeouts() {
+    cluster.simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(2)));
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+  }
+
+  /** Appends more than 64 KiB of one key. Each record makes a sort release the previous one. */
+  private void appendLargeRecords() {
+    for (int index = 1; index <= LARGE_RECORD_COUNT; index++) {
+      List<Object> row = List.of("x".repeat(4000), Duration.ofMinutes(index).toNanos());
+      assertThat(
+              cluster.submitBatch(
+                  cluster.getNode("p.a"), Batch.fromRows(ScriptedCluster.SCHEMA, List.of(row))))
+          .isInstanceOf(AppendResult.Accepted.class);
+      cluster.simulation.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  private static Operation createOtherSort(String input) {
+    return createNode(
+        "p.other",
+        "data-6",
+        "'kind': 'junction', 'inputs': ['%s'], 'maxBacklog': '64KiB', 'steps': [{'sort': {'time': 'time', 'lateness': '10s', 'idleTimeout': '1h'}}]"
+            .formatted(input));
   }
 
   private static Operation createFilter(String name, String input, String condition) {

@@ -119,7 +119,6 @@ final class WindowChecker {
     Output previous =
         lastOutputs.put(List.of(output.getWindowIndex(), output.fields().get("key")), output);
     if (previous != null
-        && !isNewPipeline(last, previous.revision())
         && previous.fields().get("windowStart").equals(output.fields().get("windowStart"))) {
       require(
           (Boolean) previous.fields().get("partial") && (Boolean) output.fields().get("partial"),
@@ -134,18 +133,6 @@ final class WindowChecker {
           "P10: a window is split without a change in its scope",
           output);
     }
-  }
-
-  /** Returns whether the junction is new, and its site has had no ingestor, since a revision. */
-  private boolean isNewPipeline(Arrival input, long fromRevision) {
-    long revision = input.entry().revision();
-    int siteIndex = input.entry().getIngestorIndex() % NodeSpec.MAX_SITE_COUNT;
-    return !revisions.keepsNode(input.node().index(), fromRevision, revision)
-        && LongStream.range(fromRevision, revision)
-            .mapToObj(revisions::getGraph)
-            .anyMatch(graph ->
-                graph.values().stream()
-                    .noneMatch(node -> node.isIngestor() && node.getSiteIndex() == siteIndex));
   }
 
   /** Returns whether a change after {@code fromRevision} must split the window of {@code input}. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -493,9 +492,7 @@ final class WindowCompletenessTest {
     startGraph(createJunction("minutes", "'a'", MINUTE));
     cluster.appendTimes("p.a", 63, 64, 120);
 
-    List<String> windows = awaitWindows();
-    assertThat(windows).hasSize(2).startsWith("3 true");
-    KnownBugs.expectFailure("streams-5", () -> assertThat(windows).endsWith("2 true"));
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true");
   }
 
   /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
