@@ -19,8 +19,13 @@ are also milliseconds of 1998 to 2084, which 0.2.0 documents as needing no unit.
 **Cost.** A line in an emitter's form needs `precision` for milliseconds or microseconds. Milliseconds that end in nine zeros, one instant in 11.6 days, are read as nanoseconds.
 
 **Test.** `AmbiguousInputTest.decodesTheIntendedValues` and `defaultsToNanosOnlyIfNoUnitGivesARecentTime`, `InfluxTest.acceptsTheWritesOfInfluxClients`,
-and Python's `test_producer_requests_nanoseconds_only_for_records`. The remainder is an expected failure.
+and Python's `test_producer_requests_nanoseconds_only_for_records`.
 
 **Microseconds.** They end in nine zeros every 1,000 s, and were then read as 1970 in a line of an emitter's form. They are now
 refused like all others. An emitter pads each time that would be refused or misread to 19 digits, so a chained cluster reads every
 time exactly (`InfluxFormatTest.readsBackATimeEarlyIn1970`, `InfluxTest.storesAZeroPaddedTime`).
+
+**The InfluxDB endpoints.** Their protocol defines nanoseconds, so they no longer infer a line's unit. Reading every number as nanoseconds would have moved
+the times of a program that follows 0.3.0 to 1970 without an error. A number that is recent in another unit is therefore refused, and the error
+names `precision` and `epochUnit` (`InfluxWriteTest.refusesATimestampWithoutAUnitThatIsRecentInAnotherThanNanoseconds`). Bare numbers in fields and in
+other formats are inferred as before.

@@ -10,6 +10,15 @@ The reader's preview never reaches the last stored message, so it delivers all o
 first 20 of 300 distinct messages, which got their former packet identifiers. Requiring distinct stored messages would not exclude that case. The change was
 discarded, and `MosquittoTest.deliversAFullWindowOfEqualMessagesAtTheFirstReuseInVersion3` fails with it.
 
-**Open** (`testing/known-bugs/run.py connectors-106`). In both cases the source receives 20 matches with the DUP flag, and the broker sends no further
-message before an acknowledgement. Acknowledging one that is not appended risks its loss, so they are delivered. Not tried: storing the previewed
-messages durably, acknowledging them, and deciding afterwards, which needs a new stored format.
+**Fix.** In both cases the source receives 20 matches with the DUP flag, and the broker sends no further message before an acknowledgement. A message
+only has to be durable for that, not appended. So after 10 ms without a message, a 3.1.1 source commits the previewed ones (`UndecidedMessages`),
+acknowledges them and continues the preview. The submission that appends or drops them also removes them, and a successor previews them first.
+
+They are stored as source positions, whose names hold the bytes. A stored type of their own would have needed its own snapshot, hand-over and
+compatibility code for the same effect. Looking ahead over an MQTT 5 connection needs no storage, but works only at a broker that has that version.
+
+**Cost.** One commit for each window of redeliveries. Matches beyond 3 MiB count as redeliveries, as those beyond 16 MiB did. If a source is removed
+during a preview and gets no successor, its undecided messages end with its log.
+
+**Test.** `MosquittoTest.dropsMoreRedeliveriesThanTheWindowOfVersion3` fails without it, and `deliversAcknowledgedUndecidedMessagesAfterAFailoverIfTheyAreNew`
+covers the other outcome. The original script showed 0 of 12,000 readings with a second id, in one run.

@@ -35,3 +35,15 @@ Take a session whose packet ids have so far been in turn. The source appends a m
 MQTT allows both, and does not acknowledge a PUBACK. The log and every byte that a source receives are equal in both, and so is the broker's next id. So any rule
 that delivers the second gives the first a new id. Storing which PUBACKs a later round trip has confirmed would shorten the window, but the failure can
 precede that round trip. Only an early reuse reveals such a broker, and from then on nothing is dropped.
+
+**The default.** A declared `drop` accepts that loss, but an undeclared one had it too. The loss needs a run in which one identity has two
+readings: `identity` drops any other repeated run by definition. So without a declaration and without a timestamp in `identity`, `AmbiguityDetector`
+decodes the matched run, and delivers it with a warning if a reading changes in it. A removed source leaves such a run unacknowledged.
+
+| Rejected | Why |
+| --- | --- |
+| Require `redelivery` for every identity without a time | The schema cannot tell `[meter, channel]` from `[meter, counter]`, which is unambiguous. |
+| Default to `deliver` there | An identity with a counter would lose the recognition across schema edits, of dead letters and at removal. |
+
+The cost is that an undeclared `[meter, channel]` source can repeat readings under new ids at an ordinary failover, until it declares `drop`.
+The test is `MosquittoTest.deliversARepeatedChangeOfOneIdentityUnlessDropIsDeclared`.

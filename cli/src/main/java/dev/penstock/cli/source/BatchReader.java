@@ -131,7 +131,7 @@ final class BatchReader {
   private void readBlock() throws IOException {
     if (length > MAX_RECORD_BYTES) {
       throw new FormatException(
-          "A record, an Avro block or a binary body exceeds %d bytes; check for a quote that is never closed"
+          "A record, a JSON object with its arrays, an Avro block or a binary body exceeds %d bytes; split it, or check for a quote that is never closed"
               .formatted(MAX_RECORD_BYTES));
     }
     if (length + BLOCK_BYTES > buffer.length) {

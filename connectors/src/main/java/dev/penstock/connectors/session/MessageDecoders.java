@@ -36,6 +36,7 @@ public final class MessageDecoders {
 
   private final Schema schema;
   private final DecodeOptions mergedOptions;
+private final boolean discardsByDefault;
   private final @Nullable MessageKeys keys;
   private final Map<String, String> options;
   private final Map<String, String> ingestorOptions;
@@ -51,7 +52,8 @@ public final class MessageDecoders {
     options = IngestorOptions.readOptions(ingestor.path("source").path("options"));
     boolean hasRegistry = ingestor.path("source").has("schemaRegistry");
     payloadFormat = hasRegistry ? "json" : format;
-    if (hasRegistry) {
+    discardsByDefault = hasRegistry && !ingestorOptions.containsKey("ignoreUnknown") && !options.containsKey("ignoreUnknown");
+if (hasRegistry) {
       // A registry's compatibility rules assume that a reader skips the fields that it lacks.
       ingestorOptions.putIfAbsent("ignoreUnknown", "true");
       // A transcoded decimal has a point, which this option could turn into digit grouping.
@@ -75,7 +77,12 @@ public final class MessageDecoders {
     return keys;
   }
 
-  boolean hasRecordsPath() {
+  /** Returns a decoder that refuses unknown fields, or null unless only a default discards them. */
+@Nullable Decoder createStrictDecoder() {
+return discardsByDefault ? createDecoder(Map.of("ignoreUnknown", "false"), Map.of()) : null;
+}
+
+boolean hasRecordsPath() {
     return mergedOptions.arrays().recordsPath() != null;
   }
 
@@ -89,7 +96,7 @@ public final class MessageDecoders {
     if (decodersByValues.size() > 1 && decodersByValues.size() > getMaxCachedCount()) {
       decodersByValues.clear();
     }
-    return decodersByValues.computeIfAbsent(fieldValues, this::createDecoder);
+    return decodersByValues.computeIfAbsent(fieldValues, values -> createDecoder(Map.of(), values));
   }
 
   /** Returns the zone in which two different local times may be decoded to one instant, or null. */
@@ -102,8 +109,8 @@ public final class MessageDecoders {
     return Math.min(MAX_CACHED_COUNT, SourceMemory.scaleLimit(MAX_CACHED_BYTES) / decoderBytes);
   }
 
-  private Decoder createDecoder(Map<String, String> fieldValues) {
-    Map<String, String> all = new TreeMap<>(options);
+  private Decoder createDecoder(Map<String, String> addedOptions, Map<String, String> fieldValues) { Map<String, String> all = new TreeMap<>(options);
+all.putAll(addedOptions);
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
     return Formats.getByName(payloadFormat)
         .createDecoder(

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.session;
 
+import java.time.Duration;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.session.SessionThread.Session;
@@ -85,6 +86,9 @@ public final class SourceWriter<M> {
   private final AtomicLong pendingBytes = new AtomicLong();
 
   private boolean hasExceededPendingBytes;
+
+/** What the next submission reports. */
+private @Nullable String warning;
 
   /** The last added message, if it is decoded only when it is submitted. */
   private @Nullable Deferred<M> deferred;
@@ -177,6 +181,7 @@ public final class SourceWriter<M> {
       return;
     }
     FramedDecoder.Message prepared = decoder.prepareMessage(payload, key);
+warning = warning == null ? decoder.findDiscardedField(prepared) : warning;
     long maxRowCount =
         fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES
             ? decoder.countRowsInRun(prepared)
@@ -226,8 +231,8 @@ public final class SourceWriter<M> {
   public void submitMessages(
       Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable)
       throws InterruptedException {
-    DecodeReservation reservation = new DecodeReservation();
-    latestReservation = reservation;
+    if (warning != null) { session.reportWarning(shortenError(warning), Duration.ofDays(1)); warning = null; }
+DecodeReservation reservation = new DecodeReservation(); latestReservation = reservation;
     long retainedBytes = 0;
     try {
       if (deferred != null) {

@@ -50,7 +50,7 @@ public record TlsCredentials(
             .endpointIdentificationAlgorithm("HTTPS")
             .trustManager(createTrustManagers());
     if (clientCertificate != null) {
-      // Netty's BoringSSL provider cannot present an EdDSA certificate.
+      // With one provider, every connector accepts the same kinds of key.
       builder.keyManager(createKeyManagers()).sslProvider(SslProvider.JDK);
     }
     try {

@@ -1,5 +1,8 @@
 package dev.penstock.testing.connector;
 
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static dev.penstock.testing.connector.RegistryServer.encodeAvro;
 import static dev.penstock.testing.connector.RegistryServer.encodeProtobuf;
@@ -34,6 +37,7 @@ import tools.jackson.databind.JsonNode;
  * through a cluster of real processes, to Parquet files that DuckDB reads.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ExistingFeedsTest {
   /** Counts the readings and ids, and the readings with the right key, time and added field. */
   private static final String SUMMARY =
@@ -77,8 +81,10 @@ class ExistingFeedsTest {
     assertAll(resources.stream().map(resource -> resource::close));
   }
 
-  @Test
-  void storesEvolvingTopicsInParquetThroughARegistryOutageAndAKill() throws Exception {
+  /** It runs last, because sources may move after the restart. */
+@Test
+@Order(Integer.MAX_VALUE)
+void storesEvolvingTopicsInParquetThroughARegistryOutageAndAKill() throws Exception {
     String avro = readExample("reading.avsc");
     String proto = readExample("reading.proto");
     int firstAvroId = registry.registerSchema("avro", "AVRO", avro);
@@ -167,6 +173,18 @@ class ExistingFeedsTest {
     cluster.replayDeadLetters("letters.in");
 
     waitForSummary("letters", "1|1|1|0");
+}
+
+@Test
+void warnsOfAnAddedFieldThatTheIngestorLacks() throws Exception {
+String schema = readExample("reading.avsc").replace("]", ",{\"name\":\"firmware\",\"type\":\"int\"}]");
+int schemaId = registry.registerSchema("added", "AVRO", schema);
+applyPipeline("added", createIngestor("avro", createKafkaSource("added", true)));
+
+publishMessages("added", 0, 2, number -> encodeAvro(schemaId, number, (byte) 2));
+
+waitForSummary("added", "2|2|2|0");
+waitUntil(() -> assertThat(cluster.get("/v1/nodes/added.in").path("warning").asString("")).contains("discarded", "'firmware'"));
   }
 
   @Test
