@@ -1,8 +1,5 @@
 package dev.penstock.connectors.session;
 
-import java.util.Set;
-import java.util.Collections;
-import java.util.WeakHashMap;
 import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.schemaregistry.Transcoder;
 import dev.penstock.core.data.Batch;
@@ -13,9 +10,12 @@ import dev.penstock.core.format.JsonWriter;
 import dev.penstock.core.format.MessageKeys;
 import dev.penstock.core.format.OutputBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -44,17 +44,17 @@ public final class FramedDecoder {
   private final boolean isJson;
   private @Nullable String registryError;
   private long registryErrorNanos;
-private final @Nullable Decoder strictDecoder;
+  private final @Nullable Decoder strictDecoder;
 
-/** The schemas of which {@link #findDiscardedField} has seen a message. */
-private final Set<Transcoder> checkedTranscoders = Collections.newSetFromMap(new WeakHashMap<>());
+  /** The schemas of which {@link #findDiscardedField} has seen a message. */
+  private final Set<Transcoder> checkedTranscoders = Collections.newSetFromMap(new WeakHashMap<>());
 
   public FramedDecoder(MessageDecoders decoders, @Nullable SchemaCache schemas) {
     this.decoders = decoders;
     this.schemas = schemas;
     plainDecoder = decoders.getDecoder(Map.of());
     keys = decoders.getKeys();
-strictDecoder = decoders.createStrictDecoder();
+    strictDecoder = decoders.createStrictDecoder();
     isJson = decoders.getFormat().equals("json");
   }
 
@@ -95,18 +95,27 @@ strictDecoder = decoders.createStrictDecoder();
   }
 
   /** Returns a warning if {@code message} is the first of its schema, and has an unknown field. */
-@Nullable String findDiscardedField(Message message) {
-if (strictDecoder == null || !checkedTranscoders.add(message.transcoder) || findError(plainDecoder, message) != null) { return null; }
-String error = findError(strictDecoder, message);
-return error == null ? null : "A registered schema has a field that is discarded: " + error;
-}
+  @Nullable String findDiscardedField(Message message) {
+    if (strictDecoder == null
+        || !checkedTranscoders.add(message.transcoder)
+        || findError(plainDecoder, message) != null) {
+      return null;
+    }
+    String error = findError(strictDecoder, message);
+    return error == null ? null : "A registered schema has a field that is discarded: " + error;
+  }
 
-private static @Nullable String findError(Decoder decoder, Message message) {
-Decoder bound = (_, _, _) -> decodePayloads(decoder, List.of(message));
-try { var _ = bound.tryDecode(NO_BYTES, 0, 0, Decoder.MAX_RECORD_BYTES); return null; } catch (FormatException e) { return e.getMessage(); }
-}
+  private static @Nullable String findError(Decoder decoder, Message message) {
+    Decoder bound = (_, _, _) -> decodePayloads(decoder, List.of(message));
+    try {
+      var _ = bound.tryDecode(NO_BYTES, 0, 0, Decoder.MAX_RECORD_BYTES);
+      return null;
+    } catch (FormatException e) {
+      return e.getMessage();
+    }
+  }
 
-/** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
+  /** Decodes one message, whose records take {@code fieldValues} for the fields that they lack. */
   public Batch decodeMessage(Message message, Map<String, String> fieldValues) {
     return bindMessage(message, fieldValues).decodeWithinLimits(NO_BYTES, 0, 0);
   }

@@ -36,7 +36,7 @@ public final class MessageDecoders {
 
   private final Schema schema;
   private final DecodeOptions mergedOptions;
-private final boolean discardsByDefault;
+  private final boolean discardsByDefault;
   private final @Nullable MessageKeys keys;
   private final Map<String, String> options;
   private final Map<String, String> ingestorOptions;
@@ -52,8 +52,11 @@ private final boolean discardsByDefault;
     options = IngestorOptions.readOptions(ingestor.path("source").path("options"));
     boolean hasRegistry = ingestor.path("source").has("schemaRegistry");
     payloadFormat = hasRegistry ? "json" : format;
-    discardsByDefault = hasRegistry && !ingestorOptions.containsKey("ignoreUnknown") && !options.containsKey("ignoreUnknown");
-if (hasRegistry) {
+    discardsByDefault =
+        hasRegistry
+            && !ingestorOptions.containsKey("ignoreUnknown")
+            && !options.containsKey("ignoreUnknown");
+    if (hasRegistry) {
       // A registry's compatibility rules assume that a reader skips the fields that it lacks.
       ingestorOptions.putIfAbsent("ignoreUnknown", "true");
       // A transcoded decimal has a point, which this option could turn into digit grouping.
@@ -78,11 +81,11 @@ if (hasRegistry) {
   }
 
   /** Returns a decoder that refuses unknown fields, or null unless only a default discards them. */
-@Nullable Decoder createStrictDecoder() {
-return discardsByDefault ? createDecoder(Map.of("ignoreUnknown", "false"), Map.of()) : null;
-}
+  @Nullable Decoder createStrictDecoder() {
+    return discardsByDefault ? createDecoder(Map.of("ignoreUnknown", "false"), Map.of()) : null;
+  }
 
-boolean hasRecordsPath() {
+  boolean hasRecordsPath() {
     return mergedOptions.arrays().recordsPath() != null;
   }
 
@@ -109,8 +112,9 @@ boolean hasRecordsPath() {
     return Math.min(MAX_CACHED_COUNT, SourceMemory.scaleLimit(MAX_CACHED_BYTES) / decoderBytes);
   }
 
-  private Decoder createDecoder(Map<String, String> addedOptions, Map<String, String> fieldValues) { Map<String, String> all = new TreeMap<>(options);
-all.putAll(addedOptions);
+  private Decoder createDecoder(Map<String, String> addedOptions, Map<String, String> fieldValues) {
+    Map<String, String> all = new TreeMap<>(options);
+    all.putAll(addedOptions);
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
     return Formats.getByName(payloadFormat)
         .createDecoder(

@@ -1,12 +1,12 @@
 package dev.penstock.connectors.session;
 
-import java.time.Duration;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.connectors.schemaregistry.SchemaCache;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.format.FormatException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -87,8 +87,8 @@ public final class SourceWriter<M> {
 
   private boolean hasExceededPendingBytes;
 
-/** What the next submission reports. */
-private @Nullable String warning;
+  /** What the next submission reports. */
+  private @Nullable String warning;
 
   /** The last added message, if it is decoded only when it is submitted. */
   private @Nullable Deferred<M> deferred;
@@ -181,7 +181,7 @@ private @Nullable String warning;
       return;
     }
     FramedDecoder.Message prepared = decoder.prepareMessage(payload, key);
-warning = warning == null ? decoder.findDiscardedField(prepared) : warning;
+    warning = warning == null ? decoder.findDiscardedField(prepared) : warning;
     long maxRowCount =
         fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES
             ? decoder.countRowsInRun(prepared)
@@ -231,8 +231,12 @@ warning = warning == null ? decoder.findDiscardedField(prepared) : warning;
   public void submitMessages(
       Session session, Map<String, Long> positions, boolean ignoresBacklog, Runnable onDurable)
       throws InterruptedException {
-    if (warning != null) { session.reportWarning(shortenError(warning), Duration.ofDays(1)); warning = null; }
-DecodeReservation reservation = new DecodeReservation(); latestReservation = reservation;
+    if (warning != null) {
+      session.reportWarning(shortenError(warning), Duration.ofDays(1));
+      warning = null;
+    }
+    DecodeReservation reservation = new DecodeReservation();
+    latestReservation = reservation;
     long retainedBytes = 0;
     try {
       if (deferred != null) {

@@ -1,5 +1,7 @@
 package dev.penstock.testing.connector;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
@@ -36,6 +38,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -182,6 +185,7 @@ class ConnectorBenchmark {
       Map<String, Object> source =
           new HashMap<>(Map.of("type", "kafka", "topics", List.of("input"), "keyField", "meter"));
       source.put("brokers", List.of(ExternalServer.HOST + ":" + broker.plainPort));
+      source.put("options", Map.of("column.kwh", "wh"));
       if (!format.equals("json")) {
         source.put("schemaRegistry", Map.of("url", schemas.url));
       }
@@ -389,7 +393,7 @@ class ConnectorBenchmark {
           registry.openSource(
               new SourceConnection.Context(
                   nodeId, ingestor, SCHEMA, "meter", 1, Map.of(), new long[0], output));
-      done.await();
+      assertThat(done.await(1, TimeUnit.MINUTES)).as("remainingCount=" + remainingCount).isTrue();
       connection.close();
     });
   }

@@ -1,8 +1,5 @@
 package dev.penstock.testing.connector;
 
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static dev.penstock.testing.connector.RegistryServer.encodeAvro;
 import static dev.penstock.testing.connector.RegistryServer.encodeProtobuf;
@@ -27,8 +24,11 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -82,9 +82,9 @@ class ExistingFeedsTest {
   }
 
   /** It runs last, because sources may move after the restart. */
-@Test
-@Order(Integer.MAX_VALUE)
-void storesEvolvingTopicsInParquetThroughARegistryOutageAndAKill() throws Exception {
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void storesEvolvingTopicsInParquetThroughARegistryOutageAndAKill() throws Exception {
     String avro = readExample("reading.avsc");
     String proto = readExample("reading.proto");
     int firstAvroId = registry.registerSchema("avro", "AVRO", avro);
@@ -173,18 +173,21 @@ void storesEvolvingTopicsInParquetThroughARegistryOutageAndAKill() throws Except
     cluster.replayDeadLetters("letters.in");
 
     waitForSummary("letters", "1|1|1|0");
-}
+  }
 
-@Test
-void warnsOfAnAddedFieldThatTheIngestorLacks() throws Exception {
-String schema = readExample("reading.avsc").replace("]", ",{\"name\":\"firmware\",\"type\":\"int\"}]");
-int schemaId = registry.registerSchema("added", "AVRO", schema);
-applyPipeline("added", createIngestor("avro", createKafkaSource("added", true)));
+  @Test
+  void warnsOfAnAddedFieldThatTheIngestorLacks() throws Exception {
+    String schema =
+        readExample("reading.avsc").replace("]", ",{\"name\":\"firmware\",\"type\":\"int\"}]");
+    int schemaId = registry.registerSchema("added", "AVRO", schema);
+    applyPipeline("added", createIngestor("avro", createKafkaSource("added", true)));
 
-publishMessages("added", 0, 2, number -> encodeAvro(schemaId, number, (byte) 2));
+    publishMessages("added", 0, 2, number -> encodeAvro(schemaId, number, (byte) 2));
 
-waitForSummary("added", "2|2|2|0");
-waitUntil(() -> assertThat(cluster.get("/v1/nodes/added.in").path("warning").asString("")).contains("discarded", "'firmware'"));
+    waitForSummary("added", "2|2|2|0");
+    waitUntil(() ->
+        assertThat(cluster.get("/v1/nodes/added.in").path("warning").asString(""))
+            .contains("discarded", "'firmware'"));
   }
 
   @Test
