@@ -166,6 +166,7 @@ interface Change {
   discards: { node: string; state: string[]; reason: string; keys?: number }[];
   warnings?: string[];
   keyMoves: { from: string; to: string }[];
+  instances: { node: string; before: number; after: number; reason?: string }[];
   windows: {
     node: string;
     effect: string;

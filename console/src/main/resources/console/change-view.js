@@ -28,7 +28,7 @@ const DISCARD_REASONS = {
 const ACTION_ORDER = ["remove", "replace", "rename", "edit", "add"];
 
 /** Returns what the change does that a revert cannot undo. @param {Change} change @returns {Child[]} */
-export function createStateEffects({ discards, keyMoves, warnings = [], windows, diff }) {
+export function createStateEffects({ discards, keyMoves, warnings = [], windows, instances = [], diff }) {
   const listedIds = new Set(discards.map(({ node }) => node));
   const removedIds = diff
     .filter(({ action, renamedTo }) => action === "remove" && !renamedTo)
@@ -47,6 +47,10 @@ export function createStateEffects({ discards, keyMoves, warnings = [], windows,
     ...windows.map((entry) => [
       ["keep", "hold"].includes(entry.effect) ? "neutral" : "warning",
       describeWindows(entry) + describeWait(entry),
+    ]),
+    ...instances.map(({ node, before, after, reason }) => [
+      "neutral",
+      `${node} gets ${formatCount(after, "instance")}${before && before !== after ? ` instead of ${before}` : ""}${reason ? `, because ${reason}` : ""}.`,
     ]),
   ];
   return [

@@ -19,6 +19,7 @@ import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.source.LocalSources;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.engine.task.LocalTasks;
+import dev.penstock.engine.transfer.StateExchange;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
 import dev.penstock.operator.step.JunctionCompiler;
@@ -50,6 +51,7 @@ public final class DataPlane implements SliceConsumer {
   private final StandbyWarmer warmer;
   private final LocalPartitions partitions;
   private final LocalTasks tasks;
+  private final StateExchange stateExchange;
   private final Network.Endpoint<LogResponse> responses;
   private final LocalSources sources;
   private final Preparations preparations;
@@ -92,6 +94,8 @@ public final class DataPlane implements SliceConsumer {
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
     partitions = new LocalPartitions(loop, network, links, logs, reports);
+    stateExchange =
+        new StateExchange(loop, network, storeWorker, limits.subscriptionWindowBytes(), reports);
     tasks =
         new LocalTasks(
             loop,
@@ -102,7 +106,8 @@ public final class DataPlane implements SliceConsumer {
             connectors,
             reports,
             limits,
-            storeWorker);
+            storeWorker,
+            stateExchange);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);
@@ -186,6 +191,7 @@ public final class DataPlane implements SliceConsumer {
     partitions.requestRecoveries(collected::add);
     preparations.collectReports(collected);
     tasks.collectReports(collected);
+    stateExchange.collectReports(collected);
     sources.getHandover().collectReports(collected);
     costReporter.collectReports(collected);
     return collected;
@@ -296,6 +302,7 @@ public final class DataPlane implements SliceConsumer {
     links.setPrimary(logId, primary);
     sources.setPrimary(logId, primary);
     partitions.setPrimary(logId, primary);
+    stateExchange.setPrimary(logId, primary);
   }
 
   private final class LogListener implements LocalLogs.Listener {

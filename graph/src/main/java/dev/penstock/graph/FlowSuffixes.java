@@ -49,6 +49,17 @@ public record FlowSuffixes(Map<String, String> suffixesByInput, String emitterSu
     return new FlowSuffixes(suffixesByInput, suffix);
   }
 
+  /** Returns these suffixes for inputs whose nodes get the keys {@code newKeys}. */
+  FlowSuffixes replaceNodeKeys(Map<Long, Long> newKeys) {
+    Map<String, String> suffixes = new TreeMap<>();
+    suffixesByInput.forEach((input, suffix) -> {
+      int routeIndex = input.indexOf(':');
+      long nodeKey = Long.parseLong(input.substring(0, routeIndex));
+      suffixes.put(newKeys.getOrDefault(nodeKey, nodeKey) + input.substring(routeIndex), suffix);
+    });
+    return new FlowSuffixes(suffixes, emitterSuffix);
+  }
+
   FlowSuffixes removeEmptySuffixes() {
     Map<String, String> suffixes = new TreeMap<>(suffixesByInput);
     suffixes.values().removeIf(String::isEmpty);

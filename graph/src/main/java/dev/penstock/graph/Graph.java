@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
@@ -153,6 +154,20 @@ public final class Graph {
   public Map<Long, Flow> getStreamFlows(String nodeId) {
     GraphNode node = findNode(nodeId);
     return node == null ? Map.of() : getExecutedFlows(node.nodeKey()).inputs();
+  }
+
+  /**
+   * Returns the number of the node's logs or, if it owns none, the partitions of its widest stream.
+   */
+  public int countInstances(GraphNode node) {
+    return countInstances(node, key -> getNodeByKey(key).partitionCount());
+  }
+
+  /** {@code partitionCounts} replaces {@link GraphNode#partitionCount}, by node key. */
+  int countInstances(GraphNode node, LongToIntFunction partitionCounts) {
+    Set<Long> keys =
+        node.ownsLog() ? Set.of(node.nodeKey()) : getStreamFlows(node.nodeId()).keySet();
+    return keys.stream().mapToInt(partitionCounts::applyAsInt).max().orElse(1);
   }
 
   /** Returns the flow at which a junction's own stream starts, or null if it has none. */

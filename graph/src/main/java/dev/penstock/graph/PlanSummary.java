@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param renames the old id of each renamed node by its new id. The diff removes one and adds the
  *     other, or replaces an id that passes to another node.
  * @param streams the junctions whose own stream gets a barrier, upstream first
+ * @param instances the nodes whose number of instances the change alters, or decides anew
  */
 public record PlanSummary(
     String planHash,
@@ -27,11 +28,14 @@ public record PlanSummary(
     List<Windows> windows,
     Map<String, String> renames,
     List<StreamChange> streams,
-    List<KeyMove> keyMoves) {
+    List<KeyMove> keyMoves,
+    List<Instances> instances) {
   /** Creates the summary of a change that affects no state. */
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
-    this(planHash, diff, gates, pipelines, List.of(), List.of(), Map.of(), List.of(), List.of());
+    this(
+        planHash, diff, gates, pipelines, List.of(), List.of(), Map.of(), List.of(), List.of(),
+        List.of());
   }
 
   /** Returns the id after the change of each node that it renames, by its id before. */
@@ -100,6 +104,14 @@ public record PlanSummary(
       RESET
     }
   }
+
+  /**
+   * A node's number of instances.
+   *
+   * @param previousCount 0 for a new node
+   * @param reason why a stateful junction or a replicated relay has only one
+   */
+  public record Instances(String node, int previousCount, int count, @Nullable String reason) {}
 
   /** Keys can move from one junction to another, and leave their state behind. */
   public record KeyMove(String fromNode, String toNode) {}

@@ -208,9 +208,17 @@ public final class Planner {
         delta = delta.withUpserts(repartitioned);
         transition = graph.apply(delta);
       }
-      StreamEffects streams = new StreamEffects(graph, transition, splits, receivingKeys);
+      StreamEffects streams =
+          new StreamEffects(
+              graph,
+              transition,
+              splits,
+              receivingKeys.stream().map(repartitioning::getNewKey).collect(Collectors.toSet()));
       return new PlanResult.Plan(
-          delta, summarize(graph, delta, discards, streams, keyMoves, renames), transition);
+          delta,
+          summarize(
+              graph, delta, discards, streams, keyMoves, repartitioning.listInstances(), renames),
+          transition);
     } catch (GraphUpdate.FlowLimitException _) {
       return refuseSize("The graph would have", GraphLimits.MAX_FLOW_COUNT, "flows");
     }
@@ -284,6 +292,7 @@ public final class Planner {
       List<PlanSummary.Discard> discards,
       StreamEffects streams,
       List<PlanSummary.KeyMove> keyMoves,
+      List<PlanSummary.Instances> instances,
       Renames renames) {
     List<PlanSummary.NodeDiff> diff =
         computeDiff(
@@ -319,7 +328,8 @@ public final class Planner {
         windows,
         Collections.unmodifiableMap(renames.getOldIds()),
         streams.listStreamChanges(),
-        keyMoves);
+        keyMoves,
+        instances);
   }
 
   private static List<PlanSummary.NodeDiff> computeDiff(

@@ -4,10 +4,12 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,13 @@ public interface Junction {
 
   /** Returns the names of the {@link StateStore} tables that this junction uses under stateId. */
   Set<String> getStateTableNames(long stateId);
+
+  /**
+   * Returns, for each table that a {@code state} or {@code deduplicate} step reads, the function
+   * from input records to their keys in it. Its result is null if the keys depend on an earlier
+   * step, or the records lack a field.
+   */
+  Map<String, Function<Records, @Nullable KeyIndex>> getKeyReaders(long stateId);
 
   /** Returns what an open window holds, or null if the junction has no window. */
   @Nullable WindowFormat getWindowFormat();

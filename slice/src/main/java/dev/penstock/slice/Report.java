@@ -39,6 +39,12 @@ public sealed interface Report {
   /** A new log serves, and has copied what it can before the logs that it continues are closed. */
   record SuccessorReady(long logId) implements Report {}
 
+  /** The log has committed all of its state from its {@link StateParent}. */
+  record StateImported(long logId) implements Report {}
+
+  /** The log's primary has no memory for the rest of that state. */
+  record ImportStalled(long logId) implements Report {}
+
   /** When one gate closed, drained and reopened, in epoch nanoseconds. Informational. */
   record GatePassed(
       long revision,

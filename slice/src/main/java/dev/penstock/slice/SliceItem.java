@@ -80,9 +80,11 @@ public sealed interface SliceItem {
   /**
    * An instance of a relay, junction or emitter whose primary is this server. It handles the
    * partitions whose index modulo {@code instanceCount} is {@code taskId - nodeKey}. A node that
-   * owns a log has one instance, with the log's id, primary and generation.
+   * owns logs has an instance for each, with the log's id, primary and generation.
    *
    * @param sinkJsonByDestination an emitter's newest {@code sink} for each retained destination
+   * @param stateParent set until all of a junction's logs have copied their parent's state
+   * @param exportsState whether the junction is removed, and is the {@code stateParent} of another
    */
   record Task(
       long taskId,
@@ -90,7 +92,9 @@ public sealed interface SliceItem {
       String nodeId,
       long generation,
       Map<String, String> sinkJsonByDestination,
-      EmitterRepair repair)
+      EmitterRepair repair,
+      @Nullable StateParent stateParent,
+      boolean exportsState)
       implements SliceItem {
     @Override
     public String getKey() {

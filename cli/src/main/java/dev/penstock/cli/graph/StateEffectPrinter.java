@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
-/** Formats what a change does to state and to open windows. */
+/** Formats what a change does to state, open windows and instances. */
 final class StateEffectPrinter {
   private StateEffectPrinter() {}
 
@@ -20,8 +20,10 @@ final class StateEffectPrinter {
         .path("windows")
         .forEach(
             windows -> printer.accept(formatWindows(windows, isPlanned) + formatWait(windows)));
+    change.path("instances").forEach(node -> printer.accept(formatInstances(node)));
     if (!change.path("discards").isEmpty()
         || !change.path("warnings").isEmpty()
+        || !change.path("instances").isEmpty()
         || !change.path("windows").isEmpty()
         || !change.path("keyMoves").isEmpty()) {
       printer.accept("");
@@ -31,6 +33,17 @@ final class StateEffectPrinter {
   static String formatKeyMove(JsonNode move) {
     return "keys can move from %s to %s without their state"
         .formatted(move.path("from").asString(), move.path("to").asString());
+  }
+
+  private static String formatInstances(JsonNode node) {
+    int before = node.path("before").asInt();
+    int after = node.path("after").asInt();
+    return "Instances: %s gets %d%s%s."
+        .formatted(
+            node.path("node").asString(),
+            after,
+            before == 0 || before == after ? "" : " instead of " + before,
+            node.has("reason") ? ", because " + node.path("reason").asString() : "");
   }
 
   private static String formatDiscard(JsonNode discard) {

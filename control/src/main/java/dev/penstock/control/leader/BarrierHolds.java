@@ -134,11 +134,24 @@ final class BarrierHolds {
     context.schedule(PREFETCH_TIMEOUT_NANOS, () -> logIds.forEach(this::handleReadySuccessor));
   }
 
-  /** Returns the partitions of the new ingestors that continue one which the change closes. */
+  /** Returns the logs of the new nodes that continue one which the change closes. */
   private List<Long> listSuccessorIds(PendingRecord change) {
-    return renderer.findReplacedKeys(change).keySet().stream()
-        .flatMap(key -> state.getNode(key).getInstanceIds().stream())
-        .toList();
+    Set<Long> keys = new TreeSet<>(renderer.findReplacedKeys(change).keySet());
+    List<Barrier.FlowChange> flows =
+        change.listStreamBarriers().stream().flatMap(barrier -> barrier.flows().stream()).toList();
+    Set<Long> endedKeys =
+        flows.stream()
+            .filter(flow -> flow.signature() == null)
+            .map(Barrier.FlowChange::nodeKey)
+            .collect(Collectors.toSet());
+    if (!endedKeys.isEmpty()) {
+      flows.stream()
+          .filter(flow -> flow.signature() != null)
+          .map(Barrier.FlowChange::nodeKey)
+          .filter(key -> endedKeys.contains(state.getNode(key).definition().getParentKey()))
+          .forEach(keys::add);
+    }
+    return keys.stream().flatMap(key -> state.getNode(key).getInstanceIds().stream()).toList();
   }
 
   /** A lane continues from the barrier alone if it keeps its destination and its input logs. */

@@ -30,6 +30,7 @@ final class Leader {
   private final ProgressTracker progress;
   private final ReceiptReleaser receipts;
   private final ParentReleaser parents;
+  private final StateImports imports;
   private final SlicePublisher slices;
   private final SessionManager sessions;
   private final Reconciler reconciler;
@@ -49,6 +50,7 @@ final class Leader {
         new ProgressTracker(context, windows, this::handleActivation, this::handleWindowChange);
     parents = new ParentReleaser(context, holderAges);
     receipts = new ReceiptReleaser(context, holderAges);
+    imports = new StateImports(context, health);
     SliceRenderer renderer = new SliceRenderer(context.state, progress, windows);
     slices = new SlicePublisher(context, renderer);
     barrierHolds = new BarrierHolds(context, renderer, slices);
@@ -137,6 +139,8 @@ final class Leader {
       case Report.SourceFinished finished -> progress.releaseSource(finished.source());
       case Report.NoReceipts empty -> receipts.handleEmptyPartition(empty);
       case Report.SuccessorReady(long logId) -> barrierHolds.handleReadySuccessor(logId);
+      case Report.StateImported(long logId) -> imports.handleImport(logId);
+      case Report.ImportStalled(long logId) -> imports.moveStalledLog(logId);
       case Report.GatePassed gate -> progress.handleGate(gate);
       case Report.CostsChanged changed -> costs.recordCosts(changed.costsById());
       case Report.LogEmptied(long logId, long generation) ->
@@ -171,6 +175,7 @@ final class Leader {
     reconciler.checkPeriodically();
     progress.recordProgress();
     receipts.releaseHolders();
+    imports.releaseParents();
     changes.scheduleAdvance(false);
     context.schedule(TICK_NANOS, this::runTick);
   }

@@ -11,6 +11,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
+import dev.penstock.slice.StateParent;
 import dev.penstock.slice.StreamConversion;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -149,7 +150,9 @@ final class SliceRenderer {
             node.sinkJsonByDestination(),
             heldFlows.holdsAllFlows(node.definition().nodeId())
                 ? node.repair().withPaused(true, 0)
-                : node.repair());
+                : node.repair(),
+            state.findStateParent(node),
+            node.importingKey() != 0);
       }
       case SliceKey.Flow(FlowId id) -> flows.renderFlow(state.getFlows().get(id));
       case SliceKey.Predecessors predecessors -> flows.renderPredecessors(predecessors);
@@ -197,6 +200,12 @@ final class SliceRenderer {
       needs.add(new Need(server, new SliceKey.Location(deadLetterLogId)));
       if (node.definition().isKeyedRelay()) {
         node.getInstanceIds().forEach(id -> needs.add(new Need(server, new SliceKey.Location(id))));
+      }
+      StateParent parent = state.findStateParent(node);
+      if (parent != null) {
+        parent
+            .listLogIds(key.taskId())
+            .forEach(id -> needs.add(new Need(server, new SliceKey.Location(id))));
       }
       if (!node.repair().reprocessedRevisions().isEmpty()) {
         // A reprocessing emitter writes the dead letters of the junctions upstream.

@@ -64,6 +64,9 @@ public sealed interface Command {
   /** Stops keeping the logs of these deleted ingestors for their receipts. */
   record ReleaseReceipts(List<Long> ingestorKeys) implements Command {}
 
+  /** Stops keeping the logs of these junctions, whose children have copied their state. */
+  record ReleaseState(List<Long> parentKeys) implements Command {}
+
   /** Records that the log has lost its entries, unless it has another generation by now. */
   record RecordLoss(long logId, long generation) implements Command {}
 

@@ -44,6 +44,7 @@ public final class CommandApplier {
       case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
       case Command.ReleaseParents(List<Long> keys) ->
           keys.forEach(key -> applier.revisions.releaseNode(key, true));
+      case Command.ReleaseState(List<Long> keys) -> keys.forEach(applier.revisions::releaseState);
       case Command.ReleaseReceipts(List<Long> keys) ->
           keys.forEach(applier.revisions::releaseReceipts);
       case Command.RecordLoss loss -> applier.recordLoss(loss);

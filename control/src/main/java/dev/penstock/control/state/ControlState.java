@@ -3,9 +3,11 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
+import dev.penstock.operator.state.KeyPartitioning;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
+import dev.penstock.slice.StateParent;
 import dev.penstock.slice.StreamConversion;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -186,6 +188,7 @@ public final class ControlState {
   public boolean isDrained(NodeRecord node) {
     return node.removed()
         && !flows.isNodeUsed(node.getKey())
+        && node.importingKey() == 0
         && removedSources.getByIngestor(node.getKey()).isEmpty()
         && getPendingRevision(node.getKey()) == 0;
   }
@@ -214,6 +217,23 @@ public final class ControlState {
     Set<Long> logIds = new LinkedHashSet<>();
     flows.getInputLogKeys(flow).forEach(key -> logIds.addAll(getNode(key).getInstanceIds()));
     return logIds;
+  }
+
+  /** Returns the logs whose state the junction {@code child} has yet to copy, or null. */
+  public @Nullable StateParent findStateParent(NodeRecord child) {
+    NodeRecord parent = nodes.get(child.definition().getParentKey());
+    return parent == null || parent.importingKey() != child.getKey()
+        ? null
+        : new StateParent(
+            parent.getKey(),
+            Objects.requireNonNull(parent.definition().state()).stateId(),
+            getPartitioning(parent),
+            getPartitioning(child));
+  }
+
+  private static KeyPartitioning getPartitioning(NodeRecord junction) {
+    return new KeyPartitioning(
+        junction.instanceCount(), junction.definition().keyFields().getFirst());
   }
 
   public NodeRecord getNode(long nodeKey) {

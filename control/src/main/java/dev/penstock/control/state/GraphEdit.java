@@ -196,15 +196,8 @@ public record GraphEdit(
     if (node.kind() == NodeKind.INGESTOR || node.isKeyedRelay()) {
       return new NodeEdit(node, node.partitionCount(), 0);
     }
-    int instanceCount = node.partitionCount();
-    if (!node.ownsLog()) {
-      for (long streamKey : graph.getStreamFlows(node.nodeId()).keySet()) {
-        GraphNode root = Objects.requireNonNull(graph.findNodeByKey(streamKey));
-        instanceCount = Math.max(instanceCount, root.partitionCount());
-      }
-    }
     GraphNode input = Objects.requireNonNull(graph.findNode(node.inputs().getFirst().nodeId()));
-    return new NodeEdit(node, instanceCount, input.nodeKey());
+    return new NodeEdit(node, graph.countInstances(node), input.nodeKey());
   }
 
   /** Returns the version that runs {@code root}, and adds its node versions to {@code programs}. */

@@ -139,6 +139,19 @@ public record NodeRecord(
         importingKey);
   }
 
+  NodeRecord withImportingKey(long childKey) {
+    return new NodeRecord(
+        definition,
+        instanceCount,
+        sinkJsonByDestination,
+        removed,
+        activeRevision,
+        forcedBarriers,
+        repair,
+        removedGeneration,
+        childKey);
+  }
+
   NodeRecord withRepair(EmitterRepair newRepair) {
     return new NodeRecord(
         definition,

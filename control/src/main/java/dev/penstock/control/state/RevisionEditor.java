@@ -6,6 +6,7 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem.RemovedSource;
+import dev.penstock.slice.StateParent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,6 +75,7 @@ final class RevisionEditor {
       updateAnchors(node);
     }
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
+    edit.nodes().forEach(node -> retainParentState(node.node(), edit));
     if (commit.sharesSettings()) {
       SharedSettings.findEditedNodes(state, edit, Objects.requireNonNull(view.plan()).renames())
           .forEach(this::putNode);
@@ -232,6 +234,42 @@ final class RevisionEditor {
     }
   }
 
+  void releaseState(long parentKey) {
+    NodeRecord parent = state.findNode(parentKey);
+    if (parent != null && parent.importingKey() != 0) {
+      delta.nodeKeys().add(parent.importingKey());
+      putNode(parent.withImportingKey(0));
+      releaseNode(parentKey);
+    }
+  }
+
+  /** Keeps the former logs of a junction to which {@code edit} gives another number of them. */
+  private void retainParentState(GraphNode child, GraphEdit edit) {
+    if (child.state() != null
+        && child.getParentKey() != 0
+        && edit.removedNodeKeys().contains(child.getParentKey())) {
+      NodeRecord parent = state.getNode(child.getParentKey());
+      if (Objects.requireNonNull(parent.definition().state()).stateId()
+          == child.state().stateId()) {
+        putNode(parent.withImportingKey(child.nodeKey()));
+      }
+    }
+  }
+
+  /** After a reset or a deletion, only the junction's backlog and its own child need its parent. */
+  private void releaseUnusedParent(NodeRecord child) {
+    StateParent parent = state.findStateParent(child);
+    if (parent != null
+        && child.importingKey() == 0
+        && state.flows.getIdsByNode(child.getKey()).stream()
+            .flatMap(id -> state.flows.get(id).segments().stream())
+            .noneMatch(segment ->
+                state.flows.getProgram(segment.version().signature()).stateId()
+                    == parent.stateId())) {
+      releaseState(parent.nodeKey());
+    }
+  }
+
   void releaseSource(RemovedSource source) {
     updateSource(source, false);
     releaseNode(source.ingestorKey());
@@ -367,6 +405,7 @@ final class RevisionEditor {
     if (node == null) {
       return;
     }
+    releaseUnusedParent(node);
     if (state.isUnused(node)
         && (endsRetention || RetainedParents.findDescendant(state, node) == null)) {
       if (node.repair().paused()) {

@@ -9,16 +9,23 @@ public final class Keys {
 
   /** Returns the MurmurHash3 finalizer of the value, or of the bytes' 64-bit FNV-1a hash. */
   public static long hashKey(Column keys, int row) {
-    long hash;
-    if (keys instanceof BytesColumn bytes) {
-      hash = 0xcbf29ce484222325L;
-      for (int i = bytes.offsets()[row]; i < bytes.offsets()[row + 1]; i++) {
-        hash = (hash ^ (bytes.data()[i] & 0xFF)) * 0x100000001b3L;
-      }
-    } else {
-      hash = ((LongColumn) keys).values()[row];
+    return keys instanceof BytesColumn bytes
+        ? hashBytes(bytes.data(), bytes.offsets()[row], bytes.offsets()[row + 1])
+        : hashValue(((LongColumn) keys).values()[row]);
+  }
+
+  /** Returns the hash of the variable-length key {@code data[start, end)}. */
+  public static long hashBytes(byte[] data, int start, int end) {
+    long hash = 0xcbf29ce484222325L;
+    for (int i = start; i < end; i++) {
+      hash = (hash ^ (data[i] & 0xFF)) * 0x100000001b3L;
     }
-    hash = (hash ^ (hash >>> 33)) * 0xff51afd7ed558ccdL;
+    return hashValue(hash);
+  }
+
+  /** Returns the hash of a fixed-width key. */
+  public static long hashValue(long value) {
+    long hash = (value ^ (value >>> 33)) * 0xff51afd7ed558ccdL;
     hash = (hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L;
     return hash ^ (hash >>> 33);
   }

@@ -114,6 +114,12 @@ public final class FeedEntry {
         : findFlowChange(segment.nodeKey());
   }
 
+  /** Returns the stream's next entry if it is buffered and cheap to decode; otherwise null. */
+  public @Nullable FeedEntry findSmallSuccessor() {
+    FeedEntry next = feed.findEntryAfter(getPosition());
+    return next == null || next.getSizeBytes() > feed.getLimits().sliceBytes() ? null : next;
+  }
+
   /** Returns the entry's records, or null if it has none. */
   public Junction.@Nullable Output getRecords() {
     if (records == null && selector != null) {

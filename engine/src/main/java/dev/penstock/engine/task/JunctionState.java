@@ -8,6 +8,7 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
@@ -30,6 +31,7 @@ final class JunctionState {
   private final ServingLog log;
   private final LogState state;
   private final InputWatermark watermark;
+  private final StateHandover handover;
   private final Runnable onProgramReady;
 
   /** Usable only in a store task, or while there is none. */
@@ -38,7 +40,9 @@ final class JunctionState {
   private Collection<SliceItem.Flow> flows = List.of();
   private boolean isClosed;
 
-  JunctionState(TaskContext context, ServingLog log, InputWatermark watermark) {
+  JunctionState(
+      TaskContext context, ServingLog log, InputWatermark watermark, StateHandover handover) {
+    this.handover = handover;
     this.log = log;
     this.watermark = watermark;
     programs = context.programs();
@@ -130,6 +134,7 @@ final class JunctionState {
   /** Drops the state of steps that no unretired segment has, unless it may hold older rows. */
   void dropUnusedTables() {
     if (isClosed
+        || handover.isExporting()
         || state.getStream(log.getLogId()).holdsOlderRows()
         || state.getStoreTasks().waitIfLent(onProgramReady)) {
       return;

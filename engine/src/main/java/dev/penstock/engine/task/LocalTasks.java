@@ -15,6 +15,7 @@ import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.state.StoreWorker;
+import dev.penstock.engine.transfer.StateExchange;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeLogic;
@@ -54,7 +55,8 @@ public final class LocalTasks {
       Connectors connectors,
       Consumer<Report> reports,
       EngineLimits limits,
-      StoreWorker storeWorker) {
+      StoreWorker storeWorker,
+      StateExchange stateExchange) {
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes());
     this.rollBuffers = new RollBuffers(loop, HeapBudget.ROLL_BUFFER_BYTES);
     this.context =
@@ -70,6 +72,7 @@ public final class LocalTasks {
             new Evaluators(loop, limits.execution(), this::findRunningNodeId),
             shuffles,
             storeWorker,
+            stateExchange,
             reports);
     this.connectors = connectors;
     this.logs = logs;
@@ -231,7 +234,7 @@ public final class LocalTasks {
       if (task != null) {
         tasks.put(item.taskId(), task);
         task.update(item, flows);
-      } else if (flows.stream().allMatch(flow -> isDiscarded(item, flow))) {
+      } else if (!item.exportsState() && flows.stream().allMatch(flow -> isDiscarded(item, flow))) {
         logs.abandonState(item.taskId());
       }
     }

@@ -15,6 +15,7 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.task.JunctionRunner.Division;
+import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
@@ -51,6 +52,7 @@ final class LogOutput implements TaskOutput {
   private final StateEvictor evictor;
   private final WindowSweeper sweeper;
   private final JunctionStream ownStream;
+  private final StateHandover handover;
   private final Runnable wakeLanes;
 
   LogOutput(
@@ -74,7 +76,10 @@ final class LogOutput implements TaskOutput {
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), state.getStore(), wakeLanes);
     watermark = new InputWatermark(context.links(), log, lanes);
-    junctionState = new JunctionState(context, log, watermark);
+    handover =
+        new StateHandover(
+            context.stateExchange(), log, () -> lanes.stream().anyMatch(Lane::hasInput), wakeLanes);
+    junctionState = new JunctionState(context, log, watermark, handover);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
     memory = new MemoryAdmission(context.loop(), log, watermark);
@@ -285,6 +290,7 @@ final class LogOutput implements TaskOutput {
     boolean removesFlow = change != null && change.signature() == null;
     if (removesFlow) {
       sweeper.removePartition(entry.getHeader().origin().partitionId());
+      handover.checkExport();
     }
     writer.runAfterCommit(removesFlow ? () -> failures.runWhenEmpty(onDone) : onDone);
     return true;
@@ -298,7 +304,8 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {
-    LostBarriers.restoreRemovedFlows(log, flows);
+    handover.setItem(item);
+    LostBarriers.restoreRemovedFlows(log, item, flows);
     if (state.getStoreTasks().isLent()
         && flows.stream()
             .flatMap(flow -> flow.segments().stream())
@@ -317,6 +324,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public @Nullable String getError() {
     String error = capacity.getError();
+    error = error != null ? error : handover.getError();
     error = error != null ? error : failures.getError();
     error = error != null ? error : ownStream.getError();
     error = error != null ? error : times.getError();
@@ -325,6 +333,7 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public void close() {
+    handover.close();
     junctionState.close();
     ownStream.close();
     // A deposed primary cannot append, and its standby keeps the store.
@@ -389,19 +398,20 @@ final class LogOutput implements TaskOutput {
       }
       return true;
     }
-    return runner.runBatch(
-        junction,
-        new JunctionRunner.Call(
-            origin.partitionId(),
-            step.getHeader().mark(),
-            input.getRowCount(),
-            step.getEntry().isDivisible() ? Division.RECORDS : Division.NONE,
-            junctionState.createContexts(program, origin),
-            (stateContext, _) ->
-                addFailures(invokeJunction(junction, input, stateContext), inputFailures),
-            result -> appendStep(program, step, result)),
-        input.getSizeBytes(),
-        wakeLane);
+    return handover.prepareKeys(program, input, step::listEntries)
+        && runner.runBatch(
+            junction,
+            new JunctionRunner.Call(
+                origin.partitionId(),
+                step.getHeader().mark(),
+                input.getRowCount(),
+                step.getEntry().isDivisible() ? Division.RECORDS : Division.NONE,
+                junctionState.createContexts(program, origin),
+                (stateContext, _) ->
+                    addFailures(invokeJunction(junction, input, stateContext), inputFailures),
+                result -> appendStep(program, step, result)),
+            input.getSizeBytes(),
+            wakeLane);
   }
 
   private static Holder.Emission invokeJunction(

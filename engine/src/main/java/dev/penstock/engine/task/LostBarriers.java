@@ -54,7 +54,8 @@ final class LostBarriers {
   }
 
   /** Appends the missing barriers of the ingestors that have no flow in {@code flows}. */
-  static void restoreRemovedFlows(ServingLog log, Collection<SliceItem.Flow> flows) {
+  static void restoreRemovedFlows(
+      ServingLog log, SliceItem.Task task, Collection<SliceItem.Flow> flows) {
     LogRecovery recovery = log.getItem().recovery();
     if (recovery == null) {
       return;
@@ -62,6 +63,8 @@ final class LostBarriers {
     for (long partitionId : recovery.partitionIds()) {
       long ingestorKey = FlowNode.getNodeKey(partitionId);
       if (ingestorKey != log.getNodeKey()
+          && FlowNode.getLogId(log.getNodeKey(), task.instanceCount(), partitionId)
+              == log.getLogId()
           && flows.stream().noneMatch(flow -> flow.ingestorKey() == ingestorKey)) {
         Mark head = log.getWriter().getState().getStream(partitionId).head();
         Origin next =

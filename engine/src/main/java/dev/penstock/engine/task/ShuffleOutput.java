@@ -155,7 +155,7 @@ final class ShuffleOutput implements TaskOutput {
 
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {
-    LostBarriers.restoreRemovedFlows(log, flows);
+    LostBarriers.restoreRemovedFlows(log, item, flows);
     stream.setFlows(flows);
   }
 

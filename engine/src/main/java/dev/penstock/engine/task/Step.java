@@ -69,6 +69,11 @@ final class Step {
     return entry;
   }
 
+  /** Returns the next entry of each input log that has one at the step. */
+  List<FeedEntry> listEntries() {
+    return Arrays.stream(entries).filter(Objects::nonNull).toList();
+  }
+
   @Nullable FeedEntry findEntry(int inputIndex) {
     return entries[inputIndex];
   }

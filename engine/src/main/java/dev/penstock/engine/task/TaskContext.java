@@ -8,6 +8,7 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.state.StoreWorker;
+import dev.penstock.engine.transfer.StateExchange;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;
 import java.util.function.Consumer;
@@ -25,4 +26,5 @@ record TaskContext(
     Evaluators evaluators,
     ShuffleGroups shuffles,
     StoreWorker storeWorker,
+    StateExchange stateExchange,
     Consumer<Report> reports) {}

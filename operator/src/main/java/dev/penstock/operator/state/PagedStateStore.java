@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,10 @@ public final class PagedStateStore implements StateStore {
     return oldest - EVICTION_DELAY_NANOS;
   }
 
+  NavigableMap<String, StateTable> getTables() {
+    return tables;
+  }
+
   @Nullable UndoLog getUndoLog() {
     return undoLog;
   }
@@ -75,6 +80,11 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public void applyDelta(byte[] bytes) {
+    applyDelta(bytes, StateTable::applyWrites);
+  }
+
+  /** Passes each run of puts and deletes to {@code writer}. */
+  void applyDelta(byte[] bytes, BiConsumer<StateTable, WriteRun> writer) {
     if (bytes.length == 0) {
       return;
     }
@@ -89,7 +99,7 @@ public final class PagedStateStore implements StateStore {
       int operation = input.readByte();
       if (WriteRun.isWrite(operation) && table != null) {
         timeNanos = run.readWrites(input, timeNanos);
-        table.applyWrites(run);
+        writer.accept(table, run);
       } else if (operation == DeltaWriter.SELECT) {
         table = openTable(new String(input.readSizedBytes(), StandardCharsets.UTF_8));
       } else if (operation == DeltaWriter.DROP) {

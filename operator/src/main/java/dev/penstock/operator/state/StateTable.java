@@ -243,6 +243,10 @@ public final class StateTable {
     return end;
   }
 
+  void writeEntry(int address, DeltaWriter output) {
+    output.writePut(name, pages, address);
+  }
+
   TableCheckpoint startCheckpoint(boolean isIncremental) {
     return new TableCheckpoint(name, pages, isIncremental);
   }

@@ -38,6 +38,9 @@ final class Compilation {
   /** The names whose definition has a problem, so that a reference to them is not another. */
   private final Set<String> invalidNames = new HashSet<>();
 
+  /** The fields that the steps so far have set. */
+  private final Set<String> writtenNames = new HashSet<>();
+
   private final StateLineage lineage;
   private final int expressionVersion;
   private final String pipeline;
@@ -177,6 +180,7 @@ final class Compilation {
         || hiddenNames.contains(name)) {
       addProblem(property, "The field name '" + name + "' is reserved");
     }
+    writtenNames.add(name);
     List<Field> fields = new ArrayList<>(schema.fields());
     int index = schema.indexOf(name);
     if (index >= 0) {
@@ -188,6 +192,10 @@ final class Compilation {
     }
     schema = new Schema(fields);
     return schema.indexOf(name);
+  }
+
+  boolean isWritten(Field field) {
+    return writtenNames.contains(field.name());
   }
 
   void addHiddenField(Property property, Field field) {

@@ -3,6 +3,7 @@ package dev.penstock.operator.step;
 import com.google.common.math.LongMath;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.expression.AllocationBudget;
@@ -22,8 +23,12 @@ import org.jspecify.annotations.Nullable;
  * Drops repeated rows. An entry's key is the fields, and its time is when they last passed. A
  * lagging partition's row is a duplicate if an equal one passed less than {@code within} before or
  * after it.
+ *
+ * @param inputFields the compared fields; empty if an earlier step of the junction sets one
  */
-record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes) implements Step {
+record DeduplicateStep(
+    StateDeclaration declaration, List<Integer> fieldIndexes, List<Field> inputFields)
+    implements Step {
   static @Nullable Step parseStep(Property property, Compilation compilation) {
     compilation.checkNames(property, "fields", "within", "name");
     long withinNanos = compilation.parseDuration(property.getChild("within")::getDurationNanos);
@@ -46,12 +51,14 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes)
             .map(field -> field.name() + ": " + field.type().getName())
             .collect(Collectors.joining(", "));
     Property name = property.getChild("name");
+    List<Field> fields = indexes.stream().map(schema::getField).toList();
     return new DeduplicateStep(
         compilation.declareState(
             name.isPresent() ? "deduplicate." + name.getText() : "deduplicate",
             layout,
             withinNanos),
-        indexes);
+        indexes,
+        fields.stream().anyMatch(compilation::isWritten) ? List.of() : fields);
   }
 
   @Override
@@ -66,7 +73,7 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes)
 
   @Override
   public Records applyStep(Records input, Attempt attempt) {
-    KeyIndex keys = new KeyIndex(encodeFields(input.batch()), input.getRowCount());
+    KeyIndex keys = new KeyIndex(encodeFields(input.batch(), fieldIndexes), input.getRowCount());
     StateTable table = declaration.openTable(attempt.getState());
     TableLookup lookup = new TableLookup(table, keys);
     long nowNanos = input.getLatestIngestTimeNanos();
@@ -102,7 +109,21 @@ record DeduplicateStep(StateDeclaration declaration, List<Integer> fieldIndexes)
     return Rows.retainRows(input, rows, count);
   }
 
-  private BytesColumn encodeFields(Batch batch) {
+  @Override
+  public @Nullable KeyIndex readStateKeys(Records junctionInput) {
+    Batch batch = junctionInput.batch();
+    List<Integer> indexes = new ArrayList<>();
+    for (Field field : inputFields) {
+      int index = batch.schema().indexOf(field.name());
+      if (index < 0 || batch.schema().getField(index).type() != field.type()) {
+        return null;
+      }
+      indexes.add(index);
+    }
+    return indexes.isEmpty() ? null : new KeyIndex(encodeFields(batch, indexes), batch.rowCount());
+  }
+
+  private static BytesColumn encodeFields(Batch batch, List<Integer> fieldIndexes) {
     Vector[] fields = new Vector[fieldIndexes.size()];
     Arrays.setAll(
         fields, i -> new Vector(batch.columns().get(fieldIndexes.get(i)), batch.rowCount()));

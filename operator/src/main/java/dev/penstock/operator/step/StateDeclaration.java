@@ -115,7 +115,7 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     }
   }
 
-  private String getTableName(long stateId) {
+  String getTableName(long stateId) {
     return Long.toString(tableId == 0 ? stateId : tableId, Character.MAX_RADIX)
         + "/"
         + name

@@ -4,6 +4,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.FailedRecords;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.KeyIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class StepJunction implements Junction {
   private final @Nullable WindowFormat windowFormat;
   private final OutputStage outputStage;
   private final List<StateDeclaration> declarations;
+  private final List<Step> steps;
   private final List<TableCache.Handle> lookupTables;
   private final long timeoutNanos;
   private final boolean isInterpreted;
@@ -34,6 +36,7 @@ final class StepJunction implements Junction {
       DropStep outputProjection,
       Function<HolderLogic, StepHolder> compiler) {
     this.isInterpreted = isInterpreted;
+    this.steps = steps;
     timeoutNanos = steps.stream().mapToLong(Step::getTimeoutNanos).min().orElse(Long.MAX_VALUE);
     declarations = steps.stream().flatMap(step -> step.getStateDeclarations().stream()).toList();
     lookupTables =
@@ -89,6 +92,19 @@ final class StepJunction implements Junction {
     return declarations.stream()
         .flatMap(declaration -> declaration.getTableNames(stateId).stream())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  @Override
+  public Map<String, Function<Records, @Nullable KeyIndex>> getKeyReaders(long stateId) {
+    Map<String, Function<Records, @Nullable KeyIndex>> readers = new TreeMap<>();
+    for (Step step : steps) {
+      if (!(step instanceof WindowStep)) {
+        step.getStateDeclarations()
+            .forEach(
+                declaration -> readers.put(declaration.getTableName(stateId), step::readStateKeys));
+      }
+    }
+    return readers;
   }
 
   @Override

@@ -37,6 +37,7 @@ final class ChangeDocuments {
     ArrayNode discards = document.putArray("discards");
     ArrayNode windows = document.putArray("windows");
     ArrayNode keyMoves = document.putArray("keyMoves");
+    ArrayNode instances = document.putArray("instances");
     ObjectNode scope = document.putObject("scope");
     ArrayNode gates = scope.putArray("gates");
     Documents.putStrings(scope, "pipelines", plan == null ? List.of() : plan.pipelines());
@@ -48,6 +49,17 @@ final class ChangeDocuments {
       plan.keyMoves()
           .forEach(
               move -> keyMoves.addObject().put("from", move.fromNode()).put("to", move.toNode()));
+      for (PlanSummary.Instances node : plan.instances()) {
+        ObjectNode entry =
+            instances
+                .addObject()
+                .put("node", node.node())
+                .put("before", node.previousCount())
+                .put("after", node.count());
+        if (node.reason() != null) {
+          entry.put("reason", node.reason());
+        }
+      }
       plan.gates()
           .forEach(gate ->
               Documents.putStrings(

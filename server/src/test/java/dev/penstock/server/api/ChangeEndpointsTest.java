@@ -91,6 +91,7 @@ class ChangeEndpointsTest {
                     "p.x", 4096, PlanSummary.WindowEffect.SPLIT, List.of(1024L), List.of())),
             Map.of(),
             List.of(),
+            List.of(),
             List.of());
     List<TableUsage> tables =
         List.of(

@@ -65,6 +65,7 @@ final class RepartitionTest extends ClusterFixture {
       waitForProgress(httpSource, receipts);
       split.waitUntilRetired();
       assertThat(cluster.getNode(getId("out")).path("instances")).hasSize(8);
+      assertThat(cluster.getNode(getId("count")).path("instances")).hasSize(8);
 
       sink.setMode(getId("out"), RecordingSink.Mode.STALL);
       putIngestor(createChange(), 3).commit();

@@ -49,6 +49,18 @@ record ChangeSpec(
     return operations;
   }
 
+  /** {@code node} may be null. */
+  static boolean editsPartitions(Map<Integer, NodeSpec> base, NodeSpec node) {
+    return node != null
+        && node.isIngestor()
+        && base.getOrDefault(node.index(), node).getPartitionCount() != node.getPartitionCount();
+  }
+
+  boolean hasRepartitioning() {
+    return edits.values().stream()
+        .anyMatch(node -> editsPartitions(base, node) && !replacedIndexes.contains(node.index()));
+  }
+
   boolean hasRename() {
     return edits.values().stream().anyMatch(node -> node != null && renamesNode(node));
   }

@@ -43,6 +43,8 @@ enum Feature {
   SORTS(2),
   /** Changes replace ingestors whose sources have requests in flight. */
   REPLACEMENT_UNDER_LOAD(2),
+  /** Most new partition counts are edits instead of replacements. Only a run's kind enables it. */
+  REPARTITIONING(0),
   /** One input passes a fan-out of about 100 under several batchings. Such a run is costly. */
   WIDE_FAN_OUT(100),
   /** The run has an {@link Overload} instead of random changes and faults. */
@@ -61,7 +63,7 @@ enum Feature {
   static Set<Feature> pickFeatures(RandomGenerator random) {
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     for (Feature feature : values()) {
-      if (random.nextInt(feature.seedsPerUse) == 0) {
+      if (feature.seedsPerUse > 0 && random.nextInt(feature.seedsPerUse) == 0) {
         features.add(feature);
       }
     }

@@ -22,7 +22,7 @@ final class Revisions {
   enum WindowEffect {
     KEEP,
     SPLIT,
-    /** A rename splits windows only together with another edit. */
+    /** A rename or a new partition count splits windows only together with another edit. */
     EITHER
   }
 
@@ -153,7 +153,9 @@ final class Revisions {
     if (change.keepsWindows()) {
       return WindowEffect.KEEP;
     }
-    return change.hasRename() ? WindowEffect.EITHER : WindowEffect.SPLIT;
+    return change.hasRename() || change.hasRepartitioning()
+        ? WindowEffect.EITHER
+        : WindowEffect.SPLIT;
   }
 
   /** Returns whether a change may split the windows of a junction, for any of its ingestors. */

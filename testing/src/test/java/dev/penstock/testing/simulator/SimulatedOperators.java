@@ -201,7 +201,11 @@ final class SimulatedOperators {
     }
     if (replacedIngestor != null) {
       edits.put(replacedIngestor.index(), replacedIngestor);
-      replacedIndexes.add(replacedIngestor.index());
+      if (!features.contains(Feature.REPARTITIONING)
+          || !ChangeSpec.editsPartitions(getGraph(), replacedIngestor)
+          || random.nextInt(5) == 0) {
+        replacedIndexes.add(replacedIngestor.index());
+      }
     }
     return new ChangeSpec(
         getGraph(),
@@ -269,7 +273,11 @@ final class SimulatedOperators {
       throw new AssertionError("P6: two changes have revision=" + change.view().revision());
     }
     change.view().plan().diff().stream()
-        .filter(diff -> diff.action() != PlanSummary.Action.EDIT)
+        .filter(diff ->
+            diff.action() != PlanSummary.Action.EDIT
+                || ChangeSpec.editsPartitions(
+                    change.spec().base(),
+                    change.spec().edits().get(NodeSpec.getIndex(diff.node()))))
         .flatMap(diff ->
             change.spec().edits().values().stream()
                 .filter(node -> node != null && node.getNodeId().equals(diff.node())))

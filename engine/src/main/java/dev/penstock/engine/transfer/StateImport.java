@@ -1,0 +1,285 @@
+package dev.penstock.engine.transfer;
+
+import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.owner.StateAccount;
+import dev.penstock.engine.protocol.StateMessage;
+import dev.penstock.engine.state.StoreTasks;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.StateTransfer;
+import dev.penstock.operator.state.UndoLog;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.slice.Report;
+import dev.penstock.slice.StateParent;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the state of one junction log from the logs of its parent, while the junction runs. A scan
+ * copies all of it in the background, and until that ends, records first have their keys looked up.
+ * Both add only entries that the store lacks, so neither overwrites an update, and a successor can
+ * start again. An entry that is copied after its eviction has expired too. Used only on the event
+ * loop.
+ */
+final class StateImport {
+  private static final long CAPACITY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The first request can arrive before the parent's slice. */
+  private static final long MIN_OPEN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A request that is repeated until its answer arrives. */
+  private final class Call {
+    final StateMessage.Request request;
+    final Consumer<StateMessage.Answer> onStored;
+    final long startNanos = loop.getMonotonicNanos();
+    EventLoop.Timer timer = () -> {};
+
+    Call(StateMessage.Request request, Consumer<StateMessage.Answer> onStored) {
+      this.request = request;
+      this.onStored = onStored;
+    }
+
+    void sendRequest() {
+      long minNanos =
+          request.query() instanceof StateMessage.Open ? MIN_OPEN_TIMEOUT_NANOS : MIN_TIMEOUT_NANOS;
+      timer =
+          loop.schedule(
+              Math.clamp(getAgeNanos() / 4, minNanos, MAX_TIMEOUT_NANOS), this::sendRequest);
+      exchange.sendRequest(request);
+    }
+
+    long getAgeNanos() {
+      return loop.getMonotonicNanos() - startNanos;
+    }
+  }
+
+  private final StateExchange exchange;
+  private final EventLoop loop;
+  private final ServingLog log;
+  private final StateParent parent;
+  private final Runnable onProgress;
+
+  /** Usable only in a store task. */
+  private final StateStore store;
+
+  private final List<Long> parentIds;
+  private final ArrayDeque<Long> unscannedIds;
+  private final Set<String> tableNames = new TreeSet<>();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private int unopenedCount;
+  private long nextRequestId;
+  private boolean isDurable;
+  private boolean isClosed;
+
+  /** {@code onProgress} runs when {@link #isOpen} or {@link #isComplete} becomes true. */
+  StateImport(StateExchange exchange, ServingLog log, StateParent parent, Runnable onProgress) {
+    this.exchange = exchange;
+    this.log = log;
+    this.parent = parent;
+    this.onProgress = onProgress;
+    loop = exchange.loop;
+    store = log.getWriter().getState().getStore();
+    // An answer to an earlier generation on this server must not match a new request.
+    nextRequestId = loop.getRandom().nextLong();
+    parentIds = parent.listLogIds(log.getLogId());
+    unscannedIds = new ArrayDeque<>(parentIds);
+    unopenedCount = parentIds.size();
+    parentIds.forEach(id -> startCall(id, new StateMessage.Open(), this::finishOpening));
+  }
+
+  long getStateId() {
+    return parent.stateId();
+  }
+
+  /** Returns whether every parent has finished its input, and has sent its shared entries. */
+  boolean isOpen() {
+    return unopenedCount == 0;
+  }
+
+  /** Returns the parents' tables, once the import {@link #isOpen}. */
+  Set<String> getTableNames() {
+    return tableNames;
+  }
+
+  /** Returns whether the store has all of its state. */
+  boolean isComplete() {
+    return unscannedIds.isEmpty();
+  }
+
+  boolean isDurable() {
+    return isDurable;
+  }
+
+  /**
+   * Returns the test whether a parent may have an entry that the store lacks. It is valid at once.
+   */
+  Predicate<byte[]> createLookupTest(String tableName) {
+    ToIntFunction<byte[]> selector = parent.partitioning().createSelector(tableName);
+    return StateTransfer.createAbsenceTest(log.getWriter().getState().getStore(), tableName)
+        .and(key -> unscannedIds.contains(parent.nodeKey() + selector.applyAsInt(key)));
+  }
+
+  /**
+   * Runs {@code onStored} once the store has the entries of {@code keys}, which pass the lookup
+   * test.
+   */
+  void fetchKeys(String tableName, List<byte[]> keys, Runnable onStored) {
+    ToIntFunction<byte[]> selector = parent.partitioning().createSelector(tableName);
+    Map<Integer, List<byte[]>> pendingKeys =
+        keys.stream().collect(Collectors.groupingBy(selector::applyAsInt));
+    new TreeMap<>(pendingKeys)
+        .forEach((index, share) ->
+            lookUpKeys(
+                parent.nodeKey() + index,
+                new StateMessage.Lookup(tableName, share),
+                () -> {
+                  pendingKeys.remove(index);
+                  if (pendingKeys.isEmpty()) {
+                    onStored.run();
+                  }
+                }));
+  }
+
+  void handleAnswer(StateMessage.Answer answer) {
+    Call call = calls.remove(answer.requestId());
+    if (call != null) {
+      call.timer.cancel();
+      storeEntries(answer.delta(), () -> call.onStored.accept(answer));
+    }
+  }
+
+  /** Returns for how long the oldest request has had no answer. */
+  long getWaitNanos() {
+    return calls.values().stream().findFirst().map(Call::getAgeNanos).orElse(0L);
+  }
+
+  @Nullable String findMemoryShortage() {
+    return log.getStateAccount().findShortage(StateAccount.Allowance.RESERVE);
+  }
+
+  void close() {
+    isClosed = true;
+    calls.values().forEach(call -> call.timer.cancel());
+    calls.clear();
+  }
+
+  private void finishOpening(StateMessage.Answer answer) {
+    tableNames.addAll(answer.tableNames());
+    if (--unopenedCount == 0) {
+      onProgress.run();
+      continueScan(null);
+    }
+  }
+
+  private void lookUpKeys(long parentId, StateMessage.@Nullable Query query, Runnable onStored) {
+    if (query == null) {
+      onStored.run();
+    } else {
+      startCall(parentId, query, answer -> lookUpKeys(parentId, answer.remainder(), onStored));
+    }
+  }
+
+  /** Requests a page after the previous one has committed. A null {@code query} starts a parent. */
+  private void continueScan(StateMessage.@Nullable Query query) {
+    if (isClosed) {
+      return;
+    }
+    if (isComplete()) {
+      isDurable = true;
+      exchange.reports.accept(new Report.StateImported(log.getLogId()));
+      return;
+    }
+    if (log.getStateAccount().findShortage(StateAccount.Allowance.SHARE) != null) {
+      exchange.reports.accept(new Report.ImportStalled(log.getLogId()));
+    }
+    if (findMemoryShortage() != null || log.isLogFull()) {
+      loop.schedule(CAPACITY_RETRY_NANOS, () -> continueScan(query));
+    } else {
+      startCall(
+          unscannedIds.getFirst(),
+          query != null
+              ? query
+              : new StateMessage.Scan(
+                  parent.childPartitioning(), StateTransfer.ScanPosition.START, 0),
+          this::finishPage);
+    }
+  }
+
+  private void finishPage(StateMessage.Answer answer) {
+    if (answer.remainder() == null) {
+      unscannedIds.removeFirst();
+      onProgress.run();
+    }
+    log.getWriter().runAfterCommit(() -> continueScan(answer.remainder()));
+  }
+
+  private void startCall(
+      long parentId, StateMessage.Query query, Consumer<StateMessage.Answer> onStored) {
+    Call call =
+        new Call(
+            new StateMessage.Request(parentId, log.getLogId(), nextRequestId++, query), onStored);
+    calls.put(call.request.requestId(), call);
+    call.sendRequest();
+  }
+
+  private void storeEntries(byte[] entries, Runnable onStored) {
+    StoreTasks tasks = log.getWriter().getState().getStoreTasks();
+    if (isClosed || tasks.waitIfLent(() -> storeEntries(entries, onStored))) {
+      return;
+    }
+    StoreTasks.Task task =
+        new StoreTasks.Task() {
+          private final UndoLog undoLog = new UndoLog(0);
+          private byte[] delta = {};
+
+          @Override
+          public void run() {
+            delta =
+                store.runWithUndoLog(
+                    undoLog,
+                    () -> {
+                      StateTransfer.addEntries(store, entries);
+                      return store.drainDelta();
+                    });
+          }
+
+          @Override
+          public void finish() {
+            if (delta.length > 0) {
+              log.getWriter().appendUpdates(List.of(new StateUpdate.StoreDelta(delta)), true);
+            }
+            // Whoever has finished this task may be about to use the store.
+            loop.execute(() -> {
+              if (!isClosed) {
+                log.getStateAccount().updateUsage();
+                onStored.run();
+              }
+            });
+          }
+
+          @Override
+          public void undo() {
+            undoLog.rollBack();
+          }
+        };
+    if (tasks.isEmpty() && entries.length < exchange.storeWorker.minBytes()) {
+      task.run();
+      task.finish();
+    } else {
+      tasks.submitTask(exchange.storeWorker.worker(), task);
+    }
+  }
+}

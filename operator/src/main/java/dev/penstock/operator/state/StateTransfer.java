@@ -1,0 +1,178 @@
+package dev.penstock.operator.state;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies entries from a store that no longer changes to one that is in use. Entries travel as
+ * deltas. The caller must have the store.
+ */
+public final class StateTransfer {
+
+  private static final int MAX_LOOKUP_BYTES = 2 << 20;
+
+  /** A page visits at most one entry for this many bytes of its limit. */
+  private static final int BYTES_PER_VISIT = 128;
+
+  /** What a segment of a table's directory counts as, beside its entries. */
+  private static final int VISITS_PER_SEGMENT = 16;
+
+  /** A point in the tables, in the order of their names and hashes. It is valid in one process. */
+  public record ScanPosition(String tableName, long hash) {
+    public static final ScanPosition START = new ScanPosition("", 0);
+  }
+
+  /**
+   * One step of a scan.
+   *
+   * @param deltas the entries for each log of the target
+   * @param nextPosition null after the last page
+   */
+  public record ScanPage(List<byte[]> deltas, @Nullable ScanPosition nextPosition) {}
+
+  /** The entries of the first {@code keyCount} keys of a lookup. */
+  public record LookupPage(byte[] delta, int keyCount) {}
+
+  private final List<DeltaWriter> outputs;
+  private final int maxPageBytes;
+  private int visitCount;
+  private int copiedBytes;
+  private int lastHash;
+
+  private StateTransfer(int logCount, int maxPageBytes) {
+    this.maxPageBytes = maxPageBytes;
+    outputs = Stream.generate(DeltaWriter::new).limit(logCount).toList();
+  }
+
+  /** Divides some entries from {@code start} on among the logs of {@code target}. */
+  public static ScanPage scanEntries(
+      StateStore store, ScanPosition start, KeyPartitioning target, int maxPageBytes) {
+    StateTransfer transfer = new StateTransfer(target.logCount(), maxPageBytes);
+    for (StateTable table : getTables(store).tailMap(start.tableName, true).values()) {
+      ToIntFunction<byte[]> selector = target.createSelector(table.getName());
+      long hash = table.getName().equals(start.tableName) ? start.hash : 0;
+      while (hash != StateTable.END && !isShared(table)) {
+        if (transfer.isFull()) {
+          return transfer.createPage(new ScanPosition(table.getName(), hash));
+        }
+        hash = transfer.scanSegment(table, hash, selector);
+      }
+    }
+    return transfer.createPage(null);
+  }
+
+  /** Returns the entries that belong to no key. Every log needs them before its first record. */
+  public static byte[] copySharedEntries(StateStore store) {
+    DeltaWriter output = new DeltaWriter();
+    for (StateTable table : getTables(store).values()) {
+      for (long hash = 0; isShared(table) && hash != StateTable.END; ) {
+        hash =
+            table.scanEntries(
+                hash,
+                address -> {
+                  table.writeEntry(address, output);
+                  return true;
+                });
+      }
+    }
+    return output.drainBytes();
+  }
+
+  public static Set<String> getTableNames(StateStore store) {
+    return Collections.unmodifiableSet(getTables(store).keySet());
+  }
+
+  /**
+   * Returns the test whether the table has no entry for a key. It is valid until the next write.
+   */
+  public static Predicate<byte[]> createAbsenceTest(StateStore store, String tableName) {
+    StateTable table = getTables(store).get(tableName);
+    return key -> table == null || table.findAddress(key) == StateTable.ABSENT;
+  }
+
+  /** Returns the entries of at least the first of {@code keys}. */
+  public static LookupPage findEntries(StateStore store, String tableName, List<byte[]> keys) {
+    StateTable table = getTables(store).get(tableName);
+    DeltaWriter output = new DeltaWriter();
+    int keyCount = table == null ? keys.size() : 0;
+    while (table != null && keyCount < keys.size() && output.getLength() < MAX_LOOKUP_BYTES) {
+      int address = table.findAddress(keys.get(keyCount++));
+      if (address != StateTable.ABSENT) {
+        table.writeEntry(address, output);
+      }
+    }
+    return new LookupPage(output.drainBytes(), keyCount);
+  }
+
+  /**
+   * Adds the entries of {@code delta} whose keys the store lacks, so a repetition has no effect,
+   * and records them in the store's delta. A later horizon replaces an earlier one.
+   */
+  public static void addEntries(StateStore store, byte[] delta) {
+    ByteWriter value = new ByteWriter(64);
+    ((PagedStateStore) store)
+        .applyDelta(
+            delta,
+            (table, run) -> {
+              for (int i = 0; i < run.count; i++) {
+                byte[] key =
+                    Arrays.copyOfRange(
+                        delta, run.keyOffsets[i], run.keyOffsets[i] + run.keyLengths[i]);
+                int address = table.findAddress(key);
+                if (address == StateTable.ABSENT
+                    || (isShared(table) && table.getTimeNanos(address) < run.timesNanos[i])) {
+                  value.clear();
+                  value.writeBytes(delta, run.valueOffsets[i], run.valueLengths[i]);
+                  table.putEntry(address, key, run.timesNanos[i], value);
+                }
+              }
+            });
+  }
+
+  private long scanSegment(StateTable table, long position, ToIntFunction<byte[]> selector) {
+    long next =
+        table.scanEntries(
+            position,
+            address -> {
+              byte[] key = table.copyKey(address);
+              int hash = KeyIndex.hashBytes(key, 0, key.length);
+              // A position cannot lie between two keys with one hash.
+              if (isFull() && hash != lastHash) {
+                return false;
+              }
+              visitCount++;
+              lastHash = hash;
+              int index = selector.applyAsInt(key);
+              if (index != KeyPartitioning.NO_LOG) {
+                copiedBytes += key.length + table.getValueLength(address);
+                table.writeEntry(address, outputs.get(index));
+              }
+              return true;
+            });
+    visitCount += VISITS_PER_SEGMENT;
+    return next;
+  }
+
+  private boolean isFull() {
+    return visitCount >= maxPageBytes / BYTES_PER_VISIT || copiedBytes >= maxPageBytes;
+  }
+
+  private ScanPage createPage(@Nullable ScanPosition nextPosition) {
+    return new ScanPage(outputs.stream().map(DeltaWriter::drainBytes).toList(), nextPosition);
+  }
+
+  private static NavigableMap<String, StateTable> getTables(StateStore store) {
+    return ((PagedStateStore) store).getTables();
+  }
+
+  private static boolean isShared(StateTable table) {
+    return table.getName().endsWith(StateTable.HORIZON_SUFFIX);
+  }
+}

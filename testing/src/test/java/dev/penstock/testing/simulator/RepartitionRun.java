@@ -1,0 +1,296 @@
+package dev.penstock.testing.simulator;
+
+import com.google.common.collect.Sets;
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.Operation;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.Simulation;
+import dev.penstock.slice.SliceItem;
+import dev.penstock.testing.simulator.RepartitionSource.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One seed of splits and merges of partitions and of keyed state, under load. It has the whole
+ * fault model, or kills at the steps of each change, or no fault.
+ */
+final class RepartitionRun {
+  private static final int LOAD_MILLIS = 6000;
+  private static final long FINAL_TIME_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final SimulatedCluster cluster;
+  private final FaultSchedule faults;
+  private final RepartitionGraph graph;
+  private final int keyCount;
+  private final List<RepartitionSource> sources = new ArrayList<>();
+  private final Map<Object, Long> rowCountsByKey = new LinkedHashMap<>();
+  private final List<String> actionLog = new ArrayList<>();
+  private int runningClientCount;
+  private int changeCount;
+  private boolean isKilling;
+  private boolean isStopped;
+
+  private RepartitionRun(long seed) {
+    simulation = new Simulation(seed);
+    random = simulation.getRandom();
+    cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
+    faults = new FaultSchedule(cluster);
+    graph = new RepartitionGraph(random);
+    keyCount = random.nextBoolean() ? 8 : 200;
+  }
+
+  /** Runs a seed, and throws an error that describes the run on any violation. */
+  static ClusterRun.Summary runSeed(long seed) {
+    RepartitionRun run = new RepartitionRun(seed);
+    try {
+      return run.runPhases();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError(
+          "%s\nfaults=%s\n%s".formatted(e, run.faults.getLog(), String.join("\n", run.actionLog)),
+          e);
+    }
+  }
+
+  private ClusterRun.Summary runPhases() {
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(5));
+    runningClientCount++;
+    submitChange(graph.createNodes(), () -> runningClientCount--);
+    waitForClients();
+    for (String ingestorId : graph.listIngestorIds()) {
+      for (int i = 0; i < 2; i++) {
+        sources.add(
+            new RepartitionSource(cluster, ingestorId, "source" + sources.size(), graph.schema));
+      }
+    }
+    runningClientCount = sources.size() + 1;
+    IntStream.range(0, sources.size()).forEach(index -> sendBatch(index, keyCount));
+    scheduleChange();
+    switch (random.nextInt(5)) {
+      case 0 -> {}
+      case 1, 2 -> faults.start();
+      default -> cluster.sliceListener = this::killAtStep;
+    }
+    simulation.runFor(Duration.ofMillis(LOAD_MILLIS));
+    isStopped = true;
+    simulation.runUntil(() -> !isKilling, StreamCluster.CONVERGENCE_TIMEOUT);
+    faults.heal();
+    waitForClients();
+    sendFinalRows();
+    checkResults();
+    return new ClusterRun.Summary(
+        simulation.getTraceHash(),
+        sources.stream().mapToInt(source -> source.idsByRow.size()).sum(),
+        cluster.history.outputs.size(),
+        changeCount,
+        faults.getLog().size() + actionLog.size() - changeCount);
+  }
+
+  private void sendBatch(int sourceIndex, int rowCount) {
+    List<Row> rows = new ArrayList<>();
+    while (rows.size() < rowCount) {
+      // Low indexes are far more frequent.
+      long keyIndex =
+          (long) random.nextInt(1 + random.nextInt(keyCount)) * sources.size() + sourceIndex;
+      Object key =
+          graph.schema.getField(0).type() == FieldType.INT ? (Object) keyIndex : "key" + keyIndex;
+      long count = rowCountsByKey.getOrDefault(key, 0L);
+      boolean isRepeated = count > 0 && random.nextInt(4) == 0;
+      rows.add(
+          new Row(
+              key,
+              isRepeated ? 1 + random.nextLong(count) : rowCountsByKey.merge(key, 1L, Long::sum),
+              0));
+    }
+    sources
+        .get(sourceIndex)
+        .sendRows(
+            rows, () -> scheduleClient(60, () -> sendBatch(sourceIndex, random.nextInt(1, 16))));
+  }
+
+  /** These read every key's state, and close its window. */
+  private void sendFinalRows() {
+    for (RepartitionSource source : sources) {
+      runningClientCount++;
+      source.sendRows(
+          source.idsByRow.keySet().stream()
+              .map(Row::key)
+              .distinct()
+              .flatMap(key ->
+                  Stream.of(
+                      new Row(key, 1, 0),
+                      new Row(key, rowCountsByKey.get(key) + 1, FINAL_TIME_NANOS)))
+              .toList(),
+          () -> runningClientCount--);
+    }
+    waitForClients();
+  }
+
+  private void scheduleChange() {
+    scheduleClient(
+        random.nextBoolean() ? 20 : 2000,
+        () -> submitChange(graph.createEdit(), this::scheduleChange));
+  }
+
+  private void submitChange(List<Operation> operations, Runnable onActive) {
+    logAction(operations);
+    cluster.submitUntilActive(
+        new ChangeRequest("change-" + ++changeCount, "operator", "", null, null, false, operations),
+        _ -> onActive.run());
+  }
+
+  private void scheduleClient(int maxDelayMillis, Runnable action) {
+    simulation.schedule(
+        Duration.ofMillis(random.nextInt(maxDelayMillis)),
+        () -> {
+          if (isStopped) {
+            runningClientCount--;
+          } else {
+            action.run();
+          }
+        });
+  }
+
+  /**
+   * Kills the server or the leader soon after a preparation, a prefetch, a barrier or an import
+   * starts.
+   */
+  private void killAtStep(String server, SliceItem item) {
+    boolean isStep =
+        item instanceof SliceItem.Preparation
+            || item instanceof SliceItem.PendingChange
+            || (item instanceof SliceItem.Task task
+                && (task.exportsState() || task.stateParent() != null));
+    if (!isStep || isKilling || isStopped || random.nextInt(30) > 0) {
+      return;
+    }
+    isKilling = true;
+    String leader = simulation.getLeaderName();
+    SimulatedServer victim =
+        simulation.getServer(leader != null && random.nextInt(5) == 0 ? leader : server);
+    simulation.schedule(
+        Duration.ofMillis(random.nextInt(1 << random.nextInt(8))),
+        () -> {
+          logAction("kill " + victim.getName());
+          victim.kill();
+          simulation.schedule(
+              Duration.ofMillis(random.nextInt(1500)),
+              () -> {
+                victim.start();
+                isKilling = false;
+              });
+        });
+  }
+
+  private void logAction(Object action) {
+    actionLog.add(simulation.getNowNanos() / 1_000_000 + " ms: " + action);
+  }
+
+  private void waitForClients() {
+    simulation.runUntil(() -> runningClientCount == 0, StreamCluster.CONVERGENCE_TIMEOUT);
+  }
+
+  private void checkResults() {
+    long rowCount = sources.stream().mapToLong(source -> source.idsByRow.size()).sum();
+    for (int seconds = 0;
+        seconds < StreamCluster.CONVERGENCE_TIMEOUT.toSeconds()
+            && (listFirstDeliveries(RepartitionGraph.RECORD_SINK).size() < rowCount
+                || !listFormerNodeIds().isEmpty());
+        seconds++) {
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    Map<Object, List<List<Object>>> expected = new LinkedHashMap<>();
+    sources.forEach(source ->
+        source.idsByRow.forEach((row, id) ->
+            expected
+                .computeIfAbsent(row.key(), _ -> new ArrayList<>())
+                .add(List.of(id, row.number(), row.number(), row.number()))));
+    checkSink(
+        RepartitionGraph.RECORD_SINK,
+        expected,
+        output ->
+            List.of(
+                output.id(),
+                output.fields().get("index"),
+                output.fields().get("first"),
+                output.fields().get("second")));
+    RunChecker.requireEqual("Nodes with logs of a former count", List.of(), listFormerNodeIds());
+    if (graph.hasWindow) {
+      // With several ingestors, a window waits until its key is idle in the others.
+      for (int i = 0;
+          i < 60
+              && listFirstDeliveries(RepartitionGraph.WINDOW_SINK).size()
+                  < 2 * rowCountsByKey.size();
+          i++) {
+        simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
+        simulation.runFor(Duration.ofSeconds(5));
+      }
+      expected.replaceAll(
+          (key, _) -> List.of(List.of(rowCountsByKey.get(key), false), List.of(1L, false)));
+      checkSink(
+          RepartitionGraph.WINDOW_SINK,
+          expected,
+          output -> List.of(output.fields().get("recordCount"), output.fields().get("partial")));
+    }
+  }
+
+  private void checkSink(
+      int sink,
+      Map<Object, List<List<Object>>> expectedByKey,
+      Function<RunHistory.Output, List<Object>> projection) {
+    Map<Object, List<List<Object>>> actual =
+        listFirstDeliveries(sink).stream()
+            .collect(
+                Collectors.groupingBy(
+                    output -> output.fields().get("key"),
+                    Collectors.mapping(projection, Collectors.toList())));
+    List<String> errors = cluster.listTaskErrors();
+    for (Object key : Sets.union(expectedByKey.keySet(), actual.keySet())) {
+      RunChecker.requireEqual(
+          "sink=%d, key=%s, errors=%s".formatted(sink, key, errors),
+          expectedByKey.getOrDefault(key, List.of()),
+          actual.get(key));
+    }
+  }
+
+  /** Omits only exact repetitions. */
+  private List<RunHistory.Output> listFirstDeliveries(int sink) {
+    Set<List<Object>> seen = new HashSet<>();
+    return cluster.history.outputs.stream()
+        .filter(output ->
+            output.destination() == sink && seen.add(List.of(output.id(), output.fields())))
+        .toList();
+  }
+
+  private List<String> listFormerNodeIds() {
+    return cluster.dataServers.stream()
+        .flatMap(server -> cluster.getStatus(server).tasks().stream())
+        .collect(
+            Collectors.groupingBy(
+                Inspector.TaskStatus::nodeId,
+                TreeMap::new,
+                Collectors.mapping(task -> FlowNode.getNodeKey(task.taskId()), Collectors.toSet())))
+        .entrySet()
+        .stream()
+        .filter(node -> node.getValue().size() > 1)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}
