@@ -29,3 +29,8 @@ In seed 21325 a redirect's barrier arrived before its slice, and the emitter sen
 
 - streams-1 was listed as a relay that cannot reorder its log. It need not: the emitter waits, once it is given the predecessor.
 - I ended a deferral without a restart if no row was skipped. `OrderedSender` then gave the deferred rows the order of the last old row (seed 45361). The lane now always restarts.
+
+## A drain behind another drain
+
+In a `sharedKeys` seed, an input reached its drain while an earlier one was pending. `TimeAlignment` remembered only a drain that was the stream's next barrier, so after the earlier one a third
+input ran ahead until that lane asked again, and the drain released its later records. It now remembers every drain that was reached.

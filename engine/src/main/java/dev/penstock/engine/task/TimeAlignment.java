@@ -13,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -45,8 +47,8 @@ final class TimeAlignment {
   /** The unforced revisions that close a segment of the slice. */
   private final NavigableSet<Long> closeRevisions = new TreeSet<>();
 
-  /** The latest drain that a partition has reached as the stream's next barrier. */
-  private @Nullable StreamBarrier nextDrain;
+  /** The drains that a partition has reached, by revision. A paused one does not ask again. */
+  private final NavigableMap<Long, StreamBarrier> drains = new TreeMap<>();
 
   private EventLoop.@Nullable Timer timer;
   private long waitStartNanos;
@@ -97,10 +99,9 @@ final class TimeAlignment {
 
   /** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
   boolean admitsDrain(Origin input, StreamBarrier drain, long streamRevision) {
+    drains.headMap(streamRevision, true).clear();
     watermark.onWaiting(input);
-    if (drain.previousRevision() <= streamRevision) {
-      nextDrain = drain;
-    }
+    drains.put(drain.barrier().revision(), drain);
     return admitsPartition(
         input.partitionId(), createChangeWait(drain.barrier().revision(), input.ingestTimeNanos()));
   }
@@ -110,8 +111,9 @@ final class TimeAlignment {
    */
   boolean admitsSortedEntry(Origin entry, long streamRevision) {
     long partitionId = entry.partitionId();
-    StreamBarrier drain = nextDrain;
-    if (drain != null && drain.barrier().revision() > streamRevision) {
+    Map.Entry<Long, StreamBarrier> next = drains.higherEntry(streamRevision);
+    if (next != null && next.getValue().previousRevision() <= streamRevision) {
+      StreamBarrier drain = next.getValue();
       Predicate<Lane> hasBarrier =
           lane ->
               drain.inputKeys().contains(FlowNode.getNodeKey(lane.getPartitionId()))

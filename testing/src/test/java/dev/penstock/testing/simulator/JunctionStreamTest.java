@@ -293,6 +293,32 @@ final class JunctionStreamTest {
   }
 
   @Test
+  void alignsADrainWhoseInputWasPausedBehindAnEarlierOne() {
+    applyChange(
+        createNode("p.c", "data-5", INGESTOR),
+        createFilter("first", "a", "true"),
+        createFilter("second", "b", "true"),
+        createFilter("third", "c", "true"),
+        createSort("'first', 'second', 'third'", 1),
+        createNode(
+            "p.counter",
+            "data-3",
+            "'kind': 'junction', 'inputs': ['sorted'], 'steps': [{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}]"),
+        createEmitter("counter", "json"));
+    cluster.setPaused("p.second", true);
+    applyChange(createFilter("second", "b", "size(key) > 0"));
+    applyChange(createFilter("first", "a", "size(key) > 0"));
+    cluster.appendTimes("p.a", 5, 100);
+    cluster.appendTimes("p.c", 6, 100);
+    cluster.setPaused("p.first", true);
+    cluster.setPaused("p.second", false);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.setPaused("p.first", false);
+
+    assertThat(awaitOutputs()).containsExactly("5 json", "6 json");
+  }
+
+  @Test
   void finishesASegmentWhileALaterOneWaitsAtASharedSink() {
     assertThat(StreamRun.runSeed(3451).outputCount()).isPositive();
   }
