@@ -140,19 +140,19 @@ final class WindowSplits {
     Reach reach =
         reachesByIngestors.computeIfAbsent(
             oldGraph.getFlows(old.nodeId()).keySet(), this::findReach);
-    Set<Long> oldHashes =
-        Sets.union(
-            reach.oldHashes,
-            followRedirects(
-                Sets.difference(
-                    Sets.intersection(redirectedHashes.keySet(), reach.oldHashes),
-                    hashDestinations(before))));
+    Set<Long> usedHashes = Sets.union(reach.oldHashes, Set.copyOf(state.formerDestinationHashes()));
+    // The junction's own sink does not join by being redirected.
+    Set<Long> redirectTargetHashes =
+        followRedirects(
+            Sets.difference(
+                Sets.intersection(redirectedHashes.keySet(), usedHashes),
+                hashDestinations(before)));
     boolean movesRecords =
         joining.stream()
             .map(WindowSplits::hashDestination)
             .anyMatch(hash ->
-                oldHashes.contains(hash)
-                    || formerHashes.contains(hash)
+                usedHashes.contains(hash)
+                    || redirectTargetHashes.contains(hash)
                     || formerHashes.size() >= MAX_FORMER_DESTINATION_COUNT);
     if (!Collections.disjoint(reach.endedHashes, hashDestinations(before))
         || !Collections.disjoint(

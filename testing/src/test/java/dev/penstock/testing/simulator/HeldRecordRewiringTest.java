@@ -93,6 +93,21 @@ final class HeldRecordRewiringTest {
   }
 
   @Test
+  void keepsWindowsWhenASinkWithTwoPathsIsRedirected() {
+    StreamGraph graph = createCanary(Selector.LOW_METERS);
+    StreamCluster cluster = new StreamCluster(servers, Set.of(), graph);
+    sendReadings(cluster, LongStream.range(0, 2));
+    for (int redirectCount = 0; redirectCount < 2; redirectCount++) {
+      cluster.submitRedirect(graph.nodes.lastEntry().getValue(), () -> {});
+      servers.simulation.runFor(Duration.ofSeconds(5));
+    }
+    sendReadings(cluster, LongStream.range(2, 5));
+
+    cluster.releaseAndCheck();
+    assertThat(countReadings(cluster, BILLING_SINK)).containsExactly(5);
+  }
+
+  @Test
   void marksAWindowPartialIfItsRecordsMoveWhileTheIngestorIsReplaced() {
     StreamCluster cluster = new StreamCluster(servers, Set.of(), createCanary(Selector.ODD_TIMES));
     sendReadings(cluster, LongStream.of(15, 16));
