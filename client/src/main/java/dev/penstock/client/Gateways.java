@@ -36,11 +36,15 @@ final class Gateways {
     this.connections = connections;
   }
 
-  /** Applies a layout. Its {@code source} has just answered, so it is the first candidate. */
+  /**
+   * Applies a layout. Its {@code source} has just answered, so it is the first candidate, unless it
+   * has given up its partitions and so may be about to stop.
+   */
   void setServers(
       InetSocketAddress source,
       List<InetSocketAddress> primaries,
       List<InetSocketAddress> replicas) {
+    boolean hasSourceResigned = source.equals(preferred) && !primaries.contains(source);
     preferred = primaries.get(partitionSeed % primaries.size());
     candidates.clear();
     for (List<InetSocketAddress> servers : List.of(primaries, replicas)) {
@@ -48,7 +52,9 @@ final class Gateways {
       Collections.shuffle(shuffled, ThreadLocalRandom.current());
       candidates.addAll(shuffled);
     }
-    if (candidates.contains(source)) {
+    if (candidates.contains(source) && hasSourceResigned) {
+      candidates.addLast(source);
+    } else if (candidates.contains(source)) {
       candidates.addFirst(source);
     }
     candidates.remove(preferred);

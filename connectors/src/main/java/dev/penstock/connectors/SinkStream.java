@@ -23,6 +23,11 @@ public interface SinkStream {
   /** Connects ahead of the first delivery, if the pipeline has connections to spare. */
   void connectEagerly();
 
+  /** Returns whether the attempt that {@link #connectEagerly} has requested is in progress. */
+  default boolean isConnecting() {
+    return false;
+  }
+
   void updateSettings(JsonNode sink);
 
   @Nullable String getError();

@@ -1,5 +1,6 @@
 package dev.penstock.engine;
 
+import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -52,6 +53,7 @@ public final class DataPlane implements SliceConsumer {
   private final LocalPartitions partitions;
   private final LocalTasks tasks;
   private final StateExchange stateExchange;
+  private final TaskHandovers handovers;
   private final Network.Endpoint<LogResponse> responses;
   private final LocalSources sources;
   private final Preparations preparations;
@@ -96,6 +98,7 @@ public final class DataPlane implements SliceConsumer {
     partitions = new LocalPartitions(loop, network, links, logs, reports);
     stateExchange =
         new StateExchange(loop, network, storeWorker, limits.subscriptionWindowBytes(), reports);
+    handovers = new TaskHandovers(loop, network, connectors);
     tasks =
         new LocalTasks(
             loop,
@@ -104,12 +107,13 @@ public final class DataPlane implements SliceConsumer {
             logs,
             programs,
             connectors,
+ handovers,
             reports,
             limits,
             storeWorker,
             stateExchange);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
-    preparations = new Preparations(loop, programs, logs, connectors, reports);
+    preparations = new Preparations(loop, programs, logs, connectors, handovers, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);
     logService = logServiceFactory.apply(logs);
     network.addPeerListener((server, _) -> {
@@ -141,6 +145,11 @@ public final class DataPlane implements SliceConsumer {
   /** Returns whether this server stores any replica of a log. */
   public boolean hasLogs() {
     return logService.hasLogs();
+  }
+
+  /** Returns whether an emitter that has moved away has not handed over its marks yet. */
+  public boolean isDraining() {
+    return handovers.isDraining();
   }
 
   public Partitions getPartitions() {

@@ -1,5 +1,8 @@
 package dev.penstock.engine;
 
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.owner.LocalLogs;
@@ -25,14 +28,18 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Prepares changes beside the running version: it compiles, checks connectors, and tests
- * partitions.
+ * Prepares changes and planned moves beside the running version: it compiles, checks connectors,
+ * opens connections and tests partitions.
  */
 final class Preparations {
+  private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CONNECT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private final EventLoop loop;
   private final Programs programs;
   private final LocalLogs logs;
   private final Connectors connectors;
+  private final TaskHandovers handovers;
   private final Consumer<Report> reports;
   private final Map<Long, Preparation> preparations = new TreeMap<>();
 
@@ -41,11 +48,13 @@ final class Preparations {
       Programs programs,
       LocalLogs logs,
       Connectors connectors,
+      TaskHandovers handovers,
       Consumer<Report> reports) {
     this.loop = loop;
     this.programs = programs;
     this.logs = logs;
     this.connectors = connectors;
+    this.handovers = handovers;
     this.reports = reports;
   }
 
@@ -55,6 +64,8 @@ final class Preparations {
     preparations.put(item.preparationId(), preparation);
     item.partitionIds().forEach(preparation::testPartition);
     new TreeMap<>(item.ingestorJsonByNodeId()).forEach(preparation::checkSource);
+    item.peers().forEach(handovers::openSession);
+    item.moves().forEach(move -> preparation.releaseActions.add(handovers.announceMove(move)));
     preparation.checkProgress();
   }
 
@@ -62,6 +73,7 @@ final class Preparations {
     Preparation preparation = preparations.remove(preparationId);
     if (preparation != null) {
       preparation.isRemoved = true;
+      preparation.releaseActions.forEach(Runnable::run);
     }
   }
 
@@ -83,6 +95,8 @@ final class Preparations {
     final Set<String> uncompiledSignatures;
     final Set<String> errors = new LinkedHashSet<>();
     final Runnable scheduleCheck = this::scheduleCheck;
+    final List<Runnable> releaseActions = new ArrayList<>();
+    final long startNanos = loop.getMonotonicNanos();
     int pendingCheckCount;
     boolean isCheckScheduled;
     boolean isRemoved;
@@ -119,7 +133,11 @@ final class Preparations {
         return;
       }
       uncompiledSignatures.removeIf(this::checkProgram);
-      if (uncompiledSignatures.isEmpty()
+      if (loop.getMonotonicNanos() - startNanos < CONNECT_TIMEOUT_NANOS
+          && item.moves().stream().anyMatch(handovers::isConnecting)) {
+        isCheckScheduled = true;
+        loop.schedule(CONNECT_POLL_NANOS, this::checkProgress);
+      } else if (uncompiledSignatures.isEmpty()
           && pendingCheckCount == 0
           && (untestedPartitionIds.isEmpty() || !errors.isEmpty())) {
         report = new Report.Prepared(item.preparationId(), List.copyOf(errors));

@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class IngestService implements AutoCloseable {
   /** Few, because a small body can decode to a large batch, whose size is reserved afterwards. */
   private static final int WORKER_COUNT = 4;
+
+  private static final long PRODUCER_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   private final PipelineAccounts accounts = new PipelineAccounts();
 
@@ -54,7 +57,7 @@ public final class IngestService implements AutoCloseable {
             thread -> handOffs.computeIfAbsent(thread, _ -> new LoopHandOff(loop, thread)),
             directory,
             routes,
-            new NativeRouter.Context(loop, routes, appender, forwarder),
+            new NativeRouter.Context(loop, routes, appender, forwarder, new AtomicLong(loop.getMonotonicNanos() - PRODUCER_IDLE_NANOS)),
             accounts,
             rejections,
             workers);
@@ -77,6 +80,12 @@ public final class IngestService implements AutoCloseable {
    */
   public void prefetchRoute(String ingestorId) {
     httpContext.routes().refreshRoute(ingestorId, _ -> {});
+  }
+
+  /** Returns whether a native request has arrived in the last 600 ms. Thread-safe. */
+  public boolean hasActiveProducers() {
+    NativeRouter.Context routing = nativeContext.routing();
+    return routing.loop().getMonotonicNanos() - routing.lastRequestNanos().get() < PRODUCER_IDLE_NANOS;
   }
 
   /** Returns the bytes that requests in progress occupy. Thread-safe. */

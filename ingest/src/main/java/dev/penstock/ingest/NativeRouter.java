@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.runtime.EventLoop;
@@ -22,8 +23,12 @@ final class NativeRouter {
    */
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  /** What the routers of one server share. */
-  record Context(EventLoop loop, RouteCache routes, LocalAppender appender, Forwarder forwarder) {}
+  /**
+   * What the routers of one server share.
+   *
+   * @param lastRequestNanos when any of them last received a request
+   */
+  record Context(EventLoop loop, RouteCache routes, LocalAppender appender, Forwarder forwarder, AtomicLong lastRequestNanos) {}
 
   private static final class Pending {
     final AppendRequest request;
@@ -59,6 +64,7 @@ final class NativeRouter {
 
   void routeRequest(AppendRequest request, Consumer<AppendOutcome> callback) {
     Pending pending = new Pending(request, callback, context.loop.getMonotonicNanos());
+    context.lastRequestNanos.setOpaque(pending.startNanos);
     unanswered.add(pending);
     if (isHolding) {
       return;

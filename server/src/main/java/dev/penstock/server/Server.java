@@ -62,6 +62,8 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAX_FORWARDING_PERIOD = Duration.ofMillis(2500);
+  private static final Duration FORWARDING_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(100);
   private static final long CATCH_UP_POLL_NANOS = 10_000_000;
   private static final String SECRET_VARIABLE_PREFIX = "PENSTOCK_SECRET_";
@@ -136,6 +138,7 @@ public final class Server {
   public void handOver() {
     try {
       getControl().handOver().get(HAND_OVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      waitUntilUnused();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException e) {
@@ -145,6 +148,23 @@ public final class Server {
       consensus.announceShutdown();
     }
     closeConnections();
+  }
+
+  /**
+   * Lets the emitters hand over their marks, and forwards requests until the producers have left.
+   * Each learns of the move from the answer to its next request.
+   */
+  private void waitUntilUnused() throws InterruptedException, ExecutionException, TimeoutException {
+    DataPlane dataPlane = plane;
+    IngestService service = Objects.requireNonNull(ingest);
+    long startNanos = System.nanoTime();
+    while (dataPlane != null
+        && System.nanoTime() - startNanos < MAX_FORWARDING_PERIOD.toNanos()
+        && CompletableFuture.supplyAsync(
+                () -> dataPlane.isDraining() || service.hasActiveProducers() || service.getBufferedBytes() > 0, loops.shard)
+            .get(MAX_FORWARDING_PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
+      Thread.sleep(FORWARDING_POLL_INTERVAL);
+    }
   }
 
   /**

@@ -214,19 +214,35 @@ public sealed interface SliceItem {
    * is the primary, can commit. The answer is {@link Report.Prepared}.
    *
    * @param ingestorJsonByNodeId the edited ingestors whose source this server will run
+   * @param peers the servers to which this one will send while the records of a move wait
+   * @param moves the planned moves of emitters from or to this server
    */
   record Preparation(
       long preparationId,
       List<String> signatures,
       List<Long> partitionIds,
       Map<String, String> emitterJsonBySignature,
-      Map<String, String> ingestorJsonByNodeId)
+      Map<String, String> ingestorJsonByNodeId,
+      List<String> peers,
+      List<EmitterMove> moves)
       implements SliceItem {
+    /** Creates the preparation of a change. */
+    public Preparation(long preparationId, List<String> signatures, List<Long> partitionIds, Map<String, String> emitterJsonBySignature, Map<String, String> ingestorJsonByNodeId) {
+      this(preparationId, signatures, partitionIds, emitterJsonBySignature, ingestorJsonByNodeId, List.of(), List.of());
+    }
+
     @Override
     public String getKey() {
       return "preparation/" + preparationId;
     }
   }
+
+  /**
+   * A planned move of an emitter's task, which now runs in {@code generation}.
+   *
+   * @param sinkJsons the emitter's {@code sink} for each retained destination
+   */
+  record EmitterMove(long taskId, long generation, String target, String nodeId, List<String> sinkJsons) {}
 
   /**
    * A source that {@code revision} removed, and whose broker may still redeliver messages that it

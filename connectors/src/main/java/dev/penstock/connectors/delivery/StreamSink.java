@@ -57,6 +57,7 @@ public abstract class StreamSink implements SinkStream {
   private volatile @Nullable String deliveryError;
   private volatile @Nullable String credentialError;
   private volatile boolean closed;
+  private volatile boolean isConnecting;
   private @Nullable StreamSettings settings;
   private @Nullable Credentials credentials;
   private long credentialNanos;
@@ -85,6 +86,9 @@ public abstract class StreamSink implements SinkStream {
 
   /** Connects although nothing is queued, if the budget has room. */
   protected abstract void connectAhead(Credentials current);
+
+  /** Returns whether a connection has been opened and cannot take a request yet. */
+  protected abstract boolean hasPendingConnection();
 
   /** Returns the queues that hold rows besides {@link #getQueue}. */
   protected List<DeliveryQueue> getOtherQueues() {
@@ -126,10 +130,17 @@ public abstract class StreamSink implements SinkStream {
   }
 
   @Override
+  public final boolean isConnecting() {
+    return isConnecting && credentialError == null;
+  }
+
+  @Override
   public final void connectEagerly() {
+    isConnecting = true;
     Transport.tryExecute(
         loop,
         () -> {
+          isConnecting = true;
           isEagerConnectionDue = true;
           dispatch();
         });
@@ -214,6 +225,9 @@ public abstract class StreamSink implements SinkStream {
       if (isEagerConnectionDue) {
         isEagerConnectionDue = false;
         connectAhead(resolved);
+      }
+      if (isConnecting && !hasPendingConnection()) {
+        isConnecting = false;
       }
     }
   }

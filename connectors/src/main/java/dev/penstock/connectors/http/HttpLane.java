@@ -88,6 +88,10 @@ final class HttpLane implements HttpConnection.Listener {
     }
   }
 
+  boolean hasPendingConnection() {
+    return connection != null && !connection.isConnected();
+  }
+
   void sendNext(Credentials credentials) {
     while (!isBusy() && queue.hasPermittedRows() && !sink.isPaused()) {
       if (connection == null || !connection.isReusable(credentials.tls())) {

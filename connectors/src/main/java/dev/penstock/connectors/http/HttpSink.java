@@ -99,6 +99,11 @@ final class HttpSink extends StreamSink {
   }
 
   @Override
+  protected boolean hasPendingConnection() {
+    return lanes.getFirst().hasPendingConnection();
+  }
+
+  @Override
   protected List<DeliveryQueue> getOtherQueues() {
     return laneQueues;
   }

@@ -92,6 +92,11 @@ final class NativeSink extends StreamSink {
   }
 
   @Override
+  protected boolean hasPendingConnection() {
+    return connection != null && !connection.ready;
+  }
+
+  @Override
   protected void closeChannels() {
     Connection closing = connection;
     connection = null;

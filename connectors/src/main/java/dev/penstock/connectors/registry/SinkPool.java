@@ -109,6 +109,11 @@ final class SinkPool {
     }
 
     @Override
+    public boolean isConnecting() {
+      return shared.stream.isConnecting();
+    }
+
+    @Override
     public void close() {
       if (isClosed.getAndSet(true)) {
         return;

@@ -112,6 +112,11 @@ public final class SessionSink implements SinkStream, SessionThread.Body {
   }
 
   @Override
+  public boolean isConnecting() {
+    return isEagerConnectionDue.get() && getError() == null;
+  }
+
+  @Override
   public void updateSettings(JsonNode sink) {
     thread.updateSettings(sink);
     wakeups.release();

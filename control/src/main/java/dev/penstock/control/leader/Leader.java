@@ -33,6 +33,7 @@ final class Leader {
   private final StateImports imports;
   private final SlicePublisher slices;
   private final SessionManager sessions;
+  private final MovePreparation moves;
   private final Reconciler reconciler;
   private final ChangeCoordinator changes;
   private final EmitterHolds holds;
@@ -57,7 +58,8 @@ final class Leader {
     sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
-    reconciler = new Reconciler(context, health, statuses, costs, placer, sessions::hasNewerServer);
+    moves = new MovePreparation(context, health, statuses, slices);
+    reconciler = new Reconciler(context, health, statuses, costs, placer, moves, sessions::hasNewerServer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     holds = new EmitterHolds(context, slices);
     calls =
@@ -132,6 +134,7 @@ final class Leader {
         changes.handlePrepared(prepared);
         barrierHolds.handlePrepared(prepared.preparationId());
         holds.handlePrepared(prepared.preparationId());
+        moves.handlePrepared(prepared.preparationId());
       }
       case Report.BarrierDurable barrier -> progress.handleBarrier(barrier);
       case Report.SegmentFinished finished -> progress.handleFinished(finished);

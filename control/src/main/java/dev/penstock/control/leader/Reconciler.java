@@ -32,6 +32,7 @@ final class Reconciler {
   private final ServerHealth health;
   private final CostTable costs;
   private final Placer placer;
+  private final MovePreparation moves;
   private final ZoneDiversity zones;
   private final AssignmentRules rules;
   private final Rebalancer rebalancer;
@@ -53,6 +54,7 @@ final class Reconciler {
       LogStatuses statuses,
       CostTable costs,
       Placer placer,
+      MovePreparation moves,
       BooleanSupplier hasNewerServer) {
     this.hasNewerServer = hasNewerServer;
     this.context = context;
@@ -60,6 +62,7 @@ final class Reconciler {
     this.health = health;
     this.costs = costs;
     this.placer = placer;
+    this.moves = moves;
     this.zones = new ZoneDiversity(state, health);
     this.balancer = new LoadBalancer(context, health, costs, unsettledIds::add);
     this.rules =
@@ -78,6 +81,7 @@ final class Reconciler {
   }
 
   void checkServer(String server) {
+    moves.cancelMoves();
     staleIds.addAll(state.getAssignments().getIdsByPrimary(server));
     staleIds.addAll(state.getAssignments().getIdsByMember(server));
     rebalancer.noteServer(server);
@@ -143,12 +147,21 @@ final class Reconciler {
       return;
     }
     proposing = true;
-    context.propose(
-        new Command.Reassign(failedIncarnations, updates),
+    Runnable finishRound =
         () -> {
           proposing = false;
+          moves.releaseRound();
           updates.forEach(update -> staleIds.add(update.id()));
           roundTrigger.run();
+        };
+    moves.prepareUpdates(
+        updates,
+        ready -> {
+          if (ready.isEmpty() && failedIncarnations.isEmpty()) {
+            finishRound.run();
+          } else {
+            context.propose(new Command.Reassign(failedIncarnations, ready), finishRound);
+          }
         });
   }
 

@@ -47,6 +47,11 @@ public interface SinkConnection {
     return null;
   }
 
+  /** Returns whether the attempt to connect ahead of the first delivery is in progress. */
+  default boolean isConnecting() {
+    return false;
+  }
+
   /** Abandons pending deliveries and releases the connection. */
   void close();
 

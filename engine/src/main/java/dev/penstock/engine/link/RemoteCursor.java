@@ -148,6 +148,10 @@ public final class RemoteCursor implements LogLink.Participant {
     return new LogRequest.Advance(key, generation, current);
   }
 
+  public long getLogId() {
+    return link.getLogId();
+  }
+
   LogLink getLink() {
     return link;
   }

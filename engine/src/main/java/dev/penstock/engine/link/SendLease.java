@@ -33,6 +33,7 @@ public final class SendLease implements SinkConnection.Permit {
   private long pendingBytes;
   private long lastUseNanos;
   private boolean isRenewing;
+  private boolean isDraining;
 
   SendLease(
       EventLoop loop,
@@ -78,6 +79,19 @@ public final class SendLease implements SinkConnection.Permit {
     pendingBytes -= sizeBytes;
   }
 
+  /**
+   * Ends the renewals, and ignores a refusal, because the successor of a planned move is waiting
+   * for the pending deliveries. They may start until the lease expires.
+   */
+  public void stopRenewing() {
+    isDraining = true;
+  }
+
+  /** Returns whether a delivery is pending that may still be sent. */
+  public boolean hasPermittedDeliveries() {
+    return pendingBytes > 0 && isGranted();
+  }
+
   /** Abandons the pending deliveries. Call it once. */
   public void cancel() {
     isCancelled = true;
@@ -93,7 +107,7 @@ public final class SendLease implements SinkConnection.Permit {
     boolean isUsed =
         pendingBytes > 0
             || loop.getMonotonicNanos() - lastUseNanos < LogRequest.RenewLeases.DURATION_NANOS;
-    RemoteCursor cursor = isUsed && !isCancelled ? cursorSource.get() : null;
+    RemoteCursor cursor = isUsed && !isCancelled && !isDraining ? cursorSource.get() : null;
     isRenewing = cursor != null;
     if (cursor == null && pendingBytes > 0) {
       // Another generation has finished the segment.
@@ -111,7 +125,7 @@ public final class SendLease implements SinkConnection.Permit {
   }
 
   void handleRefusal() {
-    if (!isCancelled) {
+    if (!isCancelled && !isDraining) {
       onRefused.run();
     }
   }

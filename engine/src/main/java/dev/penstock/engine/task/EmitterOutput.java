@@ -54,7 +54,8 @@ final class EmitterOutput implements TaskOutput {
     Sink(SliceItem.Task item, String destination, String json) {
       this.json = json;
       JsonNode settings = JsonMapper.shared().readTree(json);
-      connection = connectors.openSink(item.nodeId(), settings);
+      SinkConnection prepared = move == null ? null : move.takeConnection(json);
+      connection = prepared != null ? prepared : connectors.openSink(item.nodeId(), settings);
       rollAfterNanos = connectors.getRollAfter(settings).toNanos();
       buffer =
           rollAfterNanos == 0
@@ -140,6 +141,7 @@ final class EmitterOutput implements TaskOutput {
 
   private final EventLoop loop;
   private final Connectors connectors;
+  private final @Nullable IncomingMove move;
   private final SinkWindows windows;
   private final RollBuffers rollBuffers;
   private final Counters counters;
@@ -155,12 +157,14 @@ final class EmitterOutput implements TaskOutput {
       TaskContext context,
       SliceItem.Task item,
       Connectors connectors,
+      @Nullable IncomingMove move,
       SinkWindows windows,
       RollBuffers rollBuffers,
       Counters counters,
       Runnable wakeLanes) {
     this.loop = context.loop();
     this.connectors = connectors;
+    this.move = move;
     this.windows = windows;
     this.rollBuffers = rollBuffers;
     this.counters = counters;

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.execution.Scheduler;
@@ -68,7 +69,8 @@ final class Lane implements Scheduler.Pollable {
       long partitionId,
       @Nullable String destination,
       TaskOutput output,
-      Scheduler.Share share) {
+      Scheduler.Share share,
+      @Nullable IncomingMove move) {
     this.server = server;
     Runnable wake = this::wake;
     SinkSharing sharing = new SinkSharing(server, task, partitionId, destination, wake);
@@ -82,6 +84,7 @@ final class Lane implements Scheduler.Pollable {
             share,
             new CompletionQueue(),
             sharing,
+            move,
             wake);
     order = new ReaderOrder(readers, sharing);
     segments = new FlowSegments(List.of(), destination);
@@ -265,6 +268,23 @@ final class Lane implements Scheduler.Pollable {
             readNumber, context.output().getProcessedMark(getPartitionId()).nextRecordNumber()));
   }
 
+  /** Passes no further records. Those in flight still complete. */
+  void startDrain() {
+    isClosed = true;
+    streamCursors().forEach(SegmentCursors::close);
+    if (lease != null) {
+      lease.stopRenewing();
+    }
+  }
+
+  boolean isDrained() {
+    return lease == null || !lease.hasPermittedDeliveries();
+  }
+
+  void collectMarks(List<CursorMark> marks) {
+    streamCursors().forEach(cursors -> cursors.collectMarks(marks));
+  }
+
   void close() {
     isClosed = true;
     partitionLanes.removeLane(this);
@@ -402,11 +422,15 @@ final class Lane implements Scheduler.Pollable {
   }
 
   private @Nullable RemoteCursor findEarliestOpenCursor() {
-    return Stream.concat(finishingCursors.stream(), streamReaderCursors())
+    return streamCursors()
         .map(cursors -> cursors.getCursor(0))
         .filter(RemoteCursor::isOpen)
         .findFirst()
         .orElse(null);
+  }
+
+  private Stream<SegmentCursors> streamCursors() {
+    return Stream.concat(finishingCursors.stream(), streamReaderCursors());
   }
 
   private Stream<SegmentCursors> streamReaderCursors() {

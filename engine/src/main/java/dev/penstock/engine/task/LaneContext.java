@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What the segments of one lane share.
  *
  * @param destination null unless the task is an emitter
+ * @param move the planned move that has started the task, if any
  * @param wake schedules the lane
  */
 record LaneContext(
@@ -22,7 +23,13 @@ record LaneContext(
     Scheduler.Share share,
     CompletionQueue completions,
     SinkSharing sharing,
+    @Nullable IncomingMove move,
     Runnable wake) {
+  /** Returns false while the marks of a planned move are awaited. */
+  boolean tryInheritMarks(SegmentCursors cursors) {
+    return move == null || cursors.tryInheritMarks(move, wake);
+  }
+
   CursorKey createKey(long openRevision) {
     return new CursorKey(FlowNode.getNodeKey(task.taskId()), partitionId, openRevision);
   }

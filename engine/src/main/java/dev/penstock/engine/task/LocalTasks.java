@@ -38,6 +38,7 @@ public final class LocalTasks {
   private final TaskContext context;
   private final Connectors connectors;
   private final LocalLogs logs;
+  private final TaskHandovers handovers;
   private final SinkWindows sinkWindows;
   private final RollBuffers rollBuffers;
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
@@ -53,6 +54,7 @@ public final class LocalTasks {
       LocalLogs logs,
       Programs programs,
       Connectors connectors,
+      TaskHandovers handovers,
       Consumer<Report> reports,
       EngineLimits limits,
       StoreWorker storeWorker,
@@ -76,6 +78,7 @@ public final class LocalTasks {
             reports);
     this.connectors = connectors;
     this.logs = logs;
+    this.handovers = handovers;
   }
 
   public void putTask(SliceItem.Task item) {
@@ -84,7 +87,10 @@ public final class LocalTasks {
 
   public void removeTask(long taskId) {
     updateItem(itemsByNodeKey, FlowNode.getNodeKey(taskId), taskId, null);
-    stopTask(taskId);
+    Task task = tasks.remove(taskId);
+    if (task != null) {
+      handovers.closeTask(task);
+    }
   }
 
   public void putFlow(SliceItem.Flow flow) {
@@ -256,19 +262,22 @@ public final class LocalTasks {
           : new Task(
               context,
               item,
+ null,
               (counters, wakeLanes, lanes, share) ->
                   NodeLogic.of(log.getItem().definitionJson()).relayKey() != null
                       ? new ShuffleOutput(
                           context, item, log, counters, wakeLanes, lanes, share.getWriteWindow())
                       : new LogOutput(context, log, counters, wakeLanes, lanes, share));
     }
+    IncomingMove move = handovers.startMove(item);
     return new Task(
         context,
         item,
+        move,
         (counters, wakeLanes, _, share) ->
             !item.sinkJsonByDestination().isEmpty()
                 ? new EmitterOutput(
-                    context, item, connectors, sinkWindows, rollBuffers, counters, wakeLanes)
+                    context, item, connectors, move, sinkWindows, rollBuffers, counters, wakeLanes)
                 : new StatelessOutput(context, item, counters, wakeLanes, share.getWriteWindow()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.slice.CursorKey;
@@ -53,6 +54,35 @@ final class SegmentCursors {
       shouldAdvance |= cursors.get(i).deferAdvance(readMarks[i], delayNanos);
     }
     return shouldAdvance;
+  }
+
+  void collectMarks(List<CursorMark> marks) {
+    for (RemoteCursor cursor : cursors) {
+      Mark mark = cursor.getMark();
+      if (mark != null) {
+        marks.add(new CursorMark(cursor.getLogId(), key, mark));
+      }
+    }
+  }
+
+  /**
+   * Advances each cursor that its log has fenced to the previous task's mark. Returns false while
+   * those marks are awaited.
+   */
+  boolean tryInheritMarks(IncomingMove move, Runnable wakeLane) {
+    if (!move.awaitMarks(wakeLane)) {
+      return false;
+    }
+    for (RemoteCursor cursor : cursors) {
+      Mark committed = cursor.getMark();
+      if (committed != null) {
+        Mark inherited = move.takeMark(cursor.getLogId(), key);
+        if (inherited != null && inherited.position() > committed.position()) {
+          cursor.advance(inherited);
+        }
+      }
+    }
+    return true;
   }
 
   void close() {

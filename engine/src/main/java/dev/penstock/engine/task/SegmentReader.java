@@ -204,7 +204,7 @@ final class SegmentReader {
       SegmentCursors opening = Objects.requireNonNull(cursors);
       if (opening.isAnyFinished()) {
         stopReading(State.EXHAUSTED);
-      } else if (inputs.openReaders(opening)) {
+      } else if (context.tryInheritMarks(opening) && inputs.openReaders(opening)) {
         state = State.READING;
         setPendingRank(getRank(inputs.getNextPosition(), true));
         recallPassedBarriers();

@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import java.util.ArrayList;
+import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.execution.Scheduler;
@@ -41,9 +43,11 @@ final class Task {
   private final Map<LaneKey, Lane> lanes = new TreeMap<>(LANE_ORDER);
   private final Scheduler.Share share;
   private final TaskOutput output;
+  private final @Nullable IncomingMove move;
   private SliceItem.Task item;
 
-  Task(TaskContext context, SliceItem.Task item, OutputFactory outputFactory) {
+  Task(TaskContext context, SliceItem.Task item, @Nullable IncomingMove move, OutputFactory outputFactory) {
+    this.move = move;
     this.context = context;
     this.item = item;
     share = context.scheduler().openShare(NodeIds.getPipeline(item.nodeId()));
@@ -81,7 +85,7 @@ final class Task {
           removedKeys.remove(key);
           lanes
               .computeIfAbsent(
-                  key, _ -> new Lane(context, item, partitionId, destination, output, share))
+                  key, _ -> new Lane(context, item, partitionId, destination, output, share, move))
               .setFlow(flow);
         }
       }
@@ -120,6 +124,20 @@ final class Task {
             .map(Lane::getProgress)
             .toList(),
         counters.getBaseline());
+  }
+
+  void startDrain() {
+    lanes.values().forEach(Lane::startDrain);
+  }
+
+  boolean isDrained() {
+    return lanes.values().stream().allMatch(Lane::isDrained);
+  }
+
+  List<CursorMark> listMarks() {
+    List<CursorMark> marks = new ArrayList<>();
+    lanes.values().forEach(lane -> lane.collectMarks(marks));
+    return marks;
   }
 
   void close() {
