@@ -130,7 +130,6 @@ final class PartitionSender {
     if ((hasMoved && wasDirect) || !primaries.contains(target)) {
       // The target may have failed silently.
       rewind();
-      backingOff = false;
       recovering = false;
     } else if (hasMoved && !isIdle()) {
       // The gateway may still wait for the former primary.
@@ -245,7 +244,9 @@ final class PartitionSender {
     gateway = isDirect ? null : session.getGateway();
   }
 
+  /** Starts the next attempt, which also ends a backoff, because its timer then has no effect. */
   private void rewind() {
+    backingOff = false;
     selectGateway(System.nanoTime());
     attempt++;
     attemptStartNanos = System.nanoTime();

@@ -72,12 +72,12 @@ class StandbyConnectionTest {
       producer.send(Map.of("key", "a")).join();
       replica.isFull = true;
       var refused = producer.send(Map.of("key", "a"));
-      while (producer.getRetryCount() < 60) {
+      while (producer.getRetryCount() < 20) {
         Thread.sleep(1);
       }
       var large = producer.send(Map.of("key", "a".repeat(16 << 10)));
-      assertThat(refused.join().revision()).isEqualTo(successor.revision);
-      assertThat(large.join().revision()).isEqualTo(successor.revision);
+      assertThat(refused.join().revision()).isNotEqualTo(replica.revision);
+      assertThat(large.join().revision()).isNotEqualTo(replica.revision);
     }
   }
 

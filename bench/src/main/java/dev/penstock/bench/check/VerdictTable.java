@@ -146,7 +146,9 @@ public final class VerdictTable {
                 verdict.duplicateCount(),
                 verdict.unverifiedCount()));
     ControlHistory.Usage usage = verdict.usage();
-    if (usage != null) {
+    if (usage != null && usage.readingCount() == 0) {
+      appendLine("Servers: largest RSS %,d MiB.".formatted(usage.maxResidentBytes() >> 20));
+    } else if (usage != null) {
       appendLine(
           "Servers: %,.0f readings per CPU-second, largest RSS %,d MiB."
               .formatted(verdict.readingsPerCpuSecond(), usage.maxResidentBytes() >> 20));

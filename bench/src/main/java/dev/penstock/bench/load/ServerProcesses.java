@@ -51,9 +51,10 @@ final class ServerProcesses {
               endNanos, clock.getNanos() + (isLocal ? LOCAL_INTERVAL : REMOTE_INTERVAL).toNanos()));
       sampleServers();
     }
+    // An overload's sites discard an unknown part of their due readings.
     if (cpuSeconds > 0) {
       long readingCount =
-          plan.countDueReadings(Long.MAX_VALUE) - plan.countDueReadings(warmupNanos);
+          !plan.getWorkload().load().overloads().isEmpty() ? 0 : plan.countDueReadings(Long.MAX_VALUE) - plan.countDueReadings(warmupNanos);
       usage = new ControlHistory.Usage(readingCount, cpuSeconds, maxResidentBytes);
     }
   }
