@@ -115,18 +115,35 @@ class StandbyConnectionTest {
     private final class Session extends FrameHandler {
       @Override
       protected void handleFrame(Frame frame, boolean admitted) {
+        setMaxFrameBytes(Frame.MAX_PAYLOAD_BYTES);
         if (hasFailed && (revision == primary.revision || frame instanceof Frame.Hello)) {
           return;
         }
         if (isFull && frame instanceof Frame.Append append) {
-          sendFrame(new Frame.Refused(append.partitionId(), append.sequence(), append.attempt(), Frame.Status.BACKPRESSURE, "Full"));
+          sendFrame(
+              new Frame.Refused(
+                  append.partitionId(),
+                  append.sequence(),
+                  append.attempt(),
+                  Frame.Status.BACKPRESSURE,
+                  "Full"));
         } else if (frame instanceof Frame.Append append) {
           if (hasMoved && revision == primary.revision) {
             List<String> replicas =
                 List.of(
                     successor.formatAddress(), primary.formatAddress(), replica.formatAddress());
             sendFrame(
-                new Frame.Layout(true, 0, SCHEMA, "key", 1024, replicas.subList(0, 1), replicas, "", Map.of(), List.of()));
+                new Frame.Layout(
+                    true,
+                    0,
+                    SCHEMA,
+                    "key",
+                    1024,
+                    replicas.subList(0, 1),
+                    replicas,
+                    "",
+                    Map.of(),
+                    List.of()));
           }
           sendFrame(new Frame.Accepted(append.partitionId(), append.sequence(), 0, 1, revision));
         } else {

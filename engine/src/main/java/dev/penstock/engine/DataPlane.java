@@ -1,6 +1,5 @@
 package dev.penstock.engine;
 
-import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
@@ -20,6 +19,7 @@ import dev.penstock.engine.shuffle.ShuffleGroups;
 import dev.penstock.engine.source.LocalSources;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.engine.task.LocalTasks;
+import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.engine.transfer.StateExchange;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
@@ -107,7 +107,7 @@ public final class DataPlane implements SliceConsumer {
             logs,
             programs,
             connectors,
- handovers,
+            handovers,
             reports,
             limits,
             storeWorker,

@@ -1,18 +1,17 @@
 package dev.penstock.engine;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.penstock.ingest;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One server's entry points for records: the native listener and the HTTP call. */
@@ -57,7 +57,12 @@ public final class IngestService implements AutoCloseable {
             thread -> handOffs.computeIfAbsent(thread, _ -> new LoopHandOff(loop, thread)),
             directory,
             routes,
-            new NativeRouter.Context(loop, routes, appender, forwarder, new AtomicLong(loop.getMonotonicNanos() - PRODUCER_IDLE_NANOS)),
+            new NativeRouter.Context(
+                loop,
+                routes,
+                appender,
+                forwarder,
+                new AtomicLong(loop.getMonotonicNanos() - PRODUCER_IDLE_NANOS)),
             accounts,
             rejections,
             workers);
@@ -85,7 +90,8 @@ public final class IngestService implements AutoCloseable {
   /** Returns whether a native request has arrived in the last 600 ms. Thread-safe. */
   public boolean hasActiveProducers() {
     NativeRouter.Context routing = nativeContext.routing();
-    return routing.loop().getMonotonicNanos() - routing.lastRequestNanos().get() < PRODUCER_IDLE_NANOS;
+    return routing.loop().getMonotonicNanos() - routing.lastRequestNanos().get()
+        < PRODUCER_IDLE_NANOS;
   }
 
   /** Returns the bytes that requests in progress occupy. Thread-safe. */

@@ -1,6 +1,5 @@
 package dev.penstock.ingest;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.runtime.EventLoop;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,12 @@ final class NativeRouter {
    *
    * @param lastRequestNanos when any of them last received a request
    */
-  record Context(EventLoop loop, RouteCache routes, LocalAppender appender, Forwarder forwarder, AtomicLong lastRequestNanos) {}
+  record Context(
+      EventLoop loop,
+      RouteCache routes,
+      LocalAppender appender,
+      Forwarder forwarder,
+      AtomicLong lastRequestNanos) {}
 
   private static final class Pending {
     final AppendRequest request;

@@ -161,7 +161,11 @@ public final class Server {
     while (dataPlane != null
         && System.nanoTime() - startNanos < MAX_FORWARDING_PERIOD.toNanos()
         && CompletableFuture.supplyAsync(
-                () -> dataPlane.isDraining() || service.hasActiveProducers() || service.getBufferedBytes() > 0, loops.shard)
+                () ->
+                    dataPlane.isDraining()
+                        || service.hasActiveProducers()
+                        || service.getBufferedBytes() > 0,
+                loops.shard)
             .get(MAX_FORWARDING_PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
       Thread.sleep(FORWARDING_POLL_INTERVAL);
     }

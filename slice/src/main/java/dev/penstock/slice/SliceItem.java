@@ -227,8 +227,20 @@ public sealed interface SliceItem {
       List<EmitterMove> moves)
       implements SliceItem {
     /** Creates the preparation of a change. */
-    public Preparation(long preparationId, List<String> signatures, List<Long> partitionIds, Map<String, String> emitterJsonBySignature, Map<String, String> ingestorJsonByNodeId) {
-      this(preparationId, signatures, partitionIds, emitterJsonBySignature, ingestorJsonByNodeId, List.of(), List.of());
+    public Preparation(
+        long preparationId,
+        List<String> signatures,
+        List<Long> partitionIds,
+        Map<String, String> emitterJsonBySignature,
+        Map<String, String> ingestorJsonByNodeId) {
+      this(
+          preparationId,
+          signatures,
+          partitionIds,
+          emitterJsonBySignature,
+          ingestorJsonByNodeId,
+          List.of(),
+          List.of());
     }
 
     @Override
@@ -242,7 +254,8 @@ public sealed interface SliceItem {
    *
    * @param sinkJsons the emitter's {@code sink} for each retained destination
    */
-  record EmitterMove(long taskId, long generation, String target, String nodeId, List<String> sinkJsons) {}
+  record EmitterMove(
+      long taskId, long generation, String target, String nodeId, List<String> sinkJsons) {}
 
   /**
    * A source that {@code revision} removed, and whose broker may still redeliver messages that it

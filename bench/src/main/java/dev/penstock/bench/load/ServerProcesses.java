@@ -54,7 +54,9 @@ final class ServerProcesses {
     // An overload's sites discard an unknown part of their due readings.
     if (cpuSeconds > 0) {
       long readingCount =
-          !plan.getWorkload().load().overloads().isEmpty() ? 0 : plan.countDueReadings(Long.MAX_VALUE) - plan.countDueReadings(warmupNanos);
+          !plan.getWorkload().load().overloads().isEmpty()
+              ? 0
+              : plan.countDueReadings(Long.MAX_VALUE) - plan.countDueReadings(warmupNanos);
       usage = new ControlHistory.Usage(readingCount, cpuSeconds, maxResidentBytes);
     }
   }

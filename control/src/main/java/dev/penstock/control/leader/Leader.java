@@ -59,7 +59,8 @@ final class Leader {
     Placer placer =
         new Placer(context.state, health, costs, context.environment.minDataServerCount());
     moves = new MovePreparation(context, health, statuses, slices);
-    reconciler = new Reconciler(context, health, statuses, costs, placer, moves, sessions::hasNewerServer);
+    reconciler =
+        new Reconciler(context, health, statuses, costs, placer, moves, sessions::hasNewerServer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     holds = new EmitterHolds(context, slices);
     calls =

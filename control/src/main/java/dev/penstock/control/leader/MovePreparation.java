@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one round of planned moves back until their targets have compiled the tasks and connected
- * to the sinks. The previous primaries learn which emitters to hand over, but may be slow and are not
- * awaited. Nothing is stored: without a preparation, a move is a failover.
+ * to the sinks. The previous primaries learn which emitters to hand over, but may be slow and are
+ * not awaited. Nothing is stored: without a preparation, a move is a failover.
  */
 final class MovePreparation {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -112,7 +112,8 @@ final class MovePreparation {
   }
 
   void releaseRound() {
-    preparationIds.forEach(id -> context.schedule(RETENTION_NANOS, () -> slices.setPreparation(id, null)));
+    preparationIds.forEach(
+        id -> context.schedule(RETENTION_NANOS, () -> slices.setPreparation(id, null)));
     preparationIds.clear();
     awaitedIds.clear();
   }
@@ -159,7 +160,12 @@ final class MovePreparation {
       addPrograms(target, node, nextPrimaries);
       if (!node.sinkJsonByDestination().isEmpty()) {
         SliceItem.EmitterMove move =
-            new SliceItem.EmitterMove(update.id(), current.generation(), update.primary(), node.definition().nodeId(), List.copyOf(new TreeMap<>(node.sinkJsonByDestination()).values()));
+            new SliceItem.EmitterMove(
+                update.id(),
+                current.generation(),
+                update.primary(),
+                node.definition().nodeId(),
+                List.copyOf(new TreeMap<>(node.sinkJsonByDestination()).values()));
         Work source = getWork.apply(current.primary());
         target.moves.add(move);
         source.moves.add(move);
@@ -176,15 +182,16 @@ final class MovePreparation {
     for (FlowId id : state.getFlows().getIdsByNode(node.getKey())) {
       FlowRecord flow = state.getFlows().get(id);
       // A stalled flow can have thousands of segments, and its task starts with the oldest.
-      for (FlowRecord.Segment segment : flow.segments().stream().limit(MAX_SEGMENT_COUNT).toList()) {
+      for (FlowRecord.Segment segment :
+          flow.segments().stream().limit(MAX_SEGMENT_COUNT).toList()) {
         work.signatures.add(segment.version().signature());
         work.programSignatures.addAll(segment.version().programSignatures());
       }
-        for (long logId : state.getInputLogIds(flow)) {
-          Assignment log = state.getAssignments().find(logId);
-          if (log != null) {
-            work.peers.add(Objects.requireNonNullElse(nextPrimaries.get(logId), log.primary()));
-          }
+      for (long logId : state.getInputLogIds(flow)) {
+        Assignment log = state.getAssignments().find(logId);
+        if (log != null) {
+          work.peers.add(Objects.requireNonNullElse(nextPrimaries.get(logId), log.primary()));
+        }
       }
     }
   }

@@ -1,12 +1,12 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.link.SendLease;
+import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.task.SegmentReader.State;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.Report;

@@ -262,7 +262,7 @@ public final class LocalTasks {
           : new Task(
               context,
               item,
- null,
+              null,
               (counters, wakeLanes, lanes, share) ->
                   NodeLogic.of(log.getItem().definitionJson()).relayKey() != null
                       ? new ShuffleOutput(

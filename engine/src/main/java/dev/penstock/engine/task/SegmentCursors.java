@@ -1,8 +1,8 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.RemoteCursor;
+import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

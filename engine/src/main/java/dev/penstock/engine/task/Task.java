@@ -1,15 +1,15 @@
 package dev.penstock.engine.task;
 
-import java.util.ArrayList;
-import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -46,7 +46,11 @@ final class Task {
   private final @Nullable IncomingMove move;
   private SliceItem.Task item;
 
-  Task(TaskContext context, SliceItem.Task item, @Nullable IncomingMove move, OutputFactory outputFactory) {
+  Task(
+      TaskContext context,
+      SliceItem.Task item,
+      @Nullable IncomingMove move,
+      OutputFactory outputFactory) {
     this.move = move;
     this.context = context;
     this.item = item;
