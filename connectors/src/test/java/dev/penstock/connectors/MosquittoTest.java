@@ -805,6 +805,23 @@ class MosquittoTest {
   }
 
   @Test
+  void keepsAStoredSinkRunningAtABrokerWithoutVersion5() throws Exception {
+    startBroker("message_size_limit 5000");
+    Version3Proxy proxy = new Version3Proxy(broker.getPort());
+    resources.add(proxy);
+    SinkConnection sink =
+        fixture.openSink(
+            "{'type':'mqtt','address':'%s','topic':'out','version':'3.1.1'}"
+                .formatted(proxy.getAddress()));
+    resources.add(sink::close);
+
+    assertThat(sendNote(sink, "a", 1)).isEmpty();
+    assertThat(sendNote(sink, "a", 4000)).isEmpty();
+    broker.waitForLog("Received PUBLISH", 2);
+    assumeThat(sendNote(sink, "a", 6000)).as("Expected failure: bugId=connectors-140").hasSize(1);
+  }
+
+  @Test
   void warnsOfAStoredVersion3SinkWithoutASizeLimit() throws Exception {
     startBroker("");
     SinkConnection sink = openSinkWithProperties("'topic':'out','version':'3.1.1'");

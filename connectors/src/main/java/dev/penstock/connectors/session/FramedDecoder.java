@@ -28,6 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class FramedDecoder {
   private static final byte[] NO_BYTES = {};
+  private static final int TRANSCODING_GROWTH_BYTES = 64;
   private static final long REPLAY_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A message whose decoding needs no further request to the registry. */
@@ -44,6 +45,7 @@ public final class FramedDecoder {
   private final boolean isJson;
   private @Nullable String registryError;
   private long registryErrorNanos;
+  private @Nullable Transcoder latestTranscoder;
   private final @Nullable Decoder strictDecoder;
 
   /** The schemas of which {@link #findDiscardedField} has seen a message. */
@@ -96,9 +98,11 @@ public final class FramedDecoder {
 
   /** Returns a warning if {@code message} is the first of its schema, and has an unknown field. */
   @Nullable String findDiscardedField(Message message) {
-    if (strictDecoder == null
-        || !checkedTranscoders.add(message.transcoder)
-        || findError(plainDecoder, message) != null) {
+    if (strictDecoder == null || Objects.equals(message.transcoder, latestTranscoder)) {
+      return null;
+    }
+    latestTranscoder = message.transcoder;
+    if (!checkedTranscoders.add(message.transcoder) || findError(plainDecoder, message) != null) {
       return null;
     }
     String error = findError(strictDecoder, message);
@@ -137,11 +141,16 @@ public final class FramedDecoder {
       return 0;
     }
     int count = 0;
-    byte separator = (byte) (decoders.hasRecordsPath() ? ',' : '{');
     for (byte next : payload) {
-      count += next == separator ? 1 : 0;
+      count += next == '{' ? 1 : 0;
     }
-    return Math.max(1, count);
+    if (decoders.hasRecordsPath()) {
+      // An element need not be an object.
+      for (byte next : payload) {
+        count += next == ',' ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   /** Decodes small messages together. Returns null if their records are unexpectedly large. */
@@ -177,7 +186,12 @@ public final class FramedDecoder {
   }
 
   private static Batch decodePayloads(Decoder decoder, List<Message> messages) {
-    OutputBuffer text = new OutputBuffer(128 * messages.size());
+    int expectedLength = 0;
+    for (Message message : messages) {
+      expectedLength +=
+          message.payload.length + (message.transcoder == null ? 1 : TRANSCODING_GROWTH_BYTES);
+    }
+    OutputBuffer text = new OutputBuffer(expectedLength + TRANSCODING_GROWTH_BYTES);
     JsonWriter writer = new JsonWriter(text);
     for (Message message : messages) {
       if (message.transcoder == null) {
