@@ -74,6 +74,7 @@ class ValidationTest {
           {'kind':'ingestor','key':'a','schema':{'a':'strng'}}                      | did you mean 'string'
           {'kind':'ingestor','key':'a','schema':{'a':'int','_id':'int'}}            | reserved
           {'kind':'ingestor','key':'a','schema':{'a':'int'},'partitions':1025}      | from 1 to 1024
+          {'kind':'ingestor','key':'a','schema':{'a':'int'},'retention':'2 days'}   | such as 48h
           {'kind':'ingestor','key':'a','schema':{'a':'int'},'maxBacklog':'lots'}    | such as 512MiB
           {'kind':'ingestor','key':'a','schema':{'a':'int'},'maxBacklog':'99999999TB'} | such as 512MiB
           """)

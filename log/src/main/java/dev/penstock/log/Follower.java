@@ -137,9 +137,9 @@ final class Follower {
         log.getLogId(),
         session,
         syncedOffset,
-        log.isOutOfSpace(),
+        log.getSpace().isOutOfSpace(),
         replica.isReplaying(),
-        log.isSpaceCritical(),
+        log.getSpace().isSpaceCritical(),
         log.hasDeferredEntries());
   }
 

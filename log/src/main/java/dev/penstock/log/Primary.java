@@ -122,11 +122,11 @@ final class Primary {
   }
 
   boolean isFull() {
-    return isCongested() || isQuorumOutOfSpace || log.isOutOfSpace();
+    return isCongested() || isQuorumOutOfSpace || log.getSpace().isOutOfSpace();
   }
 
   boolean isCongested() {
-    return uncommittedBytes >= context.config().windowBytes() || log.isWriteBacklogged();
+    return uncommittedBytes >= context.config().windowBytes() || log.getSpace().isWriteBacklogged();
   }
 
   long appendEntry(byte[] payload, boolean isUrgent) {

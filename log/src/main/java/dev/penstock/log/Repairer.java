@@ -62,7 +62,7 @@ final class Repairer {
     if (!ignoresBudget
         && offset >= requiredEndOffset
         && log.hasDeferredEntries()
-        && log.isSpaceCritical()) {
+        && log.getSpace().isSpaceCritical()) {
       return;
     }
     sourceIndex %= sources.size();

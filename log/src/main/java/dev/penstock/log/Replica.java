@@ -147,27 +147,29 @@ final class Replica implements ReplicatedLog {
 
   @Override
   public long estimateLimitBytes() {
-    return log.estimateLimitBytes();
+    return log.getSpace().estimateLimitBytes();
   }
 
   @Override
   public long getDiskCapacityBytes() {
-    return log.getDiskCapacityBytes();
+    return log.getSpace().getDiskCapacityBytes();
   }
 
   @Override
   public long getDiskReserveBytes(long checkpointBytes) {
-    return primary == null || primary.isCongested() ? 0 : log.getDiskReserveBytes(checkpointBytes);
+    return primary == null || primary.isCongested()
+        ? 0
+        : log.getSpace().getDiskReserveBytes(checkpointBytes);
   }
 
   @Override
   public boolean hasFreeSpace(long byteCount) {
-    return log.hasFreeSpace(byteCount);
+    return log.getSpace().hasFreeSpace(byteCount);
   }
 
   @Override
   public boolean isOutOfSpace() {
-    return log.isOutOfSpace() || (primary != null && primary.isQuorumOutOfSpace());
+    return log.getSpace().isOutOfSpace() || (primary != null && primary.isQuorumOutOfSpace());
   }
 
   @Override

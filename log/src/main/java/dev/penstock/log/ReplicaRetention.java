@@ -64,7 +64,7 @@ final class ReplicaRetention implements LogRetention {
     return new Status(
         log.getRetained().getSizeBytes(),
         context.store().getRetentionCapacityBytes(),
-        log.getStoredRatio(),
+        log.getSpace().getStoredRatio(),
         log.getRetained().isEvicted(),
         context.backfiller().isPending(this));
   }

@@ -31,7 +31,7 @@ final class DiskBudget {
   private long retainedBytes;
   private long usableBytes;
 
-  /** The size of the retained files and queued deletions when {@link #usableBytes} was measured. */
+  /** The size of the retained files when {@link #usableBytes} was measured. */
   private long measuredRetainedBytes;
 
   /** The most free space that a checkpoint has asked for since {@link #requiredSinceNanos}. */
@@ -43,9 +43,9 @@ final class DiskBudget {
     this.config = config;
   }
 
-  void updateBudget(long walBytes, long usableBytes, long deletingBytes) {
+  void updateBudget(long walBytes, long usableBytes) {
     this.usableBytes = usableBytes;
-    measuredRetainedBytes = retainedBytes + deletingBytes;
+    measuredRetainedBytes = retainedBytes;
     long usedBytes = walBytes + spilledBytes + measuredRetainedBytes;
     budgetBytes =
         usedBytes

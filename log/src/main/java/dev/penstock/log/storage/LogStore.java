@@ -4,6 +4,8 @@ import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class LogStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
   private static final long SPACE_POLL_NANOS = 500_000_000;
+  private static final int MAX_DELETION_COUNT = 32;
 
   /** Observes the store. */
   public interface Listener {
@@ -50,8 +53,9 @@ public final class LogStore {
   private final Reclaimer reclaimer = new Reclaimer(this);
   private final Map<Long, StoredLog> logs = new LinkedHashMap<>();
   private final SpillFile.Context files;
+  private final ArrayDeque<SpillFile> deletableFiles = new ArrayDeque<>();
   private long nextSpillSequence;
-  private long deletedBytes;
+  private boolean isDeleting;
   private long logLimitBytes = Long.MAX_VALUE;
   private boolean isWalOversized;
   private boolean isPollScheduled;
@@ -86,7 +90,7 @@ public final class LogStore {
     nextSpillSequence = scan.getNextSpillSequence();
     scan.getLogs()
         .forEach((logId, found) -> logs.put(logId, StoredLog.restore(this, logId, found)));
-    budget.updateBudget(wal.getDiskBytes(), disk.getUsableBytes(), 0);
+    budget.updateBudget(wal.getDiskBytes(), disk.getUsableBytes());
     committer.scheduleFlush();
     refreshBudget();
   }
@@ -221,25 +225,50 @@ public final class LogStore {
    */
   void deleteSpillFile(SpillFile file) {
     Runnable deletion =
-        () ->
-            reader.submit(
-                file::getName,
-                name -> {
-                  deleteFile(name);
-                  if (file.isRetained) {
-                    budget.addRetainedBytes(-file.getSize());
-                  } else {
-                    budget.addSpilledBytes(-file.getSize());
-                  }
-                  deletedBytes += file.getSize();
-                  refreshBudget();
-                },
-                failure -> LOGGER.warn("Cannot delete a spill file", failure));
+        () -> {
+          deletableFiles.add(file);
+          deleteNextFiles();
+        };
     if (file.isReleaseDurable) {
       deletion.run();
     } else {
       flushThenRun(deletion);
     }
+  }
+
+  /** Deletes a few files at a time, so that reclamation never waits for those of a whole log. */
+  private void deleteNextFiles() {
+    if (isDeleting || deletableFiles.isEmpty()) {
+      return;
+    }
+    isDeleting = true;
+    List<SpillFile> batch = new ArrayList<>();
+    while (batch.size() < MAX_DELETION_COUNT && !deletableFiles.isEmpty()) {
+      batch.add(deletableFiles.remove());
+    }
+    runAfterTasks(
+        reader,
+        () -> {
+          batch.forEach(file -> deleteFile(file.getName()));
+          runAfterTasks(maintenance, () -> finishDeletion(batch));
+        });
+  }
+
+  private void finishDeletion(List<SpillFile> batch) {
+    for (SpillFile file : batch) {
+      if (file.isRetained) {
+        budget.addRetainedBytes(-file.getSize());
+      } else {
+        budget.addSpilledBytes(-file.getSize());
+      }
+    }
+    refreshBudget();
+    isDeleting = false;
+    deleteNextFiles();
+  }
+
+  private static void runAfterTasks(Worker worker, Runnable action) {
+    worker.submit(() -> true, _ -> action.run(), _ -> action.run());
   }
 
   void reportMissingEntries(long logId) {
@@ -262,12 +291,10 @@ public final class LogStore {
 
   /** Measures the free space, and keeps measuring while it is short. */
   void refreshBudget() {
-    long earlierDeletedBytes = deletedBytes;
     maintenance.submit(
         disk::getUsableBytes,
         usableBytes -> {
-          // Deletions that are queued behind the measurement no longer count as used.
-          budget.updateBudget(wal.getDiskBytes(), usableBytes, deletedBytes - earlierDeletedBytes);
+          budget.updateBudget(wal.getDiskBytes(), usableBytes);
           retention.evictExcess();
           budget.expireRequiredBytes(loop.getMonotonicNanos());
           reclaimer.reclaimIfNeeded();

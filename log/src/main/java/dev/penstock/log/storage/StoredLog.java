@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class StoredLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredLog.class);
 
-  /** A log with less than this fraction of a shared limit continues when others exceed it. */
-  private static final int SMALL_WRITER_DIVISOR = 16;
-
   private final LogStore store;
   private final long logId;
   final ExtentMap extents = new ExtentMap(this::discardSource);
@@ -33,6 +30,7 @@ public final class StoredLog {
 
   private final List<SpillFile> discardedFiles = new ArrayList<>();
   private final RetainedEntries retained;
+  private final LogSpace space;
   private long sealedGeneration;
   private long startOffset;
   private long releaseOffset;
@@ -44,8 +42,6 @@ public final class StoredLog {
   private long endOffset;
   private long deferredEndOffset;
   private GenerationHistory history;
-  private long spilledBytes;
-  private long spilledPayloadBytes;
   private boolean isRemoved;
 
   StoredLog(LogStore store, long logId, LogState state) {
@@ -59,6 +55,7 @@ public final class StoredLog {
     this.endOffset = state.endOffset();
     this.deferredEndOffset = state.deferredEndOffset();
     this.history = state.history().retainRange(startOffset, endOffset);
+    this.space = new LogSpace(store, this);
     this.retained = new RetainedEntries(store, this, state.getRetention());
     store.shares.countLog(retained.getPolicy(), 0, 1);
   }
@@ -124,23 +121,18 @@ public final class StoredLog {
     return offset;
   }
 
+  public LogSpace getSpace() {
+    return space;
+  }
+
   public RetainedEntries getRetained() {
     return retained;
   }
 
   public void setPolicy(LogPolicy policy) {
-    store.shares.countLog(retained.getPolicy(), spilledBytes, -1);
-    store.shares.countLog(policy, spilledBytes, 1);
+    space.moveShare(policy);
     retained.setPolicy(policy);
     writeState();
-  }
-
-  /** Returns the bytes of this log's files for one byte of their payloads, or 0 without files. */
-  public double getStoredRatio() {
-    long payloadBytes = spilledPayloadBytes + retained.getPayloadBytes();
-    return payloadBytes == 0
-        ? 0
-        : Math.min(1, (spilledBytes + retained.getSizeBytes()) / (double) payloadBytes);
   }
 
   /**
@@ -185,63 +177,6 @@ public final class StoredLog {
         releasedRanges.isEmpty() ? null : releasedRanges,
         deferredEndOffset,
         retention);
-  }
-
-  /** Returns whether the disk is short of space and this log is one of those that use it. */
-  public boolean isOutOfSpace() {
-    return store.isLogAtLimit(retained.getPolicy(), spilledBytes)
-        || (store.wal.isOversized()
-            && countWalBytes() > store.budget.getWalTargetBytes() / SMALL_WRITER_DIVISOR);
-  }
-
-  /** Returns whether more of this log's backlog would make the server's other logs full. */
-  public boolean isSpaceCritical() {
-    return isOutOfSpace() && store.budget.isNearLimit(store.wal.getDiskBytes());
-  }
-
-  /** Returns whether the disk is so far behind that this log should accept no more records. */
-  public boolean isWriteBacklogged() {
-    long limitBytes = store.config.cacheBytes();
-    long excessBytes = store.committer.getUnsyncedBytes() - limitBytes;
-    return excessBytes > limitBytes / 2
-        || (excessBytes > 0
-            && store.committer.getUnsyncedBytes(logId) > limitBytes / SMALL_WRITER_DIVISOR);
-  }
-
-  /** Returns whether the file system can take {@code byteCount} more bytes, and still release. */
-  public boolean hasFreeSpace(long byteCount) {
-    store.scheduleSpacePoll();
-    return store.budget.hasFreeSpace(byteCount + store.committer.getUnsyncedBytes());
-  }
-
-  private long countWalBytes() {
-    long byteCount = 0;
-    for (ExtentMap.Extent extent = extents.findExtent(endOffset - 1);
-        extent != null && extent.source instanceof SegmentRun run;
-        extent = extents.findExtent(extent.firstOffset - 1)) {
-      byteCount += run.getByteCount();
-    }
-    return byteCount;
-  }
-
-  /** Returns the disk space for the unreleased entries of all logs, or 0 if all of it is used. */
-  public long getDiskCapacityBytes() {
-    // A quota that refuses every write must still notice freed space.
-    store.scheduleSpacePoll();
-    return store.getLogLimitBytes() == 0 ? 0 : store.budget.getSpillLimitBytes();
-  }
-
-  /** Returns about how many unreleased bytes make this log full, if no other log grows. */
-  public long estimateLimitBytes() {
-    double storedRatio = getStoredRatio() == 0 ? 1 : getStoredRatio();
-    return (long)
-        (store.estimateLogLimitBytes(retained.getPolicy(), spilledBytes) / storedRatio
-            + store.budget.getWalTargetBytes());
-  }
-
-  /** Returns the bytes that this log may use beyond its share. */
-  public long getDiskReserveBytes(long checkpointBytes) {
-    return store.getLogReserveBytes(checkpointBytes);
   }
 
   public void sealGeneration(long generation) {
@@ -548,7 +483,7 @@ public final class StoredLog {
   }
 
   void addSpillFile(SpillFile file) {
-    countFile(file, 1);
+    space.countFile(file, 1);
     store.budget.addSpilledBytes(file.getSize());
     if (!addSource(file)) {
       discardSource(file);
@@ -604,15 +539,9 @@ public final class StoredLog {
 
   private void discardSource(EntrySource source) {
     if (source instanceof SpillFile file) {
-      countFile(file, -1);
+      space.countFile(file, -1);
       discardedFiles.add(file);
     }
-  }
-
-  private void countFile(SpillFile file, int sign) {
-    spilledBytes += sign * file.getSize();
-    spilledPayloadBytes += sign * file.getByteCount();
-    store.shares.addSpilledBytes(retained.getPolicy(), sign * file.getSize());
   }
 
   private void dropBefore(long offset) {

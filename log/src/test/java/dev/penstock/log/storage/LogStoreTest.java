@@ -71,13 +71,13 @@ class LogStoreTest implements LogStore.Listener {
     LogStore store = restartStore();
     appendEntries(store, 1);
     StoredLog log = store.getLogs().getFirst();
-    assertThat(log.isOutOfSpace()).isFalse();
-    assertThat(log.getDiskCapacityBytes()).isLessThan(capacityBytes);
+    assertThat(log.getSpace().isOutOfSpace()).isFalse();
+    assertThat(log.getSpace().getDiskCapacityBytes()).isLessThan(capacityBytes);
 
     disk.setCapacityBytes(64 * capacityBytes);
     simulation.runFor(TIMEOUT);
 
-    assertThat(log.getDiskCapacityBytes()).isGreaterThan(capacityBytes);
+    assertThat(log.getSpace().getDiskCapacityBytes()).isGreaterThan(capacityBytes);
   }
 
   @Test

@@ -185,10 +185,11 @@ final class RetentionSimulationTest {
 
     void waitUntilRetained() {
       long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
-      while (findMissingRecords() != null && simulation.getNowNanos() < deadlineNanos) {
+      String missing;
+      while ((missing = findMissingRecords()) != null && simulation.getNowNanos() < deadlineNanos) {
         endFaults();
       }
-      assertThat(findMissingRecords()).as("faults=%s", faults).isNull();
+      assertThat(missing).as(() -> "faults=%s, usages=%s".formatted(faults, listUsages())).isNull();
     }
 
     @Nullable String findMissingRecords() {
