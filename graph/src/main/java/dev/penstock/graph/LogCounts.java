@@ -38,9 +38,7 @@ final class LogCounts {
 
   /** {@code partitionCounts} returns the partition count of a stream by its key. */
   static Choice selectCount(Graph graph, GraphNode node, LongToIntFunction partitionCounts) {
-    if (node.getLogic().holdingStep() != null) {
-      return Choice.createSingle("it has a window or a sort");
-    }
+    
     Set<Integer> counts = new TreeSet<>();
     graph
         .getStreamFlows(node.nodeId())

@@ -61,7 +61,7 @@ public record NodeLogic(
   }
 
   /** Returns whether a {@code state} or a {@code deduplicate} follows the holding step. */
-  boolean hasLaterState() {
+  public boolean hasLaterState() {
     return findLastStateIndex() > findHoldingIndex();
   }
 

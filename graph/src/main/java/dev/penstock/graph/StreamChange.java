@@ -18,6 +18,12 @@ public record StreamChange(
     /** The open windows end, and their parts may follow the barrier. */
     SPLIT,
     /** Everything that the junction holds precedes the barrier. */
-    DRAIN
+    DRAIN,
+
+    /** The stream ends after its old parts. The junction's next instances copy the open windows. */
+    TRANSFER,
+
+    /** As {@link #KEEP}, and only partition counts change, so no key comes from elsewhere. */
+    CONTINUE
   }
 }

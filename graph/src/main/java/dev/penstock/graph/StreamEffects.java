@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.function.LongPredicate;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
@@ -28,12 +29,15 @@ final class StreamEffects {
   private final Map<Long, List<Long>> inputKeysByStream = new LinkedHashMap<>();
 
   private final Set<Long> receivingKeys;
+  private final LongPredicate isOnlyRepartitioned;
   private final Set<Long> visitedKeys = new HashSet<>();
   private final Set<Long> drainedKeys = new HashSet<>();
   private final Map<String, Set<String>> ingestorIdsByGate = new TreeMap<>();
 
+  /** {@code isOnlyRepartitioned} tests whether the inputs of a node differ at most in their partition counts. */
   StreamEffects(
-      Graph oldGraph, Graph.Transition transition, WindowSplits splits, Set<Long> receivingKeys) {
+ Graph oldGraph, Graph.Transition transition, WindowSplits splits, Set<Long> receivingKeys, LongPredicate isOnlyRepartitioned) {
+    this.isOnlyRepartitioned = isOnlyRepartitioned;
     this.oldGraph = oldGraph;
     this.splits = splits;
     graph = transition.graph();
@@ -112,15 +116,17 @@ final class StreamEffects {
   }
 
   private Release getRelease(long key) {
-    if (!oldGraph.startsStream(key)
-        || oldGraph.getNodeByKey(key).isKeyedRelay()
-        || (oldGraph.getNodeByKey(key).getLogic().hasWindow() && !splits.isSplit(key))) {
-      return Release.KEEP;
+    Release kept = isOnlyRepartitioned.test(key) ? Release.CONTINUE : Release.KEEP;
+    if (!oldGraph.startsStream(key) || oldGraph.getNodeByKey(key).isKeyedRelay()) {
+      return kept;
+    }
+    if (oldGraph.getNodeByKey(key).getLogic().hasWindow() && !splits.isSplit(key)) {
+      return graph.findNodeByKey(key) == null ? Release.TRANSFER : kept;
     }
     if (drainedKeys.contains(key)) {
       return Release.DRAIN;
     }
-    return splits.isSplit(key) ? Release.SPLIT : Release.KEEP;
+    return splits.isSplit(key) ? Release.SPLIT : kept;
   }
 
   private void addGate(String nodeId, long ingestorKey, String ingestorId) {

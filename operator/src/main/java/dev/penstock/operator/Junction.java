@@ -106,6 +106,7 @@ public interface Junction {
    * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
    * @param streamPartitionId the partition that a {@link Holder} emits to
+   * @param successorKeys returns one key for all former and current partitions of an input that has had several partition counts, while it is connected; otherwise 0
    */
   record StateContext(
       StateStore store,
@@ -115,12 +116,13 @@ public interface Junction {
       LongPredicate hasEnded,
       Set<Long> inputPartitionIds,
       long otherIngestorsNanos,
-      long streamPartitionId) {
+      long streamPartitionId,
+      LongUnaryOperator successorKeys) {
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {
       this(
-          store, stateId, streamRevision, Long.MAX_VALUE, _ -> false, Set.of(), Long.MAX_VALUE, 0L);
+          store, stateId, streamRevision, Long.MAX_VALUE, _ -> false, Set.of(), Long.MAX_VALUE, 0L, _ -> 0);
     }
   }
 

@@ -187,7 +187,7 @@ final class JunctionFixture {
   void evictExpired() {
     Junction.StateContext context =
         new Junction.StateContext(
-            store, 7, revision, ingestTimeNanos, _ -> false, Set.of(), Long.MAX_VALUE, 0);
+            store, 7, revision, ingestTimeNanos, _ -> false, Set.of(), Long.MAX_VALUE, 0, _ -> 0);
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -213,8 +213,7 @@ final class JunctionFixture {
         otherIngestorsNanos,
         _ -> false,
         otherIngestorsNanos == Long.MAX_VALUE ? Set.of() : Set.of(1L, 2L),
-        otherIngestorsNanos,
-        9);
+        otherIngestorsNanos, 9, _ -> 0);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

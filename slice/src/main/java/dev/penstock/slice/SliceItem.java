@@ -110,6 +110,7 @@ public sealed interface SliceItem {
    * @param sharedDestinations those at which the flow is a member of a {@link SharedSink}
    * @param barrierRevision the ingestor's last barrier that {@code sharedDestinations} reflects
    * @param forcedRevision the ingestor's last barrier if an operator has forced it; otherwise 0
+   * @param formerKeys the keys that the ingestor or stream has had with other partition counts
    */
   record Flow(
       long nodeKey,
@@ -118,7 +119,8 @@ public sealed interface SliceItem {
       List<Segment> segments,
       List<String> sharedDestinations,
       long barrierRevision,
-      long forcedRevision)
+      long forcedRevision,
+      List<Long> formerKeys)
       implements SliceItem {
     @Override
     public String getKey() {

@@ -126,7 +126,8 @@ final class FlowRenderer {
         List.copyOf(segments),
         listSharedDestinations(flow.id()),
         state.getSharedSinks().getBarrierRevision(flow.id().ingestorKey()),
-        getForcedRevision(flow));
+        getForcedRevision(flow),
+        state.getNode(flow.id().ingestorKey()).definition().formerKeys());
   }
 
   private List<String> listSharedDestinations(FlowId id) {

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import java.util.List;
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
@@ -71,6 +72,9 @@ final class InputWatermark {
   private long stateId;
   private EventLoop.@Nullable Timer timer;
   private Set<Long> inputPartitionIds = Set.of();
+  private Collection<SliceItem.Flow> flows = List.of();
+  private LongUnaryOperator successorKeys = _ -> 0;
+  private boolean importsState;
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
   private long lastConnectedNanos;
@@ -118,9 +122,19 @@ final class InputWatermark {
     if (isStale || loop.getMonotonicNanos() - scanTimeNanos > MAX_STALENESS_NANOS) {
       scanLanes(input);
     }
-    return oldestLaggingRevision < state.getStream(input.partitionId()).openRevision()
+    // A repeated copy would restore the open windows of an evicted key.
+    return oldestLaggingRevision < state.getStream(input.partitionId()).openRevision() || (importsState && state.getStream(ownStreamId).barrierRevision() > 0)
         ? 0
         : Math.min(oldestPendingNanos, input.ingestTimeNanos());
+  }
+
+  /** Returns {@link Junction.StateContext#successorKeys} as of the latest {@link #getOldestPendingNanos}. */
+  LongUnaryOperator getSuccessorKeys() {
+    return successorKeys;
+  }
+
+  void setImportsState(boolean newImportsState) {
+    importsState = newImportsState;
   }
 
   /** Returns the partitions that had input at the latest {@link #getOldestPendingNanos}. */
@@ -223,7 +237,8 @@ final class InputWatermark {
     slowestPartitionId = 0;
   }
 
-  void onFlowsChanged(Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
+  void onFlowsChanged(Collection<SliceItem.Flow> newFlows, PredecessorWatches predecessors) {
+    flows = newFlows;
     successors.setFlows(flows, predecessors);
     onLanesChanged();
   }
@@ -330,6 +345,7 @@ final class InputWatermark {
 
   private void scanLanes(Origin input) {
     inputPartitionIds = listInputPartitionIds();
+    successorKeys = SuccessorFlows.createSuccessorKeys(flows, inputPartitionIds);
     requestClocks(inputPartitionIds);
     awaitsClock = lanes.stream().anyMatch(this::awaitsClock);
     waitingTimes.keySet().retainAll(inputPartitionIds);

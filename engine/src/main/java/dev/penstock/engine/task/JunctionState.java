@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import com.google.common.collect.Sets;
+import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
@@ -62,7 +64,8 @@ final class JunctionState {
             createEndTest(isSnapshot),
             watermark.getInputPartitionIds(),
             watermark.getOtherIngestorsNanos(input),
-            log.getLogId());
+ log.getLogId(),
+ watermark.getSuccessorKeys());
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
@@ -75,7 +78,8 @@ final class JunctionState {
         createEndTest(true),
         watermark.listInputPartitionIds(),
         Long.MAX_VALUE,
-        log.getLogId());
+ log.getLogId(),
+ _ -> 0);
   }
 
   /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */
@@ -134,8 +138,7 @@ final class JunctionState {
   /** Drops the state of steps that no unretired segment has, unless it may hold older rows. */
   void dropUnusedTables() {
     if (isClosed
-        || handover.isExporting()
-        || state.getStream(log.getLogId()).holdsOlderRows()
+        || handover.isExporting() || handover.hasParent() || state.getStream(log.getLogId()).holdsOlderRows()
         || state.getStoreTasks().waitIfLent(onProgramReady)) {
       return;
     }
@@ -166,11 +169,16 @@ final class JunctionState {
     isClosed = true;
   }
 
+  /** Copied windows can name a partition whose first barrier has yet to arrive. */
+  private boolean awaitsConnection(long partitionId) {
+    return state.getStream(partitionId).barrierRevision() == 0 && watermark.getInputPartitionIds().contains(partitionId);
+  }
+
   private LongPredicate createEndTest(boolean isSnapshot) {
     if (!isSnapshot) {
-      return partitionId -> state.getStream(partitionId).openRevision() == 0;
+      return partitionId -> state.getStream(partitionId).openRevision() == 0 && !awaitsConnection(partitionId);
     }
-    Set<Long> connectedIds = new HashSet<>();
+    Set<Long> connectedIds = new HashSet<>(Sets.filter(watermark.getInputPartitionIds(), this::awaitsConnection));
     for (StreamState stream : state.getStreams()) {
       if (stream.openRevision() > 0) {
         connectedIds.add(stream.partitionId());

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.slice.Barrier;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.execution.StepFailedException;
@@ -143,9 +144,10 @@ final class JunctionStream implements Scheduler.Pollable {
     if (own == null) {
       return true;
     }
-    StreamAlignment.Arrival arrival =
-        new StreamAlignment.Arrival(
-            own, entry.getHeader(), previous, entry.findFlowChange(log.getNodeKey()) != null);
+    Barrier.FlowChange change = entry.findFlowChange(log.getNodeKey());
+    // The next instances inherit the input changes, and the end of this one is none.
+    boolean changesFlow = change != null && !(own.endsStream() && change.signature() == null);
+    StreamAlignment.Arrival arrival = alignment.createArrival(own, entry.getHeader(), previous, changesFlow);
     if (arrival.getRevision() <= getRevision()) {
       recordInputChange(own, List.of(arrival));
       services.state().appendUpdates();
@@ -223,6 +225,10 @@ final class JunctionStream implements Scheduler.Pollable {
   }
 
   private void advanceToBarrier(StreamBarrier due) {
+    boolean endsHeldRows = due.release() == StreamChange.Release.SPLIT || due.release() == StreamChange.Release.DRAIN;
+    if (!(endsHeldRows ? services.handover().hasAllEntries() : services.handover().hasSharedEntries())) {
+      return;
+    }
     long revision = due.barrier().revision();
     List<StreamAlignment.Arrival> arrivals = alignment.listArrivals(revision);
     Program previous =
@@ -245,17 +251,19 @@ final class JunctionStream implements Scheduler.Pollable {
     Holder holder = previous == null || precedesState ? null : previous.getHolder();
     long oldestHeldRevision = revision;
     if (previous != null && holder != null) {
-      if (release == StreamChange.Release.DRAIN && drainedRevision < revision) {
+      boolean isTransfer = release == StreamChange.Release.TRANSFER;
+      boolean drains = isTransfer || release == StreamChange.Release.DRAIN;
+      if (drains && drainedRevision < revision) {
         drainStartNanos = isDraining ? drainStartNanos : context.loop().getEpochNanos();
         isDraining = true;
-        emitRows(previous, holder::drain, () -> drainedRevision = revision);
+        emitRows(previous, isTransfer ? holder::emitOldParts : holder::drain, () -> drainedRevision = revision);
         return;
       }
       holder.passBarrier(
           services.state().createContext(previous, getRevision()),
           revision,
-          release != StreamChange.Release.KEEP);
-      if (release != StreamChange.Release.DRAIN) {
+          endsHeldRows && !wasPassed);
+      if (!drains) {
         oldestHeldRevision =
             holder.getOldestHeldRevision(services.state().createContext(previous, revision));
       }

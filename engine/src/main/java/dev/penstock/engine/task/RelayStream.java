@@ -120,7 +120,7 @@ final class RelayStream implements ShuffleMember {
     }
     if (revision > getStream().barrierRevision() && !sender.hasPendingSteps(origin.partitionId())) {
       StreamAlignment.Arrival arrival =
-          new StreamAlignment.Arrival(own, entry.getHeader(), null, false);
+          alignment.createArrival(own, entry.getHeader(), null, false);
       followsRecords |= arrival.followsRecords();
       if (alignment.addArrival(arrival)) {
         appendDueBarriers();

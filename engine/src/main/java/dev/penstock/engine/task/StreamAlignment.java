@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
@@ -33,20 +34,19 @@ final class StreamAlignment {
    *
    * @param program null if the barrier connects the partition
    * @param changesFlow whether it opens, changes or closes the partition's flow into the junction
+   * @param followsRecords whether the partition's keys may have had records
    */
   record Arrival(
-      StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow) {
+      StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow, boolean followsRecords) {
     long getRevision() {
       return barrier.barrier().revision();
     }
 
-    boolean followsRecords() {
-      return header.origin().firstRecordNumber() > 0;
-    }
+    
 
     /** Returns whether keys can have moved to the junction from elsewhere. */
     boolean mayMoveKeys() {
-      return changesFlow && followsRecords();
+      return changesFlow && followsRecords && barrier.release() != StreamChange.Release.CONTINUE;
     }
   }
 
@@ -56,6 +56,7 @@ final class StreamAlignment {
   private final Collection<Lane> lanes;
   private final Map<Long, Arrival> arrivalsByPartitionId = new LinkedHashMap<>();
   private Set<Long> flowKeys = Set.of();
+  private Set<Long> repartitionedKeys = Set.of();
   private Collection<StreamBarrier> announcedBarriers = List.of();
   private long waitStartNanos;
 
@@ -85,6 +86,13 @@ final class StreamAlignment {
 
   void setFlows(Collection<SliceItem.Flow> flows) {
     flowKeys = flows.stream().map(SliceItem.Flow::ingestorKey).collect(Collectors.toSet());
+    repartitionedKeys = flows.stream().filter(flow -> !flow.formerKeys().isEmpty()).map(SliceItem.Flow::ingestorKey).collect(Collectors.toSet());
+  }
+
+  Arrival createArrival(StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow) {
+    Origin origin = header.origin();
+    return new Arrival(barrier, header, program, changesFlow,
+        origin.firstRecordNumber() > 0 || repartitionedKeys.contains(FlowNode.getNodeKey(origin.partitionId())));
   }
 
   /** Sets the barriers at which the lanes of the node's other instances wait. */

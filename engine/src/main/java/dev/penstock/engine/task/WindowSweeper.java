@@ -50,7 +50,7 @@ final class WindowSweeper {
     long partitionId = header.origin().partitionId();
     long offset = Mark.getEntryOffset(header.mark().position());
     Mark pending = services.runner().findPendingMark(partitionId);
-    if (sweptOffsets.getOrDefault(partitionId, -1L) == offset
+    if (awaitsState(program) || sweptOffsets.getOrDefault(partitionId, -1L) == offset
         || (pending != null && Mark.getEntryOffset(pending.position()) == offset)) {
       return true;
     }
@@ -85,7 +85,7 @@ final class WindowSweeper {
   void sweepWhileWaiting(Program program, StreamHeader next, Runnable wakeLanes) {
     long partitionId = next.origin().partitionId();
     long nowNanos = loop.getMonotonicNanos();
-    if (services.watermark().hasOtherIngestors(next.origin())
+    if (!awaitsState(program) && services.watermark().hasOtherIngestors(next.origin())
         && nowNanos >= nextSweepTimes.getOrDefault(partitionId, Long.MIN_VALUE)) {
       JunctionRunner.Call call =
           createCall(
@@ -106,6 +106,11 @@ final class WindowSweeper {
   void removePartition(long partitionId) {
     sweptOffsets.remove(partitionId);
     nextSweepTimes.remove(partitionId);
+  }
+
+  /** The other steps need the state of each swept key, and only a record has that looked up. */
+  private boolean awaitsState(Program program) {
+    return !services.handover().hasAllEntries() && program.getNode().getLogic().hasLaterState();
   }
 
   private JunctionRunner.Call createCall(

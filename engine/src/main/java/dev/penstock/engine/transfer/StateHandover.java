@@ -77,6 +77,20 @@ public final class StateHandover {
     return prefetcher == null || prefetcher.prepareKeys(program, input, entries);
   }
 
+  /** Returns whether the control plane still keeps the logs from which this one copies. */
+  public boolean hasParent() {
+    return stateImport != null;
+  }
+
+  /** Returns whether the store has the entries that belong to no key. */
+  public boolean hasSharedEntries() {
+    return stateImport == null || stateImport.isOpen();
+  }
+
+  public boolean hasAllEntries() {
+    return findRunningImport() == null;
+  }
+
   /** Call it when a lane may have passed its last barrier. */
   public void checkExport() {
     if (export != null) {

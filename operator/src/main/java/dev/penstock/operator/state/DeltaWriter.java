@@ -50,6 +50,15 @@ final class DeltaWriter {
     }
   }
 
+  /** Writes the entry at {@code address} with another value. */
+  void writePut(String tableName, EntryPages pages, int address, ByteWriter value) {
+    long difference = pages.getTimeNanos(address) - previousTimeNanos;
+    previousTimeNanos += difference;
+    writeKey(tableName, PUT, pages, address);
+    output.writeVarint(difference << 1 ^ difference >> 63);
+    output.writeSizedBytes(value.getData(), 0, value.getLength());
+  }
+
   void writeDelete(String tableName, EntryPages pages, int address) {
     int start = output.getLength();
     writeKey(tableName, DELETE, pages, address);

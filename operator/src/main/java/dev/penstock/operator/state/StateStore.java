@@ -1,5 +1,6 @@
 package dev.penstock.operator.state;
 
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,6 +76,12 @@ public interface StateStore {
    * @param openWindowCounts by the stream revision at their opening; see {@link OpenWindowCounts}
    */
   record TableUsage(String tableName, long keyCount, Map<Long, Long> openWindowCounts) {
+    public TableUsage plus(TableUsage other) {
+      Map<Long, Long> counts = new TreeMap<>(openWindowCounts);
+      other.openWindowCounts.forEach((revision, count) -> counts.merge(revision, count, Long::sum));
+      return new TableUsage(tableName, keyCount + other.keyCount, counts);
+    }
+
     /** Returns whether the table holds the state of that name, such as {@code state.total}. */
     public boolean holdsState(String stateName) {
       return tableName.startsWith(stateName + "/", tableName.indexOf('/') + 1)

@@ -243,8 +243,14 @@ public final class StateTable {
     return end;
   }
 
-  void writeEntry(int address, DeltaWriter output) {
-    output.writePut(name, pages, address);
+  boolean holdsWindows() {
+    return holdsWindows;
+  }
+
+  void writeEntry(int address, DeltaWriter output) { output.writePut(name, pages, address); }
+
+  void writeEntry(int address, ByteWriter value, DeltaWriter output) {
+    output.writePut(name, pages, address, value);
   }
 
   TableCheckpoint startCheckpoint(boolean isIncremental) {

@@ -82,6 +82,17 @@ public final class StreamHistory {
     writeEntry();
   }
 
+  /** Adds the input changes and gaps in an entry of a former instance, whose ranges have ended. Idempotent. */
+  void addInherited(byte[] key, ByteReader value) {
+    if (Arrays.equals(key, HISTORY_KEY)) {
+      StreamHistory former = new StreamHistory(store);
+      former.readEntry(value);
+      inputChangeCount = Math.max(inputChangeCount, former.inputChangeCount);
+      inputChangeNanos = Math.max(inputChangeNanos, former.inputChangeNanos);
+      addGap(former.gapNanos);
+    }
+  }
+
   /** Returns the ranges in ascending order. */
   public List<ClosedRange> getRanges() {
     return List.copyOf(ranges);

@@ -15,7 +15,7 @@ final class KeyProgress {
   /** One partition's records of the key. */
   static final class Source {
     /** Negated for the progress that all inputs of that partition's window or sort have made. */
-    final long partitionId;
+    long partitionId;
 
     /**
      * Whether the records come through a keyed relay, so the junction does not read the partition.

@@ -89,7 +89,11 @@ final class KeyWindowsCodec {
 
   /** Replaces the content of {@code output}. */
   static void writeEntry(KeyWindows entry, WindowStep step, ByteWriter output, ByteWriter scratch) {
-    boolean isSort = step.timing().isSort();
+    writeEntry(entry, step.timing().isSort(), step.layout().aggregates(), output, scratch);
+  }
+
+  /** {@code aggregates} are needed only for windows whose accumulators are decoded. */
+  static void writeEntry(KeyWindows entry, boolean isSort, List<Aggregate> aggregates, ByteWriter output, ByteWriter scratch) {
     boolean isIncomplete = entry.incompleteUntilNanos != Long.MIN_VALUE;
     boolean isRekeyed = entry.progress != null && entry.progress.countSources(true) > 0;
     output.clear();
@@ -121,7 +125,7 @@ final class KeyWindowsCodec {
       }
     }
     for (OpenWindow window : entry.windows) {
-      writeWindow(window, step, output, scratch);
+      writeWindow(window, isSort, aggregates, output, scratch);
     }
   }
 
@@ -179,7 +183,7 @@ final class KeyWindowsCodec {
   }
 
   private static void writeWindow(
-      OpenWindow window, WindowStep step, ByteWriter output, ByteWriter scratch) {
+      OpenWindow window, boolean isSort, List<Aggregate> aggregates, ByteWriter output, ByteWriter scratch) {
     LargeFields.Reference reference = window.fieldsReference;
     output.writeByte(
         (window.partial ? PARTIAL_WINDOW_FLAG : 0)
@@ -188,7 +192,7 @@ final class KeyWindowsCodec {
     output.writeLong(window.logicHash);
     output.writeVarint(window.streamRevision);
     output.writeLong(window.startNanos);
-    if (!step.timing().isSort()) {
+    if (!isSort) {
       output.writeVarint((window.endNanos - window.startNanos) / SIZE_UNIT_NANOS);
     }
     output.writeVarint(window.partitionId);
@@ -200,13 +204,13 @@ final class KeyWindowsCodec {
       output.writeVarint(reference.id());
       output.writeVarint(reference.sizeBytes());
     }
-    if (step.timing().isSort()) {
+    if (isSort) {
       output.writeVarint(window.recordRevision);
       output.writeLong(window.arrivalNanos);
     } else {
       output.writeVarint(window.slideIndex);
       output.writeVarint(window.recordCount);
-      window.encodeAggregates(step.layout().aggregates(), scratch);
+      window.encodeAggregates(aggregates, scratch);
       output.writeSizedBytes(scratch.getData(), 0, scratch.getLength());
     }
   }

@@ -1,5 +1,9 @@
 package dev.penstock.operator.step;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.penstock.operator.state.PagedStateStore;
+import dev.penstock.operator.state.StateStore;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.penstock.operator.Junction;
@@ -11,7 +15,7 @@ import java.util.Arrays;
  * Stores the large records of open windows in a table of their own. Each batch rewrites a key's
  * entry in the log, which would otherwise repeat every record that the key holds.
  */
-record LargeFields(StateDeclaration declaration, Junction.StateContext state) {
+public record LargeFields(StateDeclaration declaration, Junction.StateContext state) {
   private static final int MIN_BYTES = 256;
 
   /** Where a window's fields are. {@code id} is positive, and unique among the windows of a key. */
@@ -40,11 +44,34 @@ record LargeFields(StateDeclaration declaration, Junction.StateContext state) {
 
   /** Returns the encoded fields of {@code window}, wherever they are stored. */
   byte[] loadFields(OpenWindow window, byte[] key) {
+    return window.fieldsReference == null ? window.encodedFields : loadFields(declaration.openFieldsTable(state), window, key);
+  }
+
+  /** A {@link StateTransfer.ValueResolver}, which puts the large fields back into their windows. */
+  public static @Nullable ByteWriter inlineFields(StateStore store, StateTable table, int address) {
+    StateTable fields = ((PagedStateStore) store).findTable(table.getName() + StateTable.FIELDS_SUFFIX);
+    if (fields == null) {
+      return null;
+    }
+    KeyWindows entry = KeyWindowsCodec.readEntry(table, address, new Junction.StateContext(store, 0, 0));
+    if (entry.countReferencedBytes() == 0) {
+      return null;
+    }
+    for (OpenWindow window : entry.windows) {
+      window.encodedFields = loadFields(fields, window, table.copyKey(address));
+      window.fieldsReference = null;
+    }
+    ByteWriter value = new ByteWriter(MIN_BYTES);
+    // A sort is drained before its state is copied.
+    KeyWindowsCodec.writeEntry(entry, false, List.of(), value, new ByteWriter(0));
+    return value;
+  }
+
+  private static byte[] loadFields(StateTable table, OpenWindow window, byte[] key) {
     Reference reference = window.fieldsReference;
     if (reference == null) {
       return window.encodedFields;
     }
-    StateTable table = declaration.openFieldsTable(state);
     return Arrays.copyOf(
         table.readValue(table.findAddress(createKey(key, reference))), reference.sizeBytes());
   }

@@ -97,12 +97,12 @@ final class StepJunction implements Junction {
   @Override
   public Map<String, Function<Records, @Nullable KeyIndex>> getKeyReaders(long stateId) {
     Map<String, Function<Records, @Nullable KeyIndex>> readers = new TreeMap<>();
+    boolean followsWindow = false;
     for (Step step : steps) {
-      if (!(step instanceof WindowStep)) {
-        step.getStateDeclarations()
-            .forEach(
-                declaration -> readers.put(declaration.getTableName(stateId), step::readStateKeys));
-      }
+      // The rows that a window or a sort emits have the fields of earlier records.
+      Function<Records, @Nullable KeyIndex> reader = followsWindow && step instanceof DeduplicateStep ? _ -> null : step::readStateKeys;
+      step.getStateDeclarations().forEach(declaration -> readers.put(declaration.getTableName(stateId), reader));
+      followsWindow |= step instanceof WindowStep;
     }
     return readers;
   }

@@ -108,12 +108,14 @@ final class WindowBatch {
     }
     entry.applyInputChanges(history, timing);
     if (entry.progress != null) {
+      closer.adoptSources(entry.progress);
       closer.removeEndedSources(entry.progress);
     } else if (closer.hasOtherIngestors(entry) || timing.isSort()) {
       boolean isNew = entry.watermarkNanos == Long.MIN_VALUE;
       entry.progress = new KeyProgress(isNew ? nowNanos : 0);
       if (!isNew) {
         entry.progress.advanceSource(entry.partitionId, false, entry.watermarkNanos, lastNanos);
+        closer.adoptSources(entry.progress);
       }
     }
     entry.partitionId = input.origin().partitionId();

@@ -78,7 +78,19 @@ final class WindowCloser {
   }
 
   private boolean hasEnded(KeyProgress.Source source) {
-    return !source.isRekeyed && state.hasEnded().test(Math.abs(source.partitionId));
+    long sourceId = Math.abs(source.partitionId);
+    return !source.isRekeyed && state.hasEnded().test(sourceId) && state.successorKeys().applyAsLong(sourceId) == 0;
+  }
+
+  /** Gives this partition the progress that its input has made with another partition count. */
+  void adoptSources(KeyProgress progress) {
+    long successorKey = state.successorKeys().applyAsLong(partitionId);
+    for (int i = 0; successorKey != 0 && i < progress.sources.size(); i++) {
+      KeyProgress.Source source = progress.sources.get(i);
+      if (!source.isRekeyed && state.successorKeys().applyAsLong(Math.abs(source.partitionId)) == successorKey) {
+        source.partitionId = Long.signum(source.partitionId) * partitionId;
+      }
+    }
   }
 
   /** Removes the sources for which no window waits any more. */

@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import dev.penstock.graph.FlowNode;
 import com.google.common.collect.Sets;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.NodePlacement;
@@ -56,14 +57,13 @@ final class StateEffectDocuments {
     ClusterSample sample =
         new ClusterSample(
             inspector,
-            junctions.stream().map(node -> node.instances().getFirst().primary()),
+            junctions.stream().flatMap(node -> node.instances().stream()).map(instance -> instance.primary()),
             List.of());
     Map<String, List<TableUsage>> tables = new HashMap<>();
     for (NodePlacement node : junctions) {
-      Inspector.LogUsage log =
-          sample.findLog(node.instances().getFirst().primary(), node.nodeKey());
-      if (log != null) {
-        tables.put(node.nodeId(), log.tables());
+      List<TableUsage> nodeTables = sample.sumTables(node);
+      if (nodeTables != null) {
+        tables.put(node.nodeId(), nodeTables);
       }
     }
     return tables;
@@ -128,8 +128,8 @@ final class StateEffectDocuments {
           Sets.newHashSet(
               windows.node(), plan.invertRenames().getOrDefault(windows.node(), windows.node()));
       for (Report.GatePassed gate : gateTimes) {
-        if (gate.partitionId() == windows.nodeKey() && nodeIds.contains(gate.nodeId())) {
-          entry.put("waitMillis", (gate.reopenedNanos() - gate.closedNanos()) / 1e6);
+        if (FlowNode.getNodeKey(gate.partitionId()) == windows.nodeKey() && nodeIds.contains(gate.nodeId())) {
+          entry.put("waitMillis", Math.max(entry.path("waitMillis").asDouble(0), (gate.reopenedNanos() - gate.closedNanos()) / 1e6));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.penstock.server.inspection;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.operator.state.StateStore.TableUsage;
 import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
 import java.util.List;
@@ -118,5 +119,18 @@ public final class ClusterSample {
     return (Objects.requireNonNull(answers.get(server)).receivedNanos()
             - Objects.requireNonNull(earlier.answers.get(server)).receivedNanos())
         / 1e9;
+  }
+
+  /** Returns the totals of a junction's tables over its logs, or null if one has not answered. */
+  public @Nullable List<TableUsage> sumTables(NodePlacement node) {
+    Map<String, TableUsage> totals = new TreeMap<>();
+    for (int index = 0; index < node.instances().size(); index++) {
+      Inspector.LogUsage log = findLog(node.instances().get(index).primary(), node.nodeKey() + index);
+      if (log == null) {
+        return null;
+      }
+      log.tables().forEach(table -> totals.merge(table.tableName(), table, TableUsage::plus));
+    }
+    return List.copyOf(totals.values());
   }
 }

@@ -3,6 +3,7 @@ package dev.penstock.server.inspection;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.operator.state.StateStore.TableUsage;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SliceItem;
@@ -223,8 +224,7 @@ public final class NodeHealth {
 
   /** Returns whether the junction has open windows, whose records are not dropped. */
   private boolean holdsRecords(NodePlacement node) {
-    Inspector.LogUsage log = sample.findLog(node.instances().getFirst().primary(), node.nodeKey());
-    return log != null
-        && log.tables().stream().anyMatch(table -> !table.openWindowCounts().isEmpty());
+    List<TableUsage> tables = sample.sumTables(node);
+    return tables != null && tables.stream().anyMatch(table -> !table.openWindowCounts().isEmpty());
   }
 }
