@@ -1,5 +1,6 @@
 package dev.penstock.operator;
 
+import java.util.function.LongUnaryOperator;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;

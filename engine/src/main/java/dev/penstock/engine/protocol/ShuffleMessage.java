@@ -58,6 +58,7 @@ public sealed interface ShuffleMessage {
    * @param committedRevision the latest committed barrier of its stream
    * @param hasRecords whether it or one of its inputs has had records
    * @param timeNanos the ingest time up to which the rows of its lanes are committed
+   * @param clockNanos the current ingest time of their slowest ingestor partition, or 0 without one
    */
   record Status(
       int index,
@@ -66,5 +67,6 @@ public sealed interface ShuffleMessage {
       long committedRevision,
       long activeRevision,
       boolean hasRecords,
-      long timeNanos) {}
+      long timeNanos,
+      long clockNanos) {}
 }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.shuffle;
 
+import dev.penstock.engine.task.ClockOffset;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
@@ -35,6 +36,7 @@ public final class ShuffleGroup {
   private final Map<Integer, ShuffleMember> members = new TreeMap<>();
   private final Map<Integer, ShuffleSender> senders = new TreeMap<>();
   private final Status[] statuses;
+  private final Map<Integer, ClockOffset> clocksByIndex = new TreeMap<>();
   private final NavigableMap<Long, StreamBarrier> barriers = new TreeMap<>();
   private final LogLink.Participant participant = new Reconnection();
   private Map<String, BitSet> indexesByServer;
@@ -66,7 +68,7 @@ public final class ShuffleGroup {
     timeRequestNanos = loop.getMonotonicNanos() - MAX_TIME_LAG_NANOS;
     statuses = new Status[peers.partitionCount()];
     for (int index = 0; index < statuses.length; index++) {
-      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0);
+      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0);
       peers.getLink(index).join(participant, participant);
     }
   }
@@ -204,6 +206,7 @@ public final class ShuffleGroup {
     for (Status status : received.statuses()) {
       if (status.generation() >= statuses[status.index()].generation()) {
         statuses[status.index()] = status;
+        addClockReading(status);
       }
     }
     summary = summarizeStatuses();
@@ -215,7 +218,17 @@ public final class ShuffleGroup {
     members.values().forEach(ShuffleMember::onGroupChanged);
   }
 
+  private void addClockReading(Status status) {
+    if (status.clockNanos() == 0) {
+      clocksByIndex.remove(status.index());
+      return;
+    }
+    ClockOffset reading = new ClockOffset(status.clockNanos(), loop.getMonotonicNanos(), loop.getMonotonicNanos());
+    clocksByIndex.computeIfAbsent(status.index(), _ -> reading).addReading(reading);
+  }
+
   private Summary summarizeStatuses() {
+    List<ClockOffset> slowestClocks = ClockOffset.selectBases(clocksByIndex.values());
     long readyRevision = Long.MAX_VALUE;
     long minCommittedRevision = Long.MAX_VALUE;
     long maxCommittedRevision = 0;
@@ -228,7 +241,9 @@ public final class ShuffleGroup {
       maxCommittedRevision = Math.max(maxCommittedRevision, status.committedRevision());
       activeRevision = Math.max(activeRevision, status.activeRevision());
       hasRecords |= status.hasRecords();
-      timeNanos = Math.min(timeNanos, status.timeNanos());
+      // A lane whose clock is ahead would seem to be read further than it is.
+      ClockOffset clock = clocksByIndex.get(status.index());
+      timeNanos = Math.min(timeNanos, clock == null || status.timeNanos() == Long.MAX_VALUE ? status.timeNanos() : clock.subtractLead(status.timeNanos(), slowestClocks));
     }
     // A status from before a barrier does not cover the inputs which that barrier has connected.
     boolean hasTime = timeNanos != Long.MAX_VALUE && readyRevision >= maxCommittedRevision;

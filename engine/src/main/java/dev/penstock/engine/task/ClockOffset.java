@@ -1,11 +1,15 @@
 package dev.penstock.engine.task;
 
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Bounds the difference between one partition's ingest time and the local monotonic time. */
-final class ClockOffset {
+public final class ClockOffset {
   private static final int MAX_STEP_COUNT = 16;
 
   /** By the monotonic time of each forward step, the upper bound before it. Both ascend. */
@@ -16,14 +20,14 @@ final class ClockOffset {
   private long readingNanos;
 
   /** The partition had {@code timeNanos} between the two monotonic times. */
-  ClockOffset(long timeNanos, long sentNanos, long receivedNanos) {
+  public ClockOffset(long timeNanos, long sentNanos, long receivedNanos) {
     minNanos = timeNanos - receivedNanos;
     maxNanos = timeNanos - sentNanos;
     readingNanos = receivedNanos;
   }
 
   /** Narrows the bounds by a later reading, or replaces them if the offset has changed. */
-  void addReading(ClockOffset next) {
+  public void addReading(ClockOffset next) {
     if (next.minNanos - maxNanos > ClockLeads.TOLERANCE_NANOS) {
       offsetsBeforeSteps.values().removeIf(offsetNanos -> offsetNanos >= maxNanos);
       offsetsBeforeSteps.put(next.readingNanos, maxNanos);
@@ -41,7 +45,7 @@ final class ClockOffset {
   }
 
   /** Returns the monotonic time at which the partition had the ingest time {@code timeNanos}. */
-  long toMonotonicNanos(long timeNanos) {
+  private long toMonotonicNanos(long timeNanos) {
     return timeNanos - minNanos;
   }
 
@@ -51,12 +55,14 @@ final class ClockOffset {
     return step == null ? maxNanos : Math.min(maxNanos, step.getValue());
   }
 
-  /**
-   * Returns the ingest time {@code timeNanos} without its lead over the offset {@code baseNanos}.
-   */
-  long subtractLead(long timeNanos, long baseNanos) {
+  /** Returns the ingest time {@code timeNanos} without its lead over the slowest of {@code bases}. */
+  public long subtractLead(long timeNanos, List<ClockOffset> bases) {
+    long baseNanos = minNanos;
+    for (ClockOffset base : bases) {
+      baseNanos = Math.min(baseNanos, base.getLowestNanos(toMonotonicNanos(timeNanos)));
+    }
     long leadNanos = minNanos - baseNanos;
-    if (leadNanos <= ClockLeads.TOLERANCE_NANOS) {
+    if (timeNanos == 0 || leadNanos <= ClockLeads.TOLERANCE_NANOS) {
       return timeNanos;
     }
     // A lead decays, so it was greater at an entry that lags.
@@ -64,7 +70,11 @@ final class ClockOffset {
     return timeNanos - leadNanos - lagNanos / (ClockLeads.DECAY_DIVISOR - 1);
   }
 
-  boolean hasSteps() {
-    return !offsetsBeforeSteps.isEmpty();
+  /** Returns those of {@code offsets} that can be the lowest since some time. */
+  public static List<ClockOffset> selectBases(Collection<ClockOffset> offsets) {
+    return Stream.concat(
+            offsets.stream().filter(offset -> !offset.offsetsBeforeSteps.isEmpty()),
+            offsets.stream().min(Comparator.comparingLong(offset -> offset.maxNanos)).stream())
+        .toList();
   }
 }

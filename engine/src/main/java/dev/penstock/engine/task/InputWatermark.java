@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import java.util.function.LongUnaryOperator;
 import java.util.List;
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
@@ -339,7 +340,7 @@ final class InputWatermark {
     long partitionId = lane.getPartitionId();
     return clocks.awaitsReading(
             partitionId,
-            () -> lane.listUnfinishedSegments().stream().allMatch(SliceItem.Segment::closed))
+            lane::isDisconnected)
         && state.getStream(partitionId).openRevision() > 0;
   }
 

@@ -194,6 +194,11 @@ final class Lane implements Scheduler.Pollable {
             && segments.all().getLast().openRevision() > lastOpenRevision);
   }
 
+  /** Returns whether a change has removed the flow, so that the partition's log may be deleted. */
+  boolean isDisconnected() {
+    return listUnfinishedSegments().stream().allMatch(SliceItem.Segment::closed);
+  }
+
   boolean isInSegment(long openRevision) {
     return readers.stream().anyMatch(reader -> reader.getOpenRevision() == openRevision);
   }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import java.util.stream.Stream;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.protocol.LogRequest;
@@ -78,14 +79,13 @@ final class PartitionClocks {
 
   private long subtractLead(long partitionId, long timeNanos, List<ClockOffset> bases) {
     ClockOffset offset = findOffset(partitionId);
-    if (offset == null || timeNanos == 0) {
-      return timeNanos;
-    }
-    long baseNanos = Long.MAX_VALUE;
-    for (ClockOffset base : bases) {
-      baseNanos = Math.min(baseNanos, base.getLowestNanos(offset.toMonotonicNanos(timeNanos)));
-    }
-    return offset.subtractLead(timeNanos, baseNanos);
+    return offset == null ? timeNanos : offset.subtractLead(timeNanos, bases);
+  }
+
+  /** Returns the current time of the slowest clock, or 0 if none has been read. */
+  long getSlowestTimeNanos() {
+    long nowNanos = loop.getMonotonicNanos();
+    return getBaseOffsets().stream().mapToLong(offset -> nowNanos + offset.getLowestNanos(nowNanos)).min().orElse(0);
   }
 
   private @Nullable ClockOffset findOffset(long partitionId) {
@@ -95,20 +95,7 @@ final class PartitionClocks {
 
   private List<ClockOffset> getBaseOffsets() {
     if (baseOffsets == null) {
-      baseOffsets = new ArrayList<>();
-      ClockOffset lowest = null;
-      for (Probe probe : probes.values()) {
-        ClockOffset offset = probe.offset;
-        if (offset != null && offset.hasSteps()) {
-          baseOffsets.add(offset);
-        } else if (offset != null
-            && (lowest == null || offset.getLowestNanos(0) < lowest.getLowestNanos(0))) {
-          lowest = offset;
-        }
-      }
-      if (lowest != null) {
-        baseOffsets.add(lowest);
-      }
+      baseOffsets = ClockOffset.selectBases(probes.values().stream().flatMap(probe -> Stream.ofNullable(probe.offset)).toList());
     }
     return baseOffsets;
   }

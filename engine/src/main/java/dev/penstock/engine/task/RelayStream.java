@@ -41,6 +41,7 @@ final class RelayStream implements ShuffleMember {
   private final StreamActivation activation;
   private final ShuffleGroup group;
   private final ShuffleSender sender;
+  private final PartitionClocks clocks;
   private final Map<Long, StreamBarrier> awaitedBarriersByInputId = new TreeMap<>();
 
   /** The ingest time of the last step that each lane has passed or waits at. */
@@ -71,6 +72,7 @@ final class RelayStream implements ShuffleMember {
     state = log.getWriter().getState();
     capacity = new LogCapacity(loop, log, () -> {});
     activation = new StreamActivation(log);
+    clocks = new PartitionClocks(context.links(), this::publishRequestedTime);
     alignment = new StreamAlignment(loop, log, lanes);
     group = context.shuffles().openGroup(log.getNodeKey(), partitionCount);
     alignment.setAnnouncedBarriers(group.getBarriers());
@@ -185,6 +187,7 @@ final class RelayStream implements ShuffleMember {
   }
 
   void close() {
+    clocks.requestReadings(Set.of());
     group.removeMember(getIndex());
   }
 
@@ -195,6 +198,7 @@ final class RelayStream implements ShuffleMember {
 
   @Override
   public ShuffleMessage.Status getStatus() {
+    requestClocks();
     return new ShuffleMessage.Status(
         getIndex(),
         log.getWriter().getGeneration(),
@@ -202,7 +206,8 @@ final class RelayStream implements ShuffleMember {
         committedRevision,
         activation.getActiveRevision(),
         followsRecords || getStream().head().nextRecordNumber() > 0,
-        computeTimeNanos());
+        computeTimeNanos(),
+        clocks.getSlowestTimeNanos());
   }
 
   @Override
@@ -254,11 +259,20 @@ final class RelayStream implements ShuffleMember {
     }
   }
 
+  /** Only the partitions of an ingestor have clocks. */
+  private void requestClocks() {
+    clocks.requestReadings(lanes.stream().filter(Lane::hasInput).map(lane -> state.getStream(lane.getPartitionId()))
+        .filter(input -> input.barrierRevision() > 0 && input.head().revisions() == null)
+        .map(StateUpdate.StreamState::partitionId).collect(Collectors.toSet()));
+  }
+
   private long computeTimeNanos() {
     long timeNanos = hasFlows ? sender.getCommittedNanos() : 0;
     for (Lane lane : lanes) {
       if (lane.hasInput()) {
-        timeNanos = Math.min(timeNanos, timesByInputId.getOrDefault(lane.getPartitionId(), 0L));
+        long inputId = lane.getPartitionId();
+        long passedNanos = clocks.awaitsReading(inputId, lane::isDisconnected) ? 0 : timesByInputId.getOrDefault(inputId, 0L);
+        timeNanos = Math.min(timeNanos, clocks.correctTime(inputId, passedNanos));
       }
     }
     return timeNanos;

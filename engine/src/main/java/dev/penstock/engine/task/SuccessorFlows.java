@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import java.util.function.LongUnaryOperator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.core.data.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
@@ -84,11 +85,11 @@ final class ScriptedCluster {
         Arrays.stream(seconds)
             .mapToObj(time -> List.<Object>of("k", TimeUnit.SECONDS.toNanos(time)))
             .toList();
-    AppendRequest request =
-        new AppendRequest(
-            node.nodeKey(), "meter", nextSequence++, -1, 0, Batch.fromRows(SCHEMA, rows));
+    Batch batch = Batch.fromRows(SCHEMA, rows);
+    int index = Keys.selectPartition(batch.columns().getFirst(), 0, node.instances().size());
+    AppendRequest request = new AppendRequest(node.nodeKey() + index, "meter", nextSequence++, -1, 0, batch);
     members.runOn(
-        node.instances().getFirst().primary(),
+        node.instances().get(index).primary(),
         member -> member.dataPlane().getPartitions().append(request, _ -> {}));
     simulation.runFor(Duration.ofMillis(200));
   }

@@ -1,0 +1,111 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Windows with several instances, across edits of partition counts and behind a keyed relay. */
+final class PartitionedWindowTest {
+  private static final String MINUTE = "{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}";
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+
+  @ParameterizedTest
+  @CsvSource({"2, 4, 4", "4, 2, 2", "1, 3, 1", "4, 3, 1"})
+  void windowKeepsWaitingForARepartitionedIngestorThatLagsInEventTime(int oldCount, int newCount, int instanceCount) {
+    cluster.applyChange(List.of(createIngestor("a", 1, oldCount), createIngestor("b", 2, 4), createJunction("minutes", "'a', 'b'", MINUTE), createEmitter()));
+    cluster.appendTimes("p.a", 1);
+    cluster.appendTimes("p.b", 2);
+    cluster.applyChange(List.of(createIngestor("a", 1, newCount)));
+    cluster.appendTimes("p.b", 60);
+
+    assertThat(cluster.getNode("p.minutes").instances()).hasSize(instanceCount);
+    assertThat(awaitOutputs("recordCount")).isEmpty();
+    cluster.appendTimes("p.a", 3, 60);
+    assertThat(awaitOutputs("recordCount")).containsExactly("3 false");
+  }
+
+  @Test
+  void firstWindowOfANewKeyIsCompleteAfterARepartitioning() {
+    cluster.applyChange(List.of(createIngestor("a", 1, 1), createJunction("minutes", "'a'", MINUTE), createEmitter()));
+    cluster.appendRecords("p.a", List.of("other"));
+    cluster.applyChange(List.of(createIngestor("a", 1, 4)));
+    cluster.appendTimes("p.a", 1, 2, 60);
+
+    assertThat(awaitOutputs("recordCount")).containsExactly("2 false");
+  }
+
+  @Test
+  void windowThatIsAddedAfterARepartitioningIsPartial() {
+    cluster.applyChange(List.of(createIngestor("a", 1, 1), createJunction("minutes", "'a'", "{'filter': 'false'}"), createEmitter()));
+    cluster.appendTimes("p.a", 1);
+    cluster.applyChange(List.of(createIngestor("a", 1, 4)));
+    cluster.applyChange(List.of(createJunction("minutes", "'a'", MINUTE)));
+    cluster.appendTimes("p.a", 2, 60);
+
+    assertThat(awaitOutputs("recordCount")).containsExactly("1 true");
+  }
+
+  @Test
+  void largeFieldsMoveWithTheirWindows() {
+    String steps = "{'set': {'text': '\\u0027%s\\u0027 + string(int(time))'}}, ".formatted("x".repeat(300)) + MINUTE.replace("}}", ", 'lateness': '10m'}}");
+    cluster.applyChange(List.of(createIngestor("a", 1, 2), createJunction("minutes", "'a'", steps), createEmitter()));
+    cluster.appendTimes("p.a", 1, 61, 121);
+    cluster.applyChange(List.of(createIngestor("a", 1, 3)));
+    cluster.appendTimes("p.a", 1000);
+
+    assertThat(awaitOutputs("text")).map(text -> text.substring(300)).containsExactly("1 false", "61 false", "121 false");
+  }
+
+  @Test
+  void movedWindowIsEmittedWhenItsKeyIsIdle() {
+    cluster.applyChange(List.of(createIngestor("a", 1, 2), createJunction("minutes", "'a'", MINUTE.replace("1h", "6s")), createEmitter()));
+    cluster.appendTimes("p.a", 1, 2);
+    cluster.applyChange(List.of(createIngestor("a", 1, 3)));
+
+    assertThat(cluster.getOutputs()).isEmpty();
+    assertThat(awaitOutputs("recordCount")).containsExactly("2 true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void windowBehindARelayWaitsForALaggingInputWhoseClockIsAhead(int partitionCount) {
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(10));
+    cluster.applyChange(List.of(createIngestor("a", 1, partitionCount), createIngestor("b", 2, 1),
+        createJunction("count", "'a'", "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}"),
+        createNode("p.relay", "data-3", "'kind': 'relay', 'inputs': ['count', 'b'], 'key': 'key', 'partitions': " + partitionCount),
+        createJunction("minutes", "'relay'", MINUTE), createEmitter()));
+    cluster.setPaused("p.count", true);
+    cluster.appendTimes("p.a", 1, 60);
+    cluster.appendTimes("p.b", 2, 60);
+
+    assertThat(awaitOutputs("recordCount")).isEmpty();
+    cluster.setPaused("p.count", false);
+    assertThat(awaitOutputs("recordCount")).containsExactly("2 false");
+  }
+
+  private static Operation createIngestor(String name, int serverNumber, int partitionCount) {
+    return createNode("p." + name, "data-" + serverNumber, INGESTOR + ", 'partitions': " + partitionCount);
+  }
+
+  private static Operation createEmitter() {
+    return createNode("p.out", "data-3", "'kind': 'emitter', 'inputs': ['minutes'], 'sink': {'destination': 1}");
+  }
+
+  /** Returns {@code field} and {@code partial} of each output. */
+  private List<String> awaitOutputs(String field) {
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return cluster.getOutputs().stream()
+        .map(output -> output.fields().get(field) + " " + output.fields().get("partial"))
+        .toList();
+  }
+}
