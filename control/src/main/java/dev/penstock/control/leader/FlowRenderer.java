@@ -119,6 +119,7 @@ final class FlowRenderer {
       }
     }
     segments.sort(Comparator.comparingLong(SliceItem.Segment::openRevision));
+    NodeRecord root = state.findNode(flow.id().ingestorKey());
     return new SliceItem.Flow(
         flow.id().nodeKey(),
         flow.id().ingestorKey(),
@@ -127,7 +128,7 @@ final class FlowRenderer {
         listSharedDestinations(flow.id()),
         state.getSharedSinks().getBarrierRevision(flow.id().ingestorKey()),
         getForcedRevision(flow),
-        state.getNode(flow.id().ingestorKey()).definition().formerKeys());
+        root == null ? List.of() : root.definition().formerKeys());
   }
 
   private List<String> listSharedDestinations(FlowId id) {

@@ -242,6 +242,8 @@ final class RelayStream implements ShuffleMember {
     if (releasesHeldRows) {
       capacity.suspendBacklogLimit();
     }
+    // A heartbeat that precedes the reading of a clock step counts as from before the step.
+    requestClocks();
     lanes.forEach(Lane::requestHeartbeat);
     outdatedNanos = computeTimeNanos();
     group.publishStatuses();
