@@ -224,7 +224,10 @@ public final class ShuffleGroup {
       return;
     }
     ClockOffset reading = new ClockOffset(status.clockNanos(), loop.getMonotonicNanos(), loop.getMonotonicNanos());
-    clocksByIndex.computeIfAbsent(status.index(), _ -> reading).addReading(reading);
+    if (clocksByIndex.computeIfAbsent(status.index(), _ -> reading).addReading(reading)) {
+      // Only a later status can show that the lanes have passed the step.
+      loop.schedule(MIN_TIME_REQUEST_INTERVAL_NANOS, () -> requestTime(false));
+    }
   }
 
   private Summary summarizeStatuses() {

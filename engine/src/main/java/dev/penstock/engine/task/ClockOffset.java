@@ -26,9 +26,10 @@ public final class ClockOffset {
     readingNanos = receivedNanos;
   }
 
-  /** Narrows the bounds by a later reading, or replaces them if the offset has changed. */
-  public void addReading(ClockOffset next) {
-    if (next.minNanos - maxNanos > ClockLeads.TOLERANCE_NANOS) {
+  /** Narrows the bounds by a later reading, or replaces them if the offset has changed. Returns whether the clock has stepped forward. */
+  public boolean addReading(ClockOffset next) {
+    boolean hasStepped = next.minNanos - maxNanos > ClockLeads.TOLERANCE_NANOS;
+    if (hasStepped) {
       offsetsBeforeSteps.values().removeIf(offsetNanos -> offsetNanos >= maxNanos);
       offsetsBeforeSteps.put(next.readingNanos, maxNanos);
       if (offsetsBeforeSteps.size() > MAX_STEP_COUNT) {
@@ -42,6 +43,7 @@ public final class ClockOffset {
     long decayNanos = (next.readingNanos - readingNanos) / ClockLeads.DECAY_DIVISOR;
     minNanos = Math.clamp(minNanos - decayNanos, next.minNanos, maxNanos);
     readingNanos = next.readingNanos;
+    return hasStepped;
   }
 
   /** Returns the monotonic time at which the partition had the ingest time {@code timeNanos}. */
