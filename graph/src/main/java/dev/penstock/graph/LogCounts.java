@@ -38,7 +38,7 @@ final class LogCounts {
 
   /** {@code partitionCounts} returns the partition count of a stream by its key. */
   static Choice selectCount(Graph graph, GraphNode node, LongToIntFunction partitionCounts) {
-    
+
     Set<Integer> counts = new TreeSet<>();
     graph
         .getStreamFlows(node.nodeId())

@@ -204,14 +204,22 @@ public final class Planner {
           new RecordMoves(graph, transition.graph(), renames)
               .findReceivingKeys(transition.flowChanges());
       Collection<GraphNode> repartitioned = repartitioning.applyCounts(transition);
-      Set<Long> editedKeys = transition.streamChanges().stream()
-          .filter(change -> change.nodeKey() != change.ingestorKey())
-          .map(change -> repartitioning.getNewKey(change.nodeKey())).collect(Collectors.toSet());
+      Set<Long> editedKeys =
+          transition.streamChanges().stream()
+              .filter(change -> change.nodeKey() != change.ingestorKey())
+              .map(change -> repartitioning.getNewKey(change.nodeKey()))
+              .collect(Collectors.toSet());
       if (!repartitioned.isEmpty()) {
         delta = delta.withUpserts(repartitioned);
         transition = graph.apply(delta);
       }
-      StreamEffects streams = new StreamEffects(graph, transition, splits, receivingKeys.stream().map(repartitioning::getNewKey).collect(Collectors.toSet()), key -> !repartitioned.isEmpty() && !editedKeys.contains(key));
+      StreamEffects streams =
+          new StreamEffects(
+              graph,
+              transition,
+              splits,
+              receivingKeys.stream().map(repartitioning::getNewKey).collect(Collectors.toSet()),
+              key -> !repartitioned.isEmpty() && !editedKeys.contains(key));
       return new PlanResult.Plan(
           delta,
           summarize(

@@ -1,6 +1,5 @@
 package dev.penstock.graph;
 
-import java.util.function.LongPredicate;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 
 /** Decides which streams get a barrier in one change, and what their junctions release at it. */
 final class StreamEffects {
@@ -34,9 +34,16 @@ final class StreamEffects {
   private final Set<Long> drainedKeys = new HashSet<>();
   private final Map<String, Set<String>> ingestorIdsByGate = new TreeMap<>();
 
-  /** {@code isOnlyRepartitioned} tests whether the inputs of a node differ at most in their partition counts. */
+  /**
+   * {@code isOnlyRepartitioned} tests whether the inputs of a node differ at most in their
+   * partition counts.
+   */
   StreamEffects(
- Graph oldGraph, Graph.Transition transition, WindowSplits splits, Set<Long> receivingKeys, LongPredicate isOnlyRepartitioned) {
+      Graph oldGraph,
+      Graph.Transition transition,
+      WindowSplits splits,
+      Set<Long> receivingKeys,
+      LongPredicate isOnlyRepartitioned) {
     this.isOnlyRepartitioned = isOnlyRepartitioned;
     this.oldGraph = oldGraph;
     this.splits = splits;

@@ -1,6 +1,5 @@
 package dev.penstock.operator;
 
-import java.util.function.LongUnaryOperator;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A junction's compiled steps and routes. Immutable. */
@@ -107,7 +107,8 @@ public interface Junction {
    * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
    * @param streamPartitionId the partition that a {@link Holder} emits to
-   * @param successorKeys returns one key for all former and current partitions of an input that has had several partition counts, while it is connected; otherwise 0
+   * @param successorKeys returns one key for all former and current partitions of an input that has
+   *     had several partition counts, while it is connected; otherwise 0
    */
   record StateContext(
       StateStore store,
@@ -123,7 +124,15 @@ public interface Junction {
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {
       this(
-          store, stateId, streamRevision, Long.MAX_VALUE, _ -> false, Set.of(), Long.MAX_VALUE, 0L, _ -> 0);
+          store,
+          stateId,
+          streamRevision,
+          Long.MAX_VALUE,
+          _ -> false,
+          Set.of(),
+          Long.MAX_VALUE,
+          0L,
+          _ -> 0);
     }
   }
 

@@ -213,7 +213,9 @@ final class JunctionFixture {
         otherIngestorsNanos,
         _ -> false,
         otherIngestorsNanos == Long.MAX_VALUE ? Set.of() : Set.of(1L, 2L),
-        otherIngestorsNanos, 9, _ -> 0);
+        otherIngestorsNanos,
+        9,
+        _ -> 0);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

@@ -67,8 +67,11 @@ final class FlowRenderer {
   Set<SliceKey> findRequiredKeys(FlowRecord flow) {
     Set<SliceKey> keys = new LinkedHashSet<>();
     state.getInputLogIds(flow).forEach(id -> keys.add(new SliceKey.Location(id)));
-    // A shared sink reports its rows to the partitions, and a stateful junction or a keyed relay reads their clocks.
-    if (!listSharedDestinations(flow.id()).isEmpty() || hasStatefulVersion(flow) || state.getNode(flow.id().nodeKey()).definition().isKeyedRelay()) {
+    // A shared sink reports its rows to the partitions, and a stateful junction or a keyed relay
+    // reads their clocks.
+    if (!listSharedDestinations(flow.id()).isEmpty()
+        || hasStatefulVersion(flow)
+        || state.getNode(flow.id().nodeKey()).definition().isKeyedRelay()) {
       for (int index = 0; index < flow.partitionCount(); index++) {
         keys.add(new SliceKey.Location(flow.id().ingestorKey() + index));
       }

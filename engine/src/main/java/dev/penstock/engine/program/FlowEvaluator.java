@@ -279,7 +279,9 @@ public final class FlowEvaluator implements AutoCloseable {
             Long.MAX_VALUE,
             _ -> false,
             Set.of(),
-            otherIngestorsNanos, 0, _ -> 0);
+            otherIngestorsNanos,
+            0,
+            _ -> 0);
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

@@ -1,11 +1,11 @@
 package dev.penstock.engine.shuffle;
 
-import dev.penstock.engine.task.ClockOffset;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.protocol.ShuffleMessage.Status;
+import dev.penstock.engine.task.ClockOffset;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.StreamBarrier;
 import java.util.BitSet;
@@ -223,7 +223,8 @@ public final class ShuffleGroup {
       clocksByIndex.remove(status.index());
       return;
     }
-    ClockOffset reading = new ClockOffset(status.clockNanos(), loop.getMonotonicNanos(), loop.getMonotonicNanos());
+    ClockOffset reading =
+        new ClockOffset(status.clockNanos(), loop.getMonotonicNanos(), loop.getMonotonicNanos());
     if (clocksByIndex.computeIfAbsent(status.index(), _ -> reading).addReading(reading)) {
       // Only a later status can show that the lanes have passed the step.
       loop.schedule(MIN_TIME_REQUEST_INTERVAL_NANOS, () -> requestTime(false));
@@ -246,7 +247,12 @@ public final class ShuffleGroup {
       hasRecords |= status.hasRecords();
       // A lane whose clock is ahead would seem to be read further than it is.
       ClockOffset clock = clocksByIndex.get(status.index());
-      timeNanos = Math.min(timeNanos, clock == null || status.timeNanos() == Long.MAX_VALUE ? status.timeNanos() : clock.subtractLead(status.timeNanos(), slowestClocks));
+      timeNanos =
+          Math.min(
+              timeNanos,
+              clock == null || status.timeNanos() == Long.MAX_VALUE
+                  ? status.timeNanos()
+                  : clock.subtractLead(status.timeNanos(), slowestClocks));
     }
     // A status from before a barrier does not cover the inputs which that barrier has connected.
     boolean hasTime = timeNanos != Long.MAX_VALUE && readyRevision >= maxCommittedRevision;

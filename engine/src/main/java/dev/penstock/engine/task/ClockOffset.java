@@ -3,10 +3,10 @@ package dev.penstock.engine.task;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Bounds the difference between one partition's ingest time and the local monotonic time. */
 public final class ClockOffset {
@@ -26,7 +26,10 @@ public final class ClockOffset {
     readingNanos = receivedNanos;
   }
 
-  /** Narrows the bounds by a later reading, or replaces them if the offset has changed. Returns whether the clock has stepped forward. */
+  /**
+   * Narrows the bounds by a later reading, or replaces them if the offset has changed. Returns
+   * whether the clock has stepped forward.
+   */
   public boolean addReading(ClockOffset next) {
     boolean hasStepped = next.minNanos - maxNanos > ClockLeads.TOLERANCE_NANOS;
     if (hasStepped) {
@@ -57,7 +60,9 @@ public final class ClockOffset {
     return step == null ? maxNanos : Math.min(maxNanos, step.getValue());
   }
 
-  /** Returns the ingest time {@code timeNanos} without its lead over the slowest of {@code bases}. */
+  /**
+   * Returns the ingest time {@code timeNanos} without its lead over the slowest of {@code bases}.
+   */
   public long subtractLead(long timeNanos, List<ClockOffset> bases) {
     long baseNanos = minNanos;
     for (ClockOffset base : bases) {

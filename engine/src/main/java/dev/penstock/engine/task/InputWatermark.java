@@ -1,7 +1,5 @@
 package dev.penstock.engine.task;
 
-import java.util.function.LongUnaryOperator;
-import java.util.List;
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
@@ -18,10 +16,12 @@ import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -124,12 +124,16 @@ final class InputWatermark {
       scanLanes(input);
     }
     // A repeated copy would restore the open windows of an evicted key.
-    return oldestLaggingRevision < state.getStream(input.partitionId()).openRevision() || (importsState && state.getStream(ownStreamId).barrierRevision() > 0)
+    return oldestLaggingRevision < state.getStream(input.partitionId()).openRevision()
+            || (importsState && state.getStream(ownStreamId).barrierRevision() > 0)
         ? 0
         : Math.min(oldestPendingNanos, input.ingestTimeNanos());
   }
 
-  /** Returns {@link Junction.StateContext#successorKeys} as of the latest {@link #getOldestPendingNanos}. */
+  /**
+   * Returns {@link Junction.StateContext#successorKeys} as of the latest {@link
+   * #getOldestPendingNanos}.
+   */
   LongUnaryOperator getSuccessorKeys() {
     return successorKeys;
   }
@@ -338,9 +342,7 @@ final class InputWatermark {
 
   private boolean awaitsClock(Lane lane) {
     long partitionId = lane.getPartitionId();
-    return clocks.awaitsReading(
-            partitionId,
-            lane::isDisconnected)
+    return clocks.awaitsReading(partitionId, lane::isDisconnected)
         && state.getStream(partitionId).openRevision() > 0;
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.transfer.StateHandover;
+
 /** What the parts of the task of one stateful junction share. */
 record JunctionServices(
     JunctionRunner runner,

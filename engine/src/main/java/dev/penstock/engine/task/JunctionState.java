@@ -1,7 +1,6 @@
 package dev.penstock.engine.task;
 
 import com.google.common.collect.Sets;
-import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
@@ -64,8 +63,8 @@ final class JunctionState {
             createEndTest(isSnapshot),
             watermark.getInputPartitionIds(),
             watermark.getOtherIngestorsNanos(input),
- log.getLogId(),
- watermark.getSuccessorKeys());
+            log.getLogId(),
+            watermark.getSuccessorKeys());
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
@@ -78,8 +77,8 @@ final class JunctionState {
         createEndTest(true),
         watermark.listInputPartitionIds(),
         Long.MAX_VALUE,
- log.getLogId(),
- _ -> 0);
+        log.getLogId(),
+        _ -> 0);
   }
 
   /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */
@@ -138,7 +137,9 @@ final class JunctionState {
   /** Drops the state of steps that no unretired segment has, unless it may hold older rows. */
   void dropUnusedTables() {
     if (isClosed
-        || handover.isExporting() || handover.hasParent() || state.getStream(log.getLogId()).holdsOlderRows()
+        || handover.isExporting()
+        || handover.hasParent()
+        || state.getStream(log.getLogId()).holdsOlderRows()
         || state.getStoreTasks().waitIfLent(onProgramReady)) {
       return;
     }
@@ -171,14 +172,17 @@ final class JunctionState {
 
   /** Copied windows can name a partition whose first barrier has yet to arrive. */
   private boolean awaitsConnection(long partitionId) {
-    return state.getStream(partitionId).barrierRevision() == 0 && watermark.getInputPartitionIds().contains(partitionId);
+    return state.getStream(partitionId).barrierRevision() == 0
+        && watermark.getInputPartitionIds().contains(partitionId);
   }
 
   private LongPredicate createEndTest(boolean isSnapshot) {
     if (!isSnapshot) {
-      return partitionId -> state.getStream(partitionId).openRevision() == 0 && !awaitsConnection(partitionId);
+      return partitionId ->
+          state.getStream(partitionId).openRevision() == 0 && !awaitsConnection(partitionId);
     }
-    Set<Long> connectedIds = new HashSet<>(Sets.filter(watermark.getInputPartitionIds(), this::awaitsConnection));
+    Set<Long> connectedIds =
+        new HashSet<>(Sets.filter(watermark.getInputPartitionIds(), this::awaitsConnection));
     for (StreamState stream : state.getStreams()) {
       if (stream.openRevision() > 0) {
         connectedIds.add(stream.partitionId());

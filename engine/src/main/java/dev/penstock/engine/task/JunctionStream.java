@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.slice.Barrier;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.execution.StepFailedException;
@@ -14,6 +13,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
+import dev.penstock.slice.Barrier;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import dev.penstock.slice.StreamBarrier;
@@ -147,7 +147,8 @@ final class JunctionStream implements Scheduler.Pollable {
     Barrier.FlowChange change = entry.findFlowChange(log.getNodeKey());
     // The next instances inherit the input changes, and the end of this one is none.
     boolean changesFlow = change != null && !(own.endsStream() && change.signature() == null);
-    StreamAlignment.Arrival arrival = alignment.createArrival(own, entry.getHeader(), previous, changesFlow);
+    StreamAlignment.Arrival arrival =
+        alignment.createArrival(own, entry.getHeader(), previous, changesFlow);
     if (arrival.getRevision() <= getRevision()) {
       recordInputChange(own, List.of(arrival));
       services.state().appendUpdates();
@@ -225,8 +226,11 @@ final class JunctionStream implements Scheduler.Pollable {
   }
 
   private void advanceToBarrier(StreamBarrier due) {
-    boolean endsHeldRows = due.release() == StreamChange.Release.SPLIT || due.release() == StreamChange.Release.DRAIN;
-    if (!(endsHeldRows ? services.handover().hasAllEntries() : services.handover().hasSharedEntries())) {
+    boolean endsHeldRows =
+        due.release() == StreamChange.Release.SPLIT || due.release() == StreamChange.Release.DRAIN;
+    if (!(endsHeldRows
+        ? services.handover().hasAllEntries()
+        : services.handover().hasSharedEntries())) {
       return;
     }
     long revision = due.barrier().revision();
@@ -256,7 +260,10 @@ final class JunctionStream implements Scheduler.Pollable {
       if (drains && drainedRevision < revision) {
         drainStartNanos = isDraining ? drainStartNanos : context.loop().getEpochNanos();
         isDraining = true;
-        emitRows(previous, isTransfer ? holder::emitOldParts : holder::drain, () -> drainedRevision = revision);
+        emitRows(
+            previous,
+            isTransfer ? holder::emitOldParts : holder::drain,
+            () -> drainedRevision = revision);
         return;
       }
       holder.passBarrier(

@@ -76,8 +76,13 @@ final class LogOutput implements TaskOutput {
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), state.getStore(), wakeLanes);
     watermark = new InputWatermark(context.links(), log, lanes);
-    handover = new StateHandover(context.stateExchange(), log, () -> lanes.stream().anyMatch(Lane::hasInput), this::wakeTask);
- junctionState = new JunctionState(context, log, watermark, handover);
+    handover =
+        new StateHandover(
+            context.stateExchange(),
+            log,
+            () -> lanes.stream().anyMatch(Lane::hasInput),
+            this::wakeTask);
+    junctionState = new JunctionState(context, log, watermark, handover);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity, handover);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
     memory = new MemoryAdmission(context.loop(), log, watermark);
@@ -304,7 +309,7 @@ final class LogOutput implements TaskOutput {
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {
     handover.setItem(item);
     watermark.setImportsState(handover.hasParent());
- LostBarriers.restoreRemovedFlows(log, item, flows);
+    LostBarriers.restoreRemovedFlows(log, item, flows);
     if (state.getStoreTasks().isLent()
         && flows.stream()
             .flatMap(flow -> flow.segments().stream())

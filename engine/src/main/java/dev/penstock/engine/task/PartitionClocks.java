@@ -1,12 +1,10 @@
 package dev.penstock.engine.task;
 
-import java.util.stream.Stream;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +84,10 @@ final class PartitionClocks {
   /** Returns the current time of the slowest clock, or 0 if none has been read. */
   long getSlowestTimeNanos() {
     long nowNanos = loop.getMonotonicNanos();
-    return getBaseOffsets().stream().mapToLong(offset -> nowNanos + offset.getLowestNanos(nowNanos)).min().orElse(0);
+    return getBaseOffsets().stream()
+        .mapToLong(offset -> nowNanos + offset.getLowestNanos(nowNanos))
+        .min()
+        .orElse(0);
   }
 
   private @Nullable ClockOffset findOffset(long partitionId) {
@@ -95,7 +97,9 @@ final class PartitionClocks {
 
   private List<ClockOffset> getBaseOffsets() {
     if (baseOffsets == null) {
-      baseOffsets = ClockOffset.selectBases(probes.values().stream().flatMap(probe -> Stream.ofNullable(probe.offset)).toList());
+      baseOffsets =
+          ClockOffset.selectBases(
+              probes.values().stream().flatMap(probe -> Stream.ofNullable(probe.offset)).toList());
     }
     return baseOffsets;
   }

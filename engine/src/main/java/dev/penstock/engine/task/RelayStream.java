@@ -263,9 +263,13 @@ final class RelayStream implements ShuffleMember {
 
   /** Only the partitions of an ingestor have clocks. */
   private void requestClocks() {
-    clocks.requestReadings(lanes.stream().filter(Lane::hasInput).map(lane -> state.getStream(lane.getPartitionId()))
-        .filter(input -> input.barrierRevision() > 0 && input.head().revisions() == null)
-        .map(StateUpdate.StreamState::partitionId).collect(Collectors.toSet()));
+    clocks.requestReadings(
+        lanes.stream()
+            .filter(Lane::hasInput)
+            .map(lane -> state.getStream(lane.getPartitionId()))
+            .filter(input -> input.barrierRevision() > 0 && input.head().revisions() == null)
+            .map(StateUpdate.StreamState::partitionId)
+            .collect(Collectors.toSet()));
   }
 
   private long computeTimeNanos() {
@@ -273,7 +277,10 @@ final class RelayStream implements ShuffleMember {
     for (Lane lane : lanes) {
       if (lane.hasInput()) {
         long inputId = lane.getPartitionId();
-        long passedNanos = clocks.awaitsReading(inputId, lane::isDisconnected) ? 0 : timesByInputId.getOrDefault(inputId, 0L);
+        long passedNanos =
+            clocks.awaitsReading(inputId, lane::isDisconnected)
+                ? 0
+                : timesByInputId.getOrDefault(inputId, 0L);
         timeNanos = Math.min(timeNanos, clocks.correctTime(inputId, passedNanos));
       }
     }

@@ -66,7 +66,9 @@ final class StateEvictor {
             nowNanos,
             _ -> false,
             Set.of(),
-            Long.MAX_VALUE, log.getLogId(), _ -> 0);
+            Long.MAX_VALUE,
+            log.getLogId(),
+            _ -> 0);
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

@@ -37,12 +37,14 @@ final class StreamAlignment {
    * @param followsRecords whether the partition's keys may have had records
    */
   record Arrival(
-      StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow, boolean followsRecords) {
+      StreamBarrier barrier,
+      StreamHeader header,
+      @Nullable Program program,
+      boolean changesFlow,
+      boolean followsRecords) {
     long getRevision() {
       return barrier.barrier().revision();
     }
-
-    
 
     /** Returns whether keys can have moved to the junction from elsewhere. */
     boolean mayMoveKeys() {
@@ -86,13 +88,23 @@ final class StreamAlignment {
 
   void setFlows(Collection<SliceItem.Flow> flows) {
     flowKeys = flows.stream().map(SliceItem.Flow::ingestorKey).collect(Collectors.toSet());
-    repartitionedKeys = flows.stream().filter(flow -> !flow.formerKeys().isEmpty()).map(SliceItem.Flow::ingestorKey).collect(Collectors.toSet());
+    repartitionedKeys =
+        flows.stream()
+            .filter(flow -> !flow.formerKeys().isEmpty())
+            .map(SliceItem.Flow::ingestorKey)
+            .collect(Collectors.toSet());
   }
 
-  Arrival createArrival(StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow) {
+  Arrival createArrival(
+      StreamBarrier barrier, StreamHeader header, @Nullable Program program, boolean changesFlow) {
     Origin origin = header.origin();
-    return new Arrival(barrier, header, program, changesFlow,
-        origin.firstRecordNumber() > 0 || repartitionedKeys.contains(FlowNode.getNodeKey(origin.partitionId())));
+    return new Arrival(
+        barrier,
+        header,
+        program,
+        changesFlow,
+        origin.firstRecordNumber() > 0
+            || repartitionedKeys.contains(FlowNode.getNodeKey(origin.partitionId())));
   }
 
   /** Sets the barriers at which the lanes of the node's other instances wait. */

@@ -50,7 +50,8 @@ final class WindowSweeper {
     long partitionId = header.origin().partitionId();
     long offset = Mark.getEntryOffset(header.mark().position());
     Mark pending = services.runner().findPendingMark(partitionId);
-    if (awaitsState(program) || sweptOffsets.getOrDefault(partitionId, -1L) == offset
+    if (awaitsState(program)
+        || sweptOffsets.getOrDefault(partitionId, -1L) == offset
         || (pending != null && Mark.getEntryOffset(pending.position()) == offset)) {
       return true;
     }
@@ -85,7 +86,8 @@ final class WindowSweeper {
   void sweepWhileWaiting(Program program, StreamHeader next, Runnable wakeLanes) {
     long partitionId = next.origin().partitionId();
     long nowNanos = loop.getMonotonicNanos();
-    if (!awaitsState(program) && services.watermark().hasOtherIngestors(next.origin())
+    if (!awaitsState(program)
+        && services.watermark().hasOtherIngestors(next.origin())
         && nowNanos >= nextSweepTimes.getOrDefault(partitionId, Long.MIN_VALUE)) {
       JunctionRunner.Call call =
           createCall(

@@ -1,14 +1,6 @@
 package dev.penstock.engine.transfer;
 
 import com.google.common.collect.Sets;
-import dev.penstock.operator.step.LargeFields;
-import dev.penstock.graph.FlowNode;
-import dev.penstock.engine.state.StoreTasks;
-import dev.penstock.operator.state.KeyPartitioning;
-import dev.penstock.operator.state.StateTransfer.ScanPosition;
-import dev.penstock.operator.state.StateTransfer;
-import dev.penstock.operator.state.StateStore;
-import dev.penstock.engine.protocol.StateMessage;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.protocol.StateMessage;
@@ -18,6 +10,7 @@ import dev.penstock.operator.state.KeyPartitioning;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTransfer;
 import dev.penstock.operator.state.StateTransfer.ScanPosition;
+import dev.penstock.operator.step.LargeFields;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +129,9 @@ final class StateExport {
           });
     }
     if (own == null || pending.isFetched) {
-      StateTransfer.LookupPage page = StateTransfer.findEntries(writer.getState().getStore(), LargeFields::inlineFields, lookup.tableName(), keys);
+      StateTransfer.LookupPage page =
+          StateTransfer.findEntries(
+              writer.getState().getStore(), LargeFields::inlineFields, lookup.tableName(), keys);
       List<byte[]> remainingKeys = keys.subList(page.keyCount(), keys.size());
       sendAnswer(
           pending,
@@ -179,10 +174,16 @@ final class StateExport {
             new StoreTasks.Task() {
               private StateTransfer.@Nullable ScanPage page;
 
-      @Override
-      public void run() {
-        page = StateTransfer.scanEntries(store, LargeFields::inlineFields, key.position, key.partitioning, exchange.maxPageBytes);
-      }
+              @Override
+              public void run() {
+                page =
+                    StateTransfer.scanEntries(
+                        store,
+                        LargeFields::inlineFields,
+                        key.position,
+                        key.partitioning,
+                        exchange.maxPageBytes);
+              }
 
               @Override
               public void finish() {

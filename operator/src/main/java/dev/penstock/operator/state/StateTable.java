@@ -247,7 +247,9 @@ public final class StateTable {
     return holdsWindows;
   }
 
-  void writeEntry(int address, DeltaWriter output) { output.writePut(name, pages, address); }
+  void writeEntry(int address, DeltaWriter output) {
+    output.writePut(name, pages, address);
+  }
 
   void writeEntry(int address, ByteWriter value, DeltaWriter output) {
     output.writePut(name, pages, address, value);

@@ -40,7 +40,9 @@ public final class StateTransfer {
   /** The entries of the first {@code keyCount} keys of a lookup. */
   public record LookupPage(byte[] delta, int keyCount) {}
 
-  /** Returns the value of an entry without its references to other entries, or null if it has none. */
+  /**
+   * Returns the value of an entry without its references to other entries, or null if it has none.
+   */
   @FunctionalInterface
   public interface ValueResolver {
     @Nullable ByteWriter resolveValue(StateStore store, StateTable table, int address);
@@ -56,12 +58,18 @@ public final class StateTransfer {
 
   private StateTransfer(StateStore store, ValueResolver resolver, int logCount, int maxPageBytes) {
     this.store = store;
-    this.resolver = resolver; this.maxPageBytes = maxPageBytes;
+    this.resolver = resolver;
+    this.maxPageBytes = maxPageBytes;
     outputs = Stream.generate(DeltaWriter::new).limit(logCount).toList();
   }
 
   /** Divides some entries from {@code start} on among the logs of {@code target}. */
-  public static ScanPage scanEntries(StateStore store, ValueResolver resolver, ScanPosition start, KeyPartitioning target, int maxPageBytes) {
+  public static ScanPage scanEntries(
+      StateStore store,
+      ValueResolver resolver,
+      ScanPosition start,
+      KeyPartitioning target,
+      int maxPageBytes) {
     StateTransfer transfer = new StateTransfer(store, resolver, target.logCount(), maxPageBytes);
     for (StateTable table : getTables(store).tailMap(start.tableName, true).values()) {
       ToIntFunction<byte[]> selector = target.createSelector(table.getName());
@@ -106,7 +114,8 @@ public final class StateTransfer {
   }
 
   /** Returns the entries of at least the first of {@code keys}. */
-  public static LookupPage findEntries(StateStore store, ValueResolver resolver, String tableName, List<byte[]> keys) {
+  public static LookupPage findEntries(
+      StateStore store, ValueResolver resolver, String tableName, List<byte[]> keys) {
     StateTable table = getTables(store).get(tableName);
     StateTransfer transfer = new StateTransfer(store, resolver, 1, MAX_LOOKUP_BYTES);
     DeltaWriter output = transfer.outputs.getFirst();
@@ -126,37 +135,47 @@ public final class StateTransfer {
    */
   public static void addEntries(StateStore store, byte[] delta) {
     ByteWriter value = new ByteWriter(64);
-    ((PagedStateStore) store).applyDelta(delta, (table, run) -> {
-      for (int i = 0; i < run.count; i++) {
-        byte[] key = Arrays.copyOfRange(delta, run.keyOffsets[i], run.keyOffsets[i] + run.keyLengths[i]);
-        int address = table.findAddress(key);
-        if (table.getName().equals(StreamHistory.TABLE_NAME)) {
-          StreamHistory.read(store).addInherited(key, new ByteReader(delta, run.valueOffsets[i]));
-        } else if (address == StateTable.ABSENT || (isShared(table) && table.getTimeNanos(address) < run.timesNanos[i])) {
-          value.clear();
-          value.writeBytes(delta, run.valueOffsets[i], run.valueLengths[i]);
-          table.putEntry(address, key, run.timesNanos[i], value);
-        }
-      }
-    });
+    ((PagedStateStore) store)
+        .applyDelta(
+            delta,
+            (table, run) -> {
+              for (int i = 0; i < run.count; i++) {
+                byte[] key =
+                    Arrays.copyOfRange(
+                        delta, run.keyOffsets[i], run.keyOffsets[i] + run.keyLengths[i]);
+                int address = table.findAddress(key);
+                if (table.getName().equals(StreamHistory.TABLE_NAME)) {
+                  StreamHistory.read(store)
+                      .addInherited(key, new ByteReader(delta, run.valueOffsets[i]));
+                } else if (address == StateTable.ABSENT
+                    || (isShared(table) && table.getTimeNanos(address) < run.timesNanos[i])) {
+                  value.clear();
+                  value.writeBytes(delta, run.valueOffsets[i], run.valueLengths[i]);
+                  table.putEntry(address, key, run.timesNanos[i], value);
+                }
+              }
+            });
   }
 
   private long scanSegment(StateTable table, long position, ToIntFunction<byte[]> selector) {
-    long next = table.scanEntries(position, address -> {
-      byte[] key = table.copyKey(address);
-      int hash = KeyIndex.hashBytes(key, 0, key.length);
-      // A position cannot lie between two keys with one hash.
-      if (isFull() && hash != lastHash) {
-        return false;
-      }
-      visitCount++;
-      lastHash = hash;
-      int index = selector.applyAsInt(key);
-      if (index != KeyPartitioning.NO_LOG) {
-        copyEntry(table, address, outputs.get(index));
-      }
-      return true;
-    });
+    long next =
+        table.scanEntries(
+            position,
+            address -> {
+              byte[] key = table.copyKey(address);
+              int hash = KeyIndex.hashBytes(key, 0, key.length);
+              // A position cannot lie between two keys with one hash.
+              if (isFull() && hash != lastHash) {
+                return false;
+              }
+              visitCount++;
+              lastHash = hash;
+              int index = selector.applyAsInt(key);
+              if (index != KeyPartitioning.NO_LOG) {
+                copyEntry(table, address, outputs.get(index));
+              }
+              return true;
+            });
     visitCount += VISITS_PER_SEGMENT;
     return next;
   }
@@ -185,6 +204,7 @@ public final class StateTransfer {
   }
 
   private static boolean isShared(StateTable table) {
-    return table.getName().endsWith(StateTable.HORIZON_SUFFIX) || table.getName().equals(StreamHistory.TABLE_NAME);
+    return table.getName().endsWith(StateTable.HORIZON_SUFFIX)
+        || table.getName().equals(StreamHistory.TABLE_NAME);
   }
 }

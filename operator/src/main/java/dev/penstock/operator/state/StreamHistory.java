@@ -82,7 +82,10 @@ public final class StreamHistory {
     writeEntry();
   }
 
-  /** Adds the input changes and gaps in an entry of a former instance, whose ranges have ended. Idempotent. */
+  /**
+   * Adds the input changes and gaps in an entry of a former instance, whose ranges have ended.
+   * Idempotent.
+   */
   void addInherited(byte[] key, ByteReader value) {
     if (Arrays.equals(key, HISTORY_KEY)) {
       StreamHistory former = new StreamHistory(store);

@@ -93,7 +93,12 @@ final class KeyWindowsCodec {
   }
 
   /** {@code aggregates} are needed only for windows whose accumulators are decoded. */
-  static void writeEntry(KeyWindows entry, boolean isSort, List<Aggregate> aggregates, ByteWriter output, ByteWriter scratch) {
+  static void writeEntry(
+      KeyWindows entry,
+      boolean isSort,
+      List<Aggregate> aggregates,
+      ByteWriter output,
+      ByteWriter scratch) {
     boolean isIncomplete = entry.incompleteUntilNanos != Long.MIN_VALUE;
     boolean isRekeyed = entry.progress != null && entry.progress.countSources(true) > 0;
     output.clear();
@@ -183,7 +188,11 @@ final class KeyWindowsCodec {
   }
 
   private static void writeWindow(
-      OpenWindow window, boolean isSort, List<Aggregate> aggregates, ByteWriter output, ByteWriter scratch) {
+      OpenWindow window,
+      boolean isSort,
+      List<Aggregate> aggregates,
+      ByteWriter output,
+      ByteWriter scratch) {
     LargeFields.Reference reference = window.fieldsReference;
     output.writeByte(
         (window.partial ? PARTIAL_WINDOW_FLAG : 0)

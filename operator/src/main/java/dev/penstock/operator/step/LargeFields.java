@@ -1,15 +1,15 @@
 package dev.penstock.operator.step;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.penstock.operator.state.PagedStateStore;
-import dev.penstock.operator.state.StateStore;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.PagedStateStore;
+import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTable;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the large records of open windows in a table of their own. Each batch rewrites a key's
@@ -44,16 +44,20 @@ public record LargeFields(StateDeclaration declaration, Junction.StateContext st
 
   /** Returns the encoded fields of {@code window}, wherever they are stored. */
   byte[] loadFields(OpenWindow window, byte[] key) {
-    return window.fieldsReference == null ? window.encodedFields : loadFields(declaration.openFieldsTable(state), window, key);
+    return window.fieldsReference == null
+        ? window.encodedFields
+        : loadFields(declaration.openFieldsTable(state), window, key);
   }
 
   /** A {@link StateTransfer.ValueResolver}, which puts the large fields back into their windows. */
   public static @Nullable ByteWriter inlineFields(StateStore store, StateTable table, int address) {
-    StateTable fields = ((PagedStateStore) store).findTable(table.getName() + StateTable.FIELDS_SUFFIX);
+    StateTable fields =
+        ((PagedStateStore) store).findTable(table.getName() + StateTable.FIELDS_SUFFIX);
     if (fields == null) {
       return null;
     }
-    KeyWindows entry = KeyWindowsCodec.readEntry(table, address, new Junction.StateContext(store, 0, 0));
+    KeyWindows entry =
+        KeyWindowsCodec.readEntry(table, address, new Junction.StateContext(store, 0, 0));
     if (entry.countReferencedBytes() == 0) {
       return null;
     }

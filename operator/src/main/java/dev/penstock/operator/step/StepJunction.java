@@ -100,8 +100,10 @@ final class StepJunction implements Junction {
     boolean followsWindow = false;
     for (Step step : steps) {
       // The rows that a window or a sort emits have the fields of earlier records.
-      Function<Records, @Nullable KeyIndex> reader = followsWindow && step instanceof DeduplicateStep ? _ -> null : step::readStateKeys;
-      step.getStateDeclarations().forEach(declaration -> readers.put(declaration.getTableName(stateId), reader));
+      Function<Records, @Nullable KeyIndex> reader =
+          followsWindow && step instanceof DeduplicateStep ? _ -> null : step::readStateKeys;
+      step.getStateDeclarations()
+          .forEach(declaration -> readers.put(declaration.getTableName(stateId), reader));
       followsWindow |= step instanceof WindowStep;
     }
     return readers;

@@ -79,7 +79,9 @@ final class WindowCloser {
 
   private boolean hasEnded(KeyProgress.Source source) {
     long sourceId = Math.abs(source.partitionId);
-    return !source.isRekeyed && state.hasEnded().test(sourceId) && state.successorKeys().applyAsLong(sourceId) == 0;
+    return !source.isRekeyed
+        && state.hasEnded().test(sourceId)
+        && state.successorKeys().applyAsLong(sourceId) == 0;
   }
 
   /** Gives this partition the progress that its input has made with another partition count. */
@@ -87,7 +89,8 @@ final class WindowCloser {
     long successorKey = state.successorKeys().applyAsLong(partitionId);
     for (int i = 0; successorKey != 0 && i < progress.sources.size(); i++) {
       KeyProgress.Source source = progress.sources.get(i);
-      if (!source.isRekeyed && state.successorKeys().applyAsLong(Math.abs(source.partitionId)) == successorKey) {
+      if (!source.isRekeyed
+          && state.successorKeys().applyAsLong(Math.abs(source.partitionId)) == successorKey) {
         source.partitionId = Long.signum(source.partitionId) * partitionId;
       }
     }

@@ -1,10 +1,10 @@
 package dev.penstock.server.api;
 
-import dev.penstock.graph.FlowNode;
 import com.google.common.collect.Sets;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.state.StateStore.TableUsage;
@@ -57,7 +57,9 @@ final class StateEffectDocuments {
     ClusterSample sample =
         new ClusterSample(
             inspector,
-            junctions.stream().flatMap(node -> node.instances().stream()).map(instance -> instance.primary()),
+            junctions.stream()
+                .flatMap(node -> node.instances().stream())
+                .map(instance -> instance.primary()),
             List.of());
     Map<String, List<TableUsage>> tables = new HashMap<>();
     for (NodePlacement node : junctions) {
@@ -128,8 +130,13 @@ final class StateEffectDocuments {
           Sets.newHashSet(
               windows.node(), plan.invertRenames().getOrDefault(windows.node(), windows.node()));
       for (Report.GatePassed gate : gateTimes) {
-        if (FlowNode.getNodeKey(gate.partitionId()) == windows.nodeKey() && nodeIds.contains(gate.nodeId())) {
-          entry.put("waitMillis", Math.max(entry.path("waitMillis").asDouble(0), (gate.reopenedNanos() - gate.closedNanos()) / 1e6));
+        if (FlowNode.getNodeKey(gate.partitionId()) == windows.nodeKey()
+            && nodeIds.contains(gate.nodeId())) {
+          entry.put(
+              "waitMillis",
+              Math.max(
+                  entry.path("waitMillis").asDouble(0),
+                  (gate.reopenedNanos() - gate.closedNanos()) / 1e6));
         }
       }
     }

@@ -125,7 +125,8 @@ public final class ClusterSample {
   public @Nullable List<TableUsage> sumTables(NodePlacement node) {
     Map<String, TableUsage> totals = new TreeMap<>();
     for (int index = 0; index < node.instances().size(); index++) {
-      Inspector.LogUsage log = findLog(node.instances().get(index).primary(), node.nodeKey() + index);
+      Inspector.LogUsage log =
+          findLog(node.instances().get(index).primary(), node.nodeKey() + index);
       if (log == null) {
         return null;
       }

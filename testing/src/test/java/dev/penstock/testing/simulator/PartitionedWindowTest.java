@@ -15,14 +15,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows with several instances, across edits of partition counts and behind a keyed relay. */
 final class PartitionedWindowTest {
-  private static final String MINUTE = "{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}";
+  private static final String MINUTE =
+      "{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '1h'}}";
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
   @ParameterizedTest
   @CsvSource({"2, 4, 4", "4, 2, 2", "1, 3, 1", "4, 3, 1"})
-  void windowKeepsWaitingForARepartitionedIngestorThatLagsInEventTime(int oldCount, int newCount, int instanceCount) {
-    cluster.applyChange(List.of(createIngestor("a", 1, oldCount), createIngestor("b", 2, 4), createJunction("minutes", "'a', 'b'", MINUTE), createEmitter()));
+  void windowKeepsWaitingForARepartitionedIngestorThatLagsInEventTime(
+      int oldCount, int newCount, int instanceCount) {
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, oldCount),
+            createIngestor("b", 2, 4),
+            createJunction("minutes", "'a', 'b'", MINUTE),
+            createEmitter()));
     cluster.appendTimes("p.a", 1);
     cluster.appendTimes("p.b", 2);
     cluster.applyChange(List.of(createIngestor("a", 1, newCount)));
@@ -36,7 +43,9 @@ final class PartitionedWindowTest {
 
   @Test
   void firstWindowOfANewKeyIsCompleteAfterARepartitioning() {
-    cluster.applyChange(List.of(createIngestor("a", 1, 1), createJunction("minutes", "'a'", MINUTE), createEmitter()));
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 1), createJunction("minutes", "'a'", MINUTE), createEmitter()));
     cluster.appendRecords("p.a", List.of("other"));
     cluster.applyChange(List.of(createIngestor("a", 1, 4)));
     cluster.appendTimes("p.a", 1, 2, 60);
@@ -46,7 +55,11 @@ final class PartitionedWindowTest {
 
   @Test
   void windowThatIsAddedAfterARepartitioningIsPartial() {
-    cluster.applyChange(List.of(createIngestor("a", 1, 1), createJunction("minutes", "'a'", "{'filter': 'false'}"), createEmitter()));
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 1),
+            createJunction("minutes", "'a'", "{'filter': 'false'}"),
+            createEmitter()));
     cluster.appendTimes("p.a", 1);
     cluster.applyChange(List.of(createIngestor("a", 1, 4)));
     cluster.applyChange(List.of(createJunction("minutes", "'a'", MINUTE)));
@@ -57,18 +70,28 @@ final class PartitionedWindowTest {
 
   @Test
   void largeFieldsMoveWithTheirWindows() {
-    String steps = "{'set': {'text': '\\u0027%s\\u0027 + string(int(time))'}}, ".formatted("x".repeat(300)) + MINUTE.replace("}}", ", 'lateness': '10m'}}");
-    cluster.applyChange(List.of(createIngestor("a", 1, 2), createJunction("minutes", "'a'", steps), createEmitter()));
+    String steps =
+        "{'set': {'text': '\\u0027%s\\u0027 + string(int(time))'}}, ".formatted("x".repeat(300))
+            + MINUTE.replace("}}", ", 'lateness': '10m'}}");
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 2), createJunction("minutes", "'a'", steps), createEmitter()));
     cluster.appendTimes("p.a", 1, 61, 121);
     cluster.applyChange(List.of(createIngestor("a", 1, 3)));
     cluster.appendTimes("p.a", 1000);
 
-    assertThat(awaitOutputs("text")).map(text -> text.substring(300)).containsExactly("1 false", "61 false", "121 false");
+    assertThat(awaitOutputs("text"))
+        .map(text -> text.substring(300))
+        .containsExactly("1 false", "61 false", "121 false");
   }
 
   @Test
   void movedWindowIsEmittedWhenItsKeyIsIdle() {
-    cluster.applyChange(List.of(createIngestor("a", 1, 2), createJunction("minutes", "'a'", MINUTE.replace("1h", "6s")), createEmitter()));
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 2),
+            createJunction("minutes", "'a'", MINUTE.replace("1h", "6s")),
+            createEmitter()));
     cluster.appendTimes("p.a", 1, 2);
     cluster.applyChange(List.of(createIngestor("a", 1, 3)));
 
@@ -80,10 +103,19 @@ final class PartitionedWindowTest {
   @ValueSource(ints = {1, 3})
   void windowBehindARelayWaitsForALaggingInputWhoseClockIsAhead(int partitionCount) {
     cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(10));
-    cluster.applyChange(List.of(createIngestor("a", 1, partitionCount), createIngestor("b", 2, 1),
-        createJunction("count", "'a'", "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}"),
-        createNode("p.relay", "data-3", "'kind': 'relay', 'inputs': ['count', 'b'], 'key': 'key', 'partitions': " + partitionCount),
-        createJunction("minutes", "'relay'", MINUTE), createEmitter()));
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, partitionCount),
+            createIngestor("b", 2, 1),
+            createJunction(
+                "count", "'a'", "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}"),
+            createNode(
+                "p.relay",
+                "data-3",
+                "'kind': 'relay', 'inputs': ['count', 'b'], 'key': 'key', 'partitions': "
+                    + partitionCount),
+            createJunction("minutes", "'relay'", MINUTE),
+            createEmitter()));
     cluster.setPaused("p.count", true);
     cluster.appendTimes("p.a", 1, 60);
     cluster.appendTimes("p.b", 2, 60);
@@ -94,11 +126,13 @@ final class PartitionedWindowTest {
   }
 
   private static Operation createIngestor(String name, int serverNumber, int partitionCount) {
-    return createNode("p." + name, "data-" + serverNumber, INGESTOR + ", 'partitions': " + partitionCount);
+    return createNode(
+        "p." + name, "data-" + serverNumber, INGESTOR + ", 'partitions': " + partitionCount);
   }
 
   private static Operation createEmitter() {
-    return createNode("p.out", "data-3", "'kind': 'emitter', 'inputs': ['minutes'], 'sink': {'destination': 1}");
+    return createNode(
+        "p.out", "data-3", "'kind': 'emitter', 'inputs': ['minutes'], 'sink': {'destination': 1}");
   }
 
   /** Returns {@code field} and {@code partial} of each output. */

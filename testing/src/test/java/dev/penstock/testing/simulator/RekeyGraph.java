@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -76,7 +77,8 @@ record RekeyGraph(
   }
 
   @FormatMethod
-  private static Operation createPut(String name, String properties, Object... arguments) {
+  private static Operation createPut(
+      String name, @FormatString String properties, Object... arguments) {
     return Operation.put(
         "grid." + name, "{" + String.format(properties, arguments).replace('\'', '"') + "}");
   }

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.core.data.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
@@ -9,6 +8,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
@@ -87,7 +87,8 @@ final class ScriptedCluster {
             .toList();
     Batch batch = Batch.fromRows(SCHEMA, rows);
     int index = Keys.selectPartition(batch.columns().getFirst(), 0, node.instances().size());
-    AppendRequest request = new AppendRequest(node.nodeKey() + index, "meter", nextSequence++, -1, 0, batch);
+    AppendRequest request =
+        new AppendRequest(node.nodeKey() + index, "meter", nextSequence++, -1, 0, batch);
     members.runOn(
         node.instances().get(index).primary(),
         member -> member.dataPlane().getPartitions().append(request, _ -> {}));
