@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -170,6 +171,27 @@ public final class Graph {
     return keys.stream().mapToInt(partitionCounts::applyAsInt).max().orElse(1);
   }
 
+  /**
+   * Returns each current or former key of a node's ingestors, with the key before it or 0. It is
+   * empty unless the node is a window or a sort that reads the stream of another node.
+   */
+  public Map<Long, Long> findIngestorParentKeys(long nodeKey) {
+    Map<Long, Long> parentKeys = new TreeMap<>();
+    if (startsStream(nodeKey)
+        && !getNodeByKey(nodeKey).isKeyedRelay()
+        && getExecutedFlows(nodeKey).inputs().keySet().stream().anyMatch(this::startsStream)) {
+      for (long ingestorKey : getFlows(getNodeByKey(nodeKey).nodeId()).keySet()) {
+        long key = ingestorKey;
+        for (long formerKey : getNodeByKey(ingestorKey).formerKeys()) {
+          parentKeys.put(key, formerKey);
+          key = formerKey;
+        }
+        parentKeys.put(key, 0L);
+      }
+    }
+    return parentKeys;
+  }
+
   /** Returns the flow at which a junction's own stream starts, or null if it has none. */
   public @Nullable Flow findStreamRoot(String nodeId) {
     GraphNode node = findNode(nodeId);
@@ -182,7 +204,7 @@ public final class Graph {
     return flows != null && flows.root() != null;
   }
 
-  List<GraphNode> listHoldingJunctions() {
+  public List<GraphNode> listHoldingJunctions() {
     return streams.entrySet().stream()
         .filter(entry -> entry.getValue().root() != null)
         .map(entry -> getNodeByKey(entry.getKey()))

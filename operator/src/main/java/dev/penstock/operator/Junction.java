@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A junction's compiled steps and routes. Immutable. */
@@ -107,8 +106,7 @@ public interface Junction {
    * @param otherIngestorsNanos the ingest time up to which the partitions of all other ingestors
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
    * @param streamPartitionId the partition that a {@link Holder} emits to
-   * @param successorKeys returns one key for all former and current partitions of an input that has
-   *     had several partition counts, while it is connected; otherwise 0
+   * @param lineage what has become of the partitions that a key has come from
    */
   record StateContext(
       StateStore store,
@@ -119,7 +117,7 @@ public interface Junction {
       Set<Long> inputPartitionIds,
       long otherIngestorsNanos,
       long streamPartitionId,
-      LongUnaryOperator successorKeys) {
+      InputLineage lineage) {
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {
@@ -132,7 +130,7 @@ public interface Junction {
           Set.of(),
           Long.MAX_VALUE,
           0L,
-          _ -> 0);
+          InputLineage.NONE);
     }
   }
 

@@ -187,7 +187,15 @@ final class JunctionFixture {
   void evictExpired() {
     Junction.StateContext context =
         new Junction.StateContext(
-            store, 7, revision, ingestTimeNanos, _ -> false, Set.of(), Long.MAX_VALUE, 0, _ -> 0);
+            store,
+            7,
+            revision,
+            ingestTimeNanos,
+            _ -> false,
+            Set.of(),
+            Long.MAX_VALUE,
+            0,
+            InputLineage.NONE);
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -215,7 +223,7 @@ final class JunctionFixture {
         otherIngestorsNanos == Long.MAX_VALUE ? Set.of() : Set.of(1L, 2L),
         otherIngestorsNanos,
         9,
-        _ -> 0);
+        InputLineage.NONE);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

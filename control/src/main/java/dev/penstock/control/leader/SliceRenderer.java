@@ -152,7 +152,8 @@ final class SliceRenderer {
                 ? node.repair().withPaused(true, 0)
                 : node.repair(),
             state.findStateParent(node),
-            node.importingKey() != 0);
+            node.importingKey() != 0,
+            state.getGraph().findIngestorParentKeys(node.getKey()));
       }
       case SliceKey.Flow(FlowId id) -> flows.renderFlow(state.getFlows().get(id));
       case SliceKey.Predecessors predecessors -> flows.renderPredecessors(predecessors);

@@ -82,6 +82,15 @@ final class RevisionEditor {
     }
     state.cutFlows(edit, revision);
     edit.flows().forEach(flow -> delta.flowIds().add(flow.id()));
+    // Their tasks name the ingestors beyond their input streams.
+    planned.after().listHoldingJunctions().stream()
+        .filter(node ->
+            !planned
+                .before()
+                .getFlows(node.nodeId())
+                .keySet()
+                .equals(planned.after().getFlows(node.nodeId()).keySet()))
+        .forEach(node -> delta.nodeKeys().add(node.nodeKey()));
     BacklogRedirector backlogs =
         new BacklogRedirector(state, new BacklogEditor(state, delta, assignments, this, revision));
     movedEmitters.forEach(node -> backlogs.recordOvertakes(node.nodeId()));

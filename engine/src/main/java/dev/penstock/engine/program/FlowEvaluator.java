@@ -12,6 +12,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Holder;
+import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
@@ -281,7 +282,7 @@ public final class FlowEvaluator implements AutoCloseable {
             Set.of(),
             otherIngestorsNanos,
             0,
-            _ -> 0);
+            InputLineage.NONE);
     return runWithUndoLog(store, () -> junction.process(input.records(), state));
   }
 }

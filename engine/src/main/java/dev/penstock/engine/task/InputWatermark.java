@@ -10,18 +10,17 @@ import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Holder;
+import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +72,7 @@ final class InputWatermark {
   private long stateId;
   private EventLoop.@Nullable Timer timer;
   private Set<Long> inputPartitionIds = Set.of();
-  private Collection<SliceItem.Flow> flows = List.of();
-  private LongUnaryOperator successorKeys = _ -> 0;
+  private SliceLineage lineage = SliceLineage.EMPTY;
   private boolean importsState;
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
@@ -131,15 +129,10 @@ final class InputWatermark {
   }
 
   /**
-   * Returns {@link Junction.StateContext#successorKeys} as of the latest {@link
-   * #getOldestPendingNanos}.
+   * Returns {@link Junction.StateContext#lineage} as of the latest {@link #getOldestPendingNanos}.
    */
-  LongUnaryOperator getSuccessorKeys() {
-    return successorKeys;
-  }
-
-  void setImportsState(boolean newImportsState) {
-    importsState = newImportsState;
+  InputLineage getLineage() {
+    return lineage;
   }
 
   /** Returns the partitions that had input at the latest {@link #getOldestPendingNanos}. */
@@ -242,8 +235,10 @@ final class InputWatermark {
     slowestPartitionId = 0;
   }
 
-  void onFlowsChanged(Collection<SliceItem.Flow> newFlows, PredecessorWatches predecessors) {
-    flows = newFlows;
+  void onSliceChanged(
+      SliceItem.Task item, Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
+    importsState = item.stateParent() != null;
+    lineage = lineage.withSlice(item, flows, loop.getEpochNanos());
     successors.setFlows(flows, predecessors);
     onLanesChanged();
   }
@@ -348,7 +343,7 @@ final class InputWatermark {
 
   private void scanLanes(Origin input) {
     inputPartitionIds = listInputPartitionIds();
-    successorKeys = SuccessorFlows.createSuccessorKeys(flows, inputPartitionIds);
+    lineage = lineage.withInputs(inputPartitionIds);
     requestClocks(inputPartitionIds);
     awaitsClock = lanes.stream().anyMatch(this::awaitsClock);
     waitingTimes.keySet().retainAll(inputPartitionIds);

@@ -11,6 +11,7 @@ import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.Barrier;
@@ -64,7 +65,7 @@ final class JunctionState {
             watermark.getInputPartitionIds(),
             watermark.getOtherIngestorsNanos(input),
             log.getLogId(),
-            watermark.getSuccessorKeys());
+            watermark.getLineage());
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
@@ -78,7 +79,7 @@ final class JunctionState {
         watermark.listInputPartitionIds(),
         Long.MAX_VALUE,
         log.getLogId(),
-        _ -> 0);
+        InputLineage.NONE);
   }
 
   /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */

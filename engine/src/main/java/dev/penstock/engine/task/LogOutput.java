@@ -308,7 +308,7 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onSliceChanged(SliceItem.Task item, Collection<SliceItem.Flow> flows) {
     handover.setItem(item);
-    watermark.setImportsState(handover.hasParent());
+
     LostBarriers.restoreRemovedFlows(log, item, flows);
     if (state.getStoreTasks().isLent()
         && flows.stream()
@@ -317,7 +317,7 @@ final class LogOutput implements TaskOutput {
       // This stops a costly call.
       state.getStoreTasks().finishAll();
     }
-    watermark.onFlowsChanged(flows, context.predecessors());
+    watermark.onSliceChanged(item, flows, context.predecessors());
     alignment.onLanesChanged();
     memory.setFlows(flows);
     times.setFlows(flows);

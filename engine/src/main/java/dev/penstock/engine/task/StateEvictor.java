@@ -4,6 +4,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
@@ -68,7 +69,7 @@ final class StateEvictor {
             Set.of(),
             Long.MAX_VALUE,
             log.getLogId(),
-            _ -> 0);
+            InputLineage.NONE);
     if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
       log.getWriter()
           .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);

@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 
 /**
  * The flows into one junction whose oldest segment waits for other segments, as after a
@@ -44,23 +42,6 @@ final class SuccessorFlows {
     Set<Long> waitingKeys = new HashSet<>();
     addWaitingIngestors(ingestorKey, openRevision, waitingKeys);
     return waitingKeys;
-  }
-
-  /** Returns {@code Junction.StateContext.successorKeys}, which any thread may use. */
-  static LongUnaryOperator createSuccessorKeys(
-      Collection<SliceItem.Flow> flows, Set<Long> inputPartitionIds) {
-    Map<Long, Long> originalKeys = new HashMap<>();
-    for (SliceItem.Flow flow : flows) {
-      if (!flow.formerKeys().isEmpty()
-          && inputPartitionIds.stream()
-              .anyMatch(id -> FlowNode.getNodeKey(id) == flow.ingestorKey())) {
-        originalKeys.put(flow.ingestorKey(), flow.formerKeys().getLast());
-        flow.formerKeys().forEach(key -> originalKeys.put(key, flow.formerKeys().getLast()));
-      }
-    }
-    return originalKeys.isEmpty()
-        ? _ -> 0
-        : partitionId -> originalKeys.getOrDefault(FlowNode.getNodeKey(partitionId), 0L);
   }
 
   private void addWaitingIngestors(long ingestorKey, long openRevision, Set<Long> waitingKeys) {

@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ final class KeyProgress {
   /** One partition's records of the key. */
   static final class Source {
     /** Negated for the progress that all inputs of that partition's window or sort have made. */
-    long partitionId;
+    final long partitionId;
 
     /**
      * Whether the records come through a keyed relay, so the junction does not read the partition.
@@ -74,6 +75,14 @@ final class KeyProgress {
     }
   }
 
+  /**
+   * Ends the wait for the partitions that {@code partitionId} continues. They represent it until it
+   * has sent the key.
+   */
+  void removePredecessors(long partitionId, InputLineage lineage) {
+    sources.removeIf(source -> lineage.precedes(Math.abs(source.partitionId), partitionId));
+  }
+
   int countSources(boolean isRekeyed) {
     int count = 0;
     for (Source source : sources) {
@@ -119,7 +128,7 @@ final class KeyProgress {
     }
   }
 
-  private @Nullable Source findSource(long partitionId, boolean isRekeyed) {
+  @Nullable Source findSource(long partitionId, boolean isRekeyed) {
     for (Source source : sources) {
       if (source.partitionId == partitionId && source.isRekeyed == isRekeyed) {
         return source;

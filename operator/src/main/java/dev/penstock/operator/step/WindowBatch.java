@@ -108,14 +108,12 @@ final class WindowBatch {
     }
     entry.applyInputChanges(history, timing);
     if (entry.progress != null) {
-      closer.adoptSources(entry.progress);
       closer.removeEndedSources(entry.progress);
     } else if (closer.hasOtherIngestors(entry) || timing.isSort()) {
       boolean isNew = entry.watermarkNanos == Long.MIN_VALUE;
       entry.progress = new KeyProgress(isNew ? nowNanos : 0);
       if (!isNew) {
         entry.progress.advanceSource(entry.partitionId, false, entry.watermarkNanos, lastNanos);
-        closer.adoptSources(entry.progress);
       }
     }
     entry.partitionId = input.origin().partitionId();
@@ -239,6 +237,11 @@ final class WindowBatch {
     entry.progress = progress;
     long watermarkNanos = timeNanos - timing.latenessNanos();
     long sourceId = isRekeyed ? input.getPartitionId(row) : entry.partitionId;
+    // A predecessor's last rows can pass a keyed relay after the first ones of its successor.
+    if (keys.getFirstRow(keys.getGroup(row)) == row
+        || progress.findSource(sourceId, isRekeyed) == null) {
+      progress.removePredecessors(sourceId, attempt.getState().lineage());
+    }
     if (laggingInputNanos == 0) {
       progress.advanceLaggingInput(sourceId, isRekeyed, watermarkNanos, nowNanos);
     } else {

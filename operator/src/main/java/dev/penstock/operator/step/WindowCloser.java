@@ -79,21 +79,9 @@ final class WindowCloser {
 
   private boolean hasEnded(KeyProgress.Source source) {
     long sourceId = Math.abs(source.partitionId);
-    return !source.isRekeyed
-        && state.hasEnded().test(sourceId)
-        && state.successorKeys().applyAsLong(sourceId) == 0;
-  }
-
-  /** Gives this partition the progress that its input has made with another partition count. */
-  void adoptSources(KeyProgress progress) {
-    long successorKey = state.successorKeys().applyAsLong(partitionId);
-    for (int i = 0; successorKey != 0 && i < progress.sources.size(); i++) {
-      KeyProgress.Source source = progress.sources.get(i);
-      if (!source.isRekeyed
-          && state.successorKeys().applyAsLong(Math.abs(source.partitionId)) == successorKey) {
-        source.partitionId = Long.signum(source.partitionId) * partitionId;
-      }
-    }
+    return source.isRekeyed
+        ? state.lineage().isDisconnected(sourceId, progressNanos)
+        : state.hasEnded().test(sourceId) && !state.lineage().hasSuccessor(sourceId);
   }
 
   /** Removes the sources for which no window waits any more. */

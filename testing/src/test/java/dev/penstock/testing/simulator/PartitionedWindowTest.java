@@ -125,6 +125,29 @@ final class PartitionedWindowTest {
     assertThat(awaitOutputs("recordCount")).containsExactly("2 false");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowBehindARelayDoesNotWaitForClosedPartitions(boolean replacesIngestor) {
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 2),
+            createNode(
+                "p.relay",
+                "data-3",
+                "'kind': 'relay', 'inputs': ['a'], 'key': 'key', 'partitions': 2"),
+            createJunction("minutes", "'relay'", MINUTE),
+            createEmitter()));
+    cluster.appendTimes("p.a", 1);
+    cluster.applyChange(
+        replacesIngestor
+            ? List.of(
+                Operation.delete("p.a"), createIngestor("a", 1, 3), new Operation.KeepWindows())
+            : List.of(createIngestor("a", 1, 3)));
+    cluster.appendTimes("p.a", 2, 60);
+
+    assertThat(awaitOutputs("recordCount")).containsExactly("2 false");
+  }
+
   private static Operation createIngestor(String name, int serverNumber, int partitionCount) {
     return createNode(
         "p." + name, "data-" + serverNumber, INGESTOR + ", 'partitions': " + partitionCount);
