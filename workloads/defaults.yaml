@@ -54,7 +54,7 @@ changes:
   count: 0                 # at even intervals from `at` to the end
   at: 25%                  # the period before it is the baseline of the stall and of P9
   # Submitted in turn. Also: moveSink, hub (edits the hub or one of its consumers), invalid (must be refused),
-  # rewire (gives a junction another input), table (replaces a lookup table).
+  # rewire (gives a junction another input), table (replaces a lookup table), repartition (to 16, 4 and 1 partitions in turn).
   kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback]
 # {at, action, target, duration, disk, every}
 #   action: kill, terminate, pause, random, or external (only declares a fault that something else injects);

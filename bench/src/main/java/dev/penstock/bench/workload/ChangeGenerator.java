@@ -22,7 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class ChangeGenerator {
   private static final int LARGE_OPERATION_COUNT = 12;
-  private static final String EXTRA_NODE = "extra";
+  private static final List<Integer> PARTITION_COUNTS = List.of(1, 16, 4);
+ private static final String EXTRA_NODE = "extra";
 
   /**
    * The changes for a pipeline with a window. After an edit upstream, {@code partial} depends on
@@ -149,6 +150,7 @@ public final class ChangeGenerator {
       case FORMAT -> swapFormat(draft);
       case REWIRE -> rewireJunction(state, draft);
       case TABLE -> replaceTable(draft);
+ case REPARTITION -> repartitionIngestor(draft);
       case MOVE_SINK -> moveSink(state, draft);
       case ADD_CONSUMER, REMOVE_CONSUMER -> toggleConsumer(state, draft);
       case TWELVE_OPERATIONS -> buildLargeChange(state, proposal);
@@ -257,6 +259,16 @@ public final class ChangeGenerator {
       List<String> names = TariffTables.getNames();
       lookup.put(
           "table", names.get((names.indexOf(lookup.path("table").asString()) + 1) % names.size()));
+    }
+  }
+
+  private static void repartitionIngestor(Map<String, JsonNode> draft) {
+    for (String name : List.copyOf(draft.keySet())) {
+      if (Objects.requireNonNull(draft.get(name)).has("schema")) {
+        ObjectNode ingestor = copyNode(draft, name);
+        int index = PARTITION_COUNTS.indexOf(ingestor.path("partitions").asInt(1));
+        ingestor.put("partitions", PARTITION_COUNTS.get((index + 1) % PARTITION_COUNTS.size()));
+      }
     }
   }
 

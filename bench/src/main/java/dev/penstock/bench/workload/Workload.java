@@ -217,7 +217,7 @@ public record Workload(
     HUB,
     INVALID,
     REWIRE,
-    TABLE
+    TABLE, REPARTITION
   }
 
   public record Changes(int count, Duration at, List<ChangeKind> kinds) {

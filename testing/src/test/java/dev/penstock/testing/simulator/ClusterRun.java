@@ -37,9 +37,9 @@ final class ClusterRun {
   private final FaultSchedule faults;
   private String phase = "start";
 
-  private ClusterRun(long seed) {
+  private ClusterRun(long seed, Set<Feature> addedFeatures) {
     simulation = new Simulation(seed);
-    features = Feature.pickFeatures(simulation.getRandom());
+    features = Feature.pickFeatures(simulation.getRandom()); if (!features.contains(Feature.OVERLOAD) && !features.contains(Feature.WIDE_FAN_OUT)) { features.addAll(addedFeatures); }
     int dataServerCount =
         simulation.getRandom().nextInt(features.contains(Feature.ZONE_OUTAGE) ? 5 : 3, 7);
     if (features.contains(Feature.OVERLOAD)) {
@@ -56,7 +56,15 @@ final class ClusterRun {
 
   /** Runs a seed, and throws an error that describes the run on any violation. */
   static Summary runSeed(long seed) {
-    ClusterRun run = new ClusterRun(seed);
+    return runWithFeatures(seed, Set.of());
+  }
+
+  static Summary runSeedWithRepartitioning(long seed) {
+    return runWithFeatures(seed, Set.of(Feature.REPARTITIONING, Feature.REPLACEMENT_UNDER_LOAD));
+  }
+
+  private static Summary runWithFeatures(long seed, Set<Feature> addedFeatures) {
+    ClusterRun run = new ClusterRun(seed, addedFeatures);
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {

@@ -29,6 +29,16 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void keepsStateAndReceiptsThroughSplitsAndMerges() throws InterruptedException {
+    checkSeeds(RepartitionRun::runSeed, 25);
+  }
+
+  @Test
+  void keepsEveryGuaranteeWhileRandomGraphsAreRepartitioned() throws InterruptedException {
+    checkSeeds(ClusterRun::runSeedWithRepartitioning, 20);
+  }
+
+  @Test
   void computesExactTotalsOfRekeyedRecords() throws InterruptedException {
     checkSeeds(RekeyRun::runSeed, 60);
   }
