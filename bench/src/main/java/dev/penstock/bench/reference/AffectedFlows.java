@@ -18,7 +18,8 @@ import java.util.TreeSet;
  *     may hold
  */
 public record AffectedFlows(Set<Flow> required, Set<Flow> permitted) {
-  private static final List<String> LOGIC_PROPERTIES = List.of("kind", "schema", "partitions", "steps", "routes");
+  private static final List<String> LOGIC_PROPERTIES =
+      List.of("kind", "schema", "partitions", "steps", "routes");
 
   /** An ingestor's records as they pass through a node. */
   public record Flow(String ingestor, String node) {}

@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ChangeGenerator {
   private static final int LARGE_OPERATION_COUNT = 12;
   private static final List<Integer> PARTITION_COUNTS = List.of(1, 16, 4);
- private static final String EXTRA_NODE = "extra";
+  private static final String EXTRA_NODE = "extra";
 
   /**
    * The changes for a pipeline with a window. After an edit upstream, {@code partial} depends on
@@ -150,7 +150,7 @@ public final class ChangeGenerator {
       case FORMAT -> swapFormat(draft);
       case REWIRE -> rewireJunction(state, draft);
       case TABLE -> replaceTable(draft);
- case REPARTITION -> repartitionIngestor(draft);
+      case REPARTITION -> repartitionIngestor(draft);
       case MOVE_SINK -> moveSink(state, draft);
       case ADD_CONSUMER, REMOVE_CONSUMER -> toggleConsumer(state, draft);
       case TWELVE_OPERATIONS -> buildLargeChange(state, proposal);

@@ -217,7 +217,8 @@ public record Workload(
     HUB,
     INVALID,
     REWIRE,
-    TABLE, REPARTITION
+    TABLE,
+    REPARTITION
   }
 
   public record Changes(int count, Duration at, List<ChangeKind> kinds) {

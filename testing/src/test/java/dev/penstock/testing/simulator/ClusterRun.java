@@ -39,7 +39,10 @@ final class ClusterRun {
 
   private ClusterRun(long seed, Set<Feature> addedFeatures) {
     simulation = new Simulation(seed);
-    features = Feature.pickFeatures(simulation.getRandom()); if (!features.contains(Feature.OVERLOAD) && !features.contains(Feature.WIDE_FAN_OUT)) { features.addAll(addedFeatures); }
+    features = Feature.pickFeatures(simulation.getRandom());
+    if (!features.contains(Feature.OVERLOAD) && !features.contains(Feature.WIDE_FAN_OUT)) {
+      features.addAll(addedFeatures);
+    }
     int dataServerCount =
         simulation.getRandom().nextInt(features.contains(Feature.ZONE_OUTAGE) ? 5 : 3, 7);
     if (features.contains(Feature.OVERLOAD)) {

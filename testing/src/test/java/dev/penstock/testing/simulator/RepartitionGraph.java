@@ -66,11 +66,11 @@ final class RepartitionGraph {
   List<Operation> createEdit() {
     return switch (random.nextInt(8)) {
       case 0 -> List.of(putCounter("first", "unique"));
+      // An edit of the logic before a window makes the first windows of new keys partial.
       case 1 ->
-          List.of(
-              putDeduplicate(random.nextBoolean()),
-              new Operation.AllowStateReset(),
-              new Operation.KeepWindows());
+          hasWindow
+              ? repartitionAll()
+              : List.of(putDeduplicate(random.nextBoolean()), new Operation.AllowStateReset());
       case 2, 3 -> repartitionAll();
       case 4 -> List.of(repartition(0), putCounter("second", "first"));
       default -> List.of(repartition(random.nextInt(partitionCounts.length)));

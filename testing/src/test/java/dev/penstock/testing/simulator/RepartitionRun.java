@@ -242,8 +242,9 @@ final class RepartitionRun {
         simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
         simulation.runFor(Duration.ofSeconds(5));
       }
+      // The idle timeout closes the window of the final row, which is therefore partial.
       expected.replaceAll(
-          (key, _) -> List.of(List.of(rowCountsByKey.get(key), false), List.of(1L, false)));
+          (key, _) -> List.of(List.of(rowCountsByKey.get(key), false), List.of(1L, true)));
       checkSink(
           RepartitionGraph.WINDOW_SINK,
           expected,

@@ -37,7 +37,7 @@ final class SeedRunner {
           case "sharedKeys" -> SharedKeyRun::runSeed;
           case "streams" -> StreamRun::runSeed;
           case "repartitionedCluster" -> ClusterRun::runSeedWithRepartitioning;
- case "repartition" -> RepartitionRun::runSeed;
+          case "repartition" -> RepartitionRun::runSeed;
           case "shuffledStreams" -> StreamRun::runSeedWithKeyedRelays;
           case "rekey" -> RekeyRun::runSeed;
           case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);

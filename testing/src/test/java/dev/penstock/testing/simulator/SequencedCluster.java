@@ -7,6 +7,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
@@ -74,7 +75,9 @@ final class SequencedCluster {
     NodePlacement node = scripted.getNode(nodeId);
     for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
       String key = "key" + keyIndex;
-      int partitionIndex = keyIndex % node.instances().size();
+      Batch keys = Batch.fromRows(Schema.of(SCHEMA.getField(0)), List.of(List.<Object>of(key)));
+      int partitionIndex =
+          Keys.selectPartition(keys.columns().getFirst(), 0, node.instances().size());
       List<List<Object>> rows =
           LongStream.range(nextSeq, nextSeq + count)
               .mapToObj(seq -> List.<Object>of(key, seq))

@@ -173,13 +173,16 @@ final class SpanningRequestTest {
     List<AppendResult> laterVerdict = new ArrayList<>();
     cluster.dataServers.forEach(
         name -> simulation.getServer(name).getDisk().setExtraLatency(Duration.ofMillis(20)));
+    // The barrier of a replacement also waits for its new logs, which take about 130 ms.
+    Duration prefetchTime = Duration.ofMillis(change.equals("replace") ? 100 : 0);
     cluster.sliceListener =
         (server, item) -> {
           boolean isPrefetch =
               item instanceof SliceItem.PendingChange pending && pending.isPrefetch();
           if (server.equals(getPrimary(0))
               && (change.equals("replace") ? isPrefetch : item instanceof SliceItem.Preparation)) {
-            sendRequest(0, createRequest(0, 1, EMPTY, 0), earlierVerdict);
+            simulation.schedule(
+                prefetchTime, () -> sendRequest(0, createRequest(0, 1, EMPTY, 0), earlierVerdict));
           } else if (server.equals(getPrimary(0)) && item instanceof SliceItem.PendingChange) {
             assertThat(earlierVerdict).isEmpty();
             sendRequest(0, createRequest(0, 2, EMPTY, 0), laterVerdict);
@@ -187,7 +190,7 @@ final class SpanningRequestTest {
         };
 
     submitChange(change);
-    simulation.runFor(Duration.ofMillis(400));
+    simulation.runFor(prefetchTime.plusMillis(400));
 
     assertThat(activeChanges)
         .extracting(ChangeView::state)
