@@ -58,8 +58,11 @@ changes:
   kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback]
 # {at, action, target, duration, disk, every}
 #   action: kill, terminate, pause, random, or external (only declares a fault that something else injects);
+#     throttle lets the server run for `percent` (15) of the time; slowDisk adds `delay` (1s) to each sync of its logs;
+#     packetLoss drops `percent` (15) of its packets with peers and sources, and needs root, nft and ss;
 #     collect runs a full garbage collection on every server and samples its resources
-#   target: primary (of the busiest ingestor), leader, random, a server's name, or node:ID for that node's primary
+#   target: primary (of the busiest ingestor), leader, random, a server's name, node:ID for that node's primary,
+#     or zone for all servers in the leader's zone
 #   disk: same, empty or restored
 faults: []
 hostile:                   # costly pipelines beside the load, one at a time

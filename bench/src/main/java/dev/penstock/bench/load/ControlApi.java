@@ -102,11 +102,12 @@ final class ControlApi {
     return definitions;
   }
 
-  /** Returns the state of each server that is down or recovering. */
+  /** Returns the state of each server that is down, recovering or slow. */
   Map<String, String> readFaultedStates() throws IOException {
     Map<String, String> states = new TreeMap<>();
     for (JsonNode server : getDocument("/v1/cluster").path("servers")) {
-      states.put(server.path("name").asString(), server.path("state").asString(""));
+      String state = server.path("state").asString("");
+      states.put(server.path("name").asString(), state.equals("up") && server.has("slow") ? "slow" : state);
     }
     states.values().removeIf("up"::equals);
     return states;

@@ -1,5 +1,13 @@
 package dev.penstock.bench.load;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
 import dev.penstock.bench.history.ControlHistory;
 import dev.penstock.bench.workload.LoadPlan;
 import dev.penstock.bench.workload.Workload;
@@ -21,7 +29,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Faults the server processes of a local cluster, one at a time, and records every fault. */
+/** Faults the server processes of a local cluster, one server or zone at a time, and records every fault. */
 final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final String NODE_PREFIX = "node:";
@@ -30,6 +38,9 @@ final class FaultInjector {
 
   /** How long the control plane may take to show a fault, and the flows to settle after one. */
   private static final long DETECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** After this long, a slow server's pipelines should be normal, so the rest is reported apart. */
+  private static final Duration MOVE_PERIOD = Duration.ofSeconds(5);
 
   private final ClusterAccess cluster;
   private final ControlApi api;
@@ -61,6 +72,10 @@ final class FaultInjector {
             .anyMatch(fault -> fault.action() != Workload.FaultAction.EXTERNAL)) {
       throw new IllegalArgumentException(
           "Faults other than action=external need a local cluster; pass --set 'faults=[]'");
+    }
+    if (plan.getWorkload().faults().stream()
+        .anyMatch(fault -> fault.action() == Workload.FaultAction.PACKET_LOSS)) {
+      PacketLoss.checkSupport();
     }
   }
 
@@ -194,21 +209,48 @@ final class FaultInjector {
       disk =
           Objects.requireNonNullElse(fault.disk(), selectRandom(List.of(Workload.Disk.values())));
     }
-    String name = selectServer(Objects.requireNonNullElse(fault.target(), "random"));
-    String kind = action.name().toLowerCase(Locale.ROOT);
-    if (action != Workload.FaultAction.PAUSE && disk != Workload.Disk.SAME) {
+    List<String> names = selectServers(Objects.requireNonNullElse(fault.target(), "random"));
+    String target = String.join(" ", names);
+    String kind = action.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    boolean isRestart = action == Workload.FaultAction.KILL || action == Workload.FaultAction.TERMINATE;
+    if (isRestart && disk != Workload.Disk.SAME) {
       kind += " (" + disk.name().toLowerCase(Locale.ROOT) + " disk)";
     }
-    log.accept("Fault: %s of %s".formatted(kind, name));
+    log.accept("Fault: %s of %s".formatted(kind, target));
     long faultNanos = clock.getNanos();
-    if (action == Workload.FaultAction.PAUSE) {
-      pauseServer(name, fault.duration());
+    if (isRestart) {
+      restartServers(names, action == Workload.FaultAction.KILL, disk, fault.duration());
+    } else if (action == Workload.FaultAction.PAUSE) {
+      pauseServers(names, fault.duration());
     } else {
-      restartServer(name, action == Workload.FaultAction.KILL, disk, fault.duration());
+      slowServers(names, fault);
+      if (fault.duration().compareTo(MOVE_PERIOD) > 0) {
+        long movedNanos = faultNanos + MOVE_PERIOD.toNanos();
+        planned.add(new ControlHistory.Fault(kind, target, faultNanos, movedNanos));
+        kind += " (after " + MOVE_PERIOD.toSeconds() + " s)";
+        faultNanos = movedNanos;
+      }
     }
-    waitForRecovery(name);
+    waitForRecovery(target);
     planned.add(
-        new ControlHistory.Fault(kind, name, faultNanos, clock.getNanos() + DETECTION_NANOS));
+        new ControlHistory.Fault(kind, target, faultNanos, clock.getNanos() + DETECTION_NANOS));
+  }
+
+  private List<String> selectServers(String target) throws IOException {
+    if (!target.equals("zone")) {
+      return List.of(selectServer(target));
+    }
+    JsonNode document = api.getDocument("/v1/cluster");
+    Map<String, String> zones = new TreeMap<>();
+    document
+        .path("servers")
+        .forEach(server -> zones.put(server.path("name").asString(), server.path("zone").asString()));
+    String leaderZone = zones.getOrDefault(document.path("leader").asString(), "");
+    if (leaderZone.isEmpty()) {
+      throw new IOException("faults.target=zone needs a cluster whose servers have zones");
+    }
+    zones.values().retainAll(Set.of(leaderZone));
+    return List.copyOf(zones.keySet());
   }
 
   private String selectServer(String target) throws IOException {
@@ -227,31 +269,55 @@ final class FaultInjector {
     return api.getDocument("/v1/nodes/" + nodeId).at("/instances/0/primary").asString();
   }
 
-  private void pauseServer(String name, Duration duration)
+  private void pauseServers(List<String> names, Duration duration)
       throws IOException, InterruptedException {
-    ProcessHandle process = findProcess(name);
-    sendSignal("STOP", process);
+    List<ProcessHandle> processes = findProcesses(names);
+    sendSignal("STOP", processes);
     try {
       Thread.sleep(duration);
     } finally {
-      sendSignal("CONT", process);
+      sendSignal("CONT", processes);
     }
   }
 
-  private void restartServer(String name, boolean force, Workload.Disk disk, Duration downtime)
+  private void slowServers(List<String> names, Workload.Fault fault)
       throws IOException, InterruptedException {
-    ClusterFile.Server server = cluster.readClusterFile().getServer(name);
-    Path directory = Path.of(Objects.requireNonNull(server.dataDirectory(), "dataDirectory"));
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    JsonNode servers = api.getDocument("/v1/cluster").path("servers");
+    for (String name : names) {
+      tasks.add(() -> {
+        switch (fault.action()) {
+          case THROTTLE -> Slowdowns.throttleProcess(findProcess(name), fault);
+          case SLOW_DISK -> Slowdowns.delaySyncs(getDataDirectory(name), fault);
+          default -> Slowdowns.dropPackets(findProcess(name), name, servers, fault);
+        }
+        return true;
+      });
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<Boolean> result : executor.invokeAll(tasks)) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException("Cannot slow servers=" + names + ": " + e.getCause(), e);
+    }
+  }
+
+  private void restartServers(
+      List<String> names, boolean force, Workload.Disk disk, Duration downtime)
+      throws IOException, InterruptedException {
+    // The fault model allows one bad disk.
+    Path directory = getDataDirectory(names.getLast());
     Path backup = directory.resolveSibling(directory.getFileName() + ".backup");
-    stopServer(name, force);
+    stopServers(names, force);
     if (disk == Workload.Disk.RESTORED) {
       // Take the backup while the server is down, and let the server move past it.
       FileTrees.deleteTree(backup);
       FileTrees.copyTree(directory, backup);
-      cluster.restartServer(name);
+      startServers(names);
       Thread.sleep(downtime);
-      waitForRecovery(name);
-      stopServer(name, force);
+      waitForRecovery(String.join(" ", names));
+      stopServers(names, force);
     }
     if (disk != Workload.Disk.SAME) {
       FileTrees.deleteTree(directory);
@@ -260,17 +326,29 @@ final class FaultInjector {
       Files.move(backup, directory);
     }
     Thread.sleep(downtime);
-    cluster.restartServer(name);
+    startServers(names);
   }
 
-  private void stopServer(String name, boolean force) throws IOException, InterruptedException {
-    ProcessHandle process = findProcess(name);
-    sendSignal(force ? "KILL" : "TERM", process);
+  private Path getDataDirectory(String name) throws IOException {
+    ClusterFile.Server server = cluster.readClusterFile().getServer(name);
+    return Path.of(Objects.requireNonNull(server.dataDirectory(), "dataDirectory"));
+  }
+
+  private void startServers(List<String> names) throws IOException {
+    for (String name : names) {
+      cluster.restartServer(name);
+    }
+  }
+
+  private void stopServers(List<String> names, boolean force)
+      throws IOException, InterruptedException {
+    List<ProcessHandle> processes = findProcesses(names);
+    sendSignal(force ? "KILL" : "TERM", processes);
     long deadlineNanos = clock.getNanos() + RECOVERY_TIMEOUT_NANOS;
     // A zombie is alive but has no command.
-    while (process.isAlive() && process.info().command().isPresent()) {
+    while (processes.stream().anyMatch(p -> p.isAlive() && p.info().command().isPresent())) {
       if (clock.getNanos() > deadlineNanos) {
-        throw new IOException("A server did not exit after its signal: name=" + name);
+        throw new IOException("A server did not exit after its signal: names=" + names);
       }
       Thread.sleep(POLL_INTERVAL);
     }
@@ -282,6 +360,9 @@ final class FaultInjector {
         !faulted.isEmpty();
         faulted = api.readFaultedStates().keySet()) {
       if (clock.getNanos() > deadlineNanos) {
+        if (api.readFaultedStates().values().stream().allMatch("slow"::equals)) {
+          return; // A server that was slow repeatedly must stay healthy for minutes.
+        }
         throw new IOException(
             "Servers did not recover from a fault: faulted=%s, target=%s".formatted(faulted, name));
       }
@@ -296,11 +377,19 @@ final class FaultInjector {
             () -> new IOException("The server is not running on this machine: name=" + name));
   }
 
-  private static void sendSignal(String signal, ProcessHandle process) throws IOException {
-    Process kill =
-        new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.pid()).start();
+  private List<ProcessHandle> findProcesses(List<String> names) throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (String name : names) {
+      processes.add(findProcess(name));
+    }
+    return processes;
+  }
+
+  private static void sendSignal(String signal, List<ProcessHandle> processes) throws IOException {
+    String pids = processes.stream().map(p -> Long.toString(p.pid())).collect(Collectors.joining(" "));
+    Process kill = new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pids).start();
     if (kill.onExit().join().exitValue() != 0) {
-      throw new IOException("Cannot send signal=%s to pid=%d".formatted(signal, process.pid()));
+      throw new IOException("Cannot send signal=%s to pids=%s".formatted(signal, pids));
     }
   }
 

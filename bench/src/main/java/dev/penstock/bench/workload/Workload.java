@@ -232,6 +232,9 @@ public record Workload(
     KILL,
     TERMINATE,
     PAUSE,
+    THROTTLE,
+    SLOW_DISK,
+    PACKET_LOSS,
     RANDOM,
     EXTERNAL,
     COLLECT
@@ -244,11 +247,13 @@ public record Workload(
   }
 
   /**
-   * A fault of one server.
+   * A fault of one server or zone.
    *
-   * @param target {@code primary}, {@code leader}, {@code random} or a server's name
-   * @param duration how long the server stays down or paused
+   * @param target {@code primary}, {@code leader}, {@code random}, {@code zone} or a server's name
+   * @param duration how long the server stays down, paused or slow
    * @param every the interval at which the fault repeats
+   * @param percent the share of time that a throttled server runs, or of packets that are lost
+   * @param delay what a slow disk adds to each sync
    */
   public record Fault(
       Duration at,
@@ -256,7 +261,9 @@ public record Workload(
       @Nullable String target,
       Duration duration,
       @Nullable Disk disk,
-      @Nullable Duration every) {
+      @Nullable Duration every,
+      @Nullable Integer percent,
+      @Nullable Duration delay) {
     public Fault {
       Objects.requireNonNull(at, "faults.at is missing");
       Objects.requireNonNull(action, "faults.action is missing");
@@ -264,6 +271,17 @@ public record Workload(
       if (every != null) {
         requireRange("faults.every in seconds", every.toMillis() / 1e3, 1, 36_000);
       }
+      if (percent != null) {
+        requireRange("faults.percent", percent, 1, 99);
+      }
+    }
+
+    public int getPercent() {
+      return Objects.requireNonNullElse(percent, 15);
+    }
+
+    public Duration getDelay() {
+      return Objects.requireNonNullElse(delay, Duration.ofSeconds(1));
     }
   }
 

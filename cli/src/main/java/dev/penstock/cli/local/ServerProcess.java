@@ -117,6 +117,7 @@ record ServerProcess(ClusterSetup setup, ClusterFile.Server server) {
         readResource("/server.options"),
         hasDataRole ? DATA_HEAP_OPTION : CONTROL_HEAP_OPTION,
         hasDataRole ? "" : readResource("/control.options"),
+        "-Dpenstock.faults=true",
         cachePath == null ? "" : quoteArgument("-XX:AOTCache=" + cachePath),
         System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, ""),
         "-cp " + quoteArgument(classPath) + "\n");

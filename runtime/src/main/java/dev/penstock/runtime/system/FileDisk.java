@@ -20,9 +20,16 @@ public final class FileDisk implements Disk {
 
   private final Path directory;
   private final FileStore fileStore;
+  private final Runnable beforeSync;
 
   /** Opens {@code directory}, creating it durably if it is absent. */
   public FileDisk(Path directory) throws IOException {
+    this(directory, () -> {});
+  }
+
+  /** {@code beforeSync} runs before each sync of a file, on the thread that syncs. */
+  public FileDisk(Path directory, Runnable beforeSync) throws IOException {
+    this.beforeSync = beforeSync;
     this.directory = directory.toAbsolutePath();
     if (!Files.isDirectory(directory)) {
       Files.createDirectories(directory);
@@ -45,7 +52,7 @@ public final class FileDisk implements Disk {
             directory.resolve(name),
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
-            StandardOpenOption.WRITE));
+            StandardOpenOption.WRITE), beforeSync);
   }
 
   @Override
@@ -103,7 +110,7 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private record ChannelFile(FileChannel channel) implements File {
+  private record ChannelFile(FileChannel channel, Runnable beforeSync) implements File {
     @Override
     public void write(long position, ByteBuffer source) throws IOException {
       for (long next = position; source.hasRemaining(); ) {
@@ -129,6 +136,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
+      beforeSync.run();
       channel.force(false);
     }
 
