@@ -248,7 +248,9 @@ final class LoadBalancer {
     private Optional<Option> chooseMove(String source, boolean movesEmitters, boolean mayCopy) {
       List<String> targets =
           serverCosts.keySet().stream()
-              .filter(server -> !health.isOverloaded(server) && health.isStable(server, 0))
+              .filter(server -> !health.isOverloaded(server))
+              // A new process has compiled no code yet.
+              .filter(server -> health.isStable(server, health.hasRestarted(server) ? UNIT_HOLD_NANOS : 0))
               .filter(server -> !server.equals(source))
               .toList();
       Optional<String> leastLoaded =

@@ -18,6 +18,7 @@ final class ServerCapacities {
   private static final long MIN_SHORTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_SHORTAGE_CPU_PERCENT = 70;
+  private static final int MAX_COMMON_SHORTAGE_CPU_PERCENT = 50;
 
   /** How long a capacity counts after the overload, so that the load does not return at once. */
   private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -62,7 +63,7 @@ final class ServerCapacities {
         servers.stream()
             .map(health.getReports()::get)
             .filter(
-                report -> report != null && report.worst().cpuPercent() <= MAX_SHORTAGE_CPU_PERCENT)
+                report -> report != null && report.worst().cpuPercent() <= MAX_COMMON_SHORTAGE_CPU_PERCENT)
             .count();
     return 2 * shortCount >= servers.size();
   }

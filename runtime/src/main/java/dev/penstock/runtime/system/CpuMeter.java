@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
 /**
- * Derives a {@link CpuUsage} from counters. The whole process's time counts as received, so that
- * its own compiler and collector are no shortage.
+ * Derives a {@link CpuUsage} from counters. The time that the process's own compiler and collector
+ * take from the shard is no shortage.
  *
  * <p>A quota or a busy neighbor does not show while the server is idle. So a shortage stays in
  * force until real work or a load test has measured its end. Used only on one loop.
@@ -18,19 +18,27 @@ final class CpuMeter {
   private static final int MIN_SHORTAGE_SAMPLE_COUNT = 3;
   private static final long LOAD_TEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** The resolution of the process's processor time. */
-  private static final long CLOCK_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  /** Keeps the wake-up latency of an idle shard from counting as a shortage. */
+  private static final double SMOOTHING_LOAD = 0.02;
 
   /**
    * Totals since an arbitrary origin.
    *
-   * @param processNanos the processor time of all threads
+   * @param processNanos the processor time of all threads, divided by the number of processors
    * @param busyNanos the time in which the shard worked, by the wall clock
-   * @param runnableNanos the time in which the shard's thread ran or waited for a processor
+   * @param runNanos the processor time of the shard's thread
+   * @param waitNanos the time in which that thread waited for a processor
    * @param stalledNanos the time in which the supervisor could not run
+   * @param collectionNanos the time in which the garbage collector stopped all threads
    */
   record Counters(
-      long timeNanos, long processNanos, long busyNanos, long runnableNanos, long stalledNanos) {}
+      long timeNanos,
+      long processNanos,
+      long busyNanos,
+      long runNanos,
+      long waitNanos,
+      long stalledNanos,
+      long collectionNanos) {}
 
   private final Consumer<DoubleConsumer> loadTest;
   private Counters previous;
@@ -46,18 +54,20 @@ final class CpuMeter {
 
   CpuUsage computeUsage(Counters current) {
     double elapsedNanos = Math.max(1, current.timeNanos - previous.timeNanos);
-    double received = (current.processNanos - previous.processNanos) / elapsedNanos;
+    double process = (current.processNanos - previous.processNanos) / elapsedNanos;
+    double busy = (current.busyNanos - previous.busyNanos) / elapsedNanos;
+    double running = (current.runNanos - previous.runNanos) / elapsedNanos;
+    double waiting = (current.waitNanos - previous.waitNanos) / elapsedNanos;
     double stalled = Math.min(1, (current.stalledNanos - previous.stalledNanos) / elapsedNanos);
-    long demandedNanos =
-        Math.max(
-            current.busyNanos - previous.busyNanos, current.runnableNanos - previous.runnableNanos);
-    double demanded = Math.min(1, demandedNanos / elapsedNanos);
+    double collecting = (current.collectionNanos - previous.collectionNanos) / elapsedNanos;
     previous = current;
 
-    double tick = CLOCK_TICK_NANOS / elapsedNanos;
+    double demanded = Math.min(1, Math.max(busy, running + waiting));
+    double received = Math.max(running + collecting, process);
     double share =
         Math.min(
-            Math.min(1, (received + tick) / (demanded + tick)), Math.max(received, 1 - stalled));
+            Math.min(1, (received + SMOOTHING_LOAD) / (demanded + SMOOTHING_LOAD)),
+            Math.max(process, 1 - stalled + collecting));
     double load = Math.max(demanded, stalled);
     if (load >= MIN_CONCLUSIVE_LOAD) {
       recordShare(share);

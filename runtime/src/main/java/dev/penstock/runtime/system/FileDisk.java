@@ -52,7 +52,8 @@ public final class FileDisk implements Disk {
             directory.resolve(name),
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
-            StandardOpenOption.WRITE), beforeSync);
+            StandardOpenOption.WRITE),
+        beforeSync);
   }
 
   @Override

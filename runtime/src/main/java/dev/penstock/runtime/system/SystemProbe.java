@@ -6,7 +6,9 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.MachineProbe;
 import dev.penstock.runtime.Worker;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,10 +28,13 @@ public final class SystemProbe implements MachineProbe {
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
   private final NettyEventLoop shard;
   private final Disk disk;
   private final StallMeter stalls;
   private final CpuMeter cpu;
+  private volatile long shardThreadId;
 
   /** Linux's scheduler statistics of the shard's thread. */
   private volatile @Nullable Path statisticsFile;
@@ -48,7 +53,7 @@ public final class SystemProbe implements MachineProbe {
                     this::runLoadTest,
                     callback::accept,
                     failure -> LOG.warn("Cannot measure the processor", failure)));
-    shard.execute(this::locateStatisticsFile);
+    shard.execute(this::identifyShardThread);
   }
 
   @Override
@@ -67,13 +72,19 @@ public final class SystemProbe implements MachineProbe {
   private CpuMeter.Counters readCounters() {
     return new CpuMeter.Counters(
         System.nanoTime(),
-        system.getProcessCpuTime(),
+        system.getProcessCpuTime() / coreCount,
         shard.getStatistics().workNanos(),
-        readRunnableNanos(),
-        stalls.getStalledNanos());
+        shardThreadId == 0 ? 0 : threads.getThreadCpuTime(shardThreadId),
+        readWaitNanos(),
+        stalls.getStalledNanos(),
+        TimeUnit.MILLISECONDS.toNanos(
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum()));
   }
 
-  private void locateStatisticsFile() {
+  private void identifyShardThread() {
+    shardThreadId = Thread.currentThread().threadId();
     try {
       statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
     } catch (IOException e) {
@@ -81,14 +92,14 @@ public final class SystemProbe implements MachineProbe {
     }
   }
 
-  private long readRunnableNanos() {
+  private long readWaitNanos() {
     Path file = statisticsFile;
     if (file == null) {
       return 0;
     }
     try {
       String[] fields = Files.readString(file).split(" ", 3);
-      return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+      return Long.parseLong(fields[1]);
     } catch (IOException _) {
       return 0; // The shard's thread has ended, because the server is stopping.
     }
@@ -97,10 +108,15 @@ public final class SystemProbe implements MachineProbe {
   private double runLoadTest() {
     long startNanos = System.nanoTime();
     long startProcessNanos = system.getProcessCpuTime();
+    long startThreadNanos = threads.getCurrentThreadCpuTime();
     long elapsedNanos;
     do {
       elapsedNanos = System.nanoTime() - startNanos;
     } while (elapsedNanos < LOAD_TEST_NANOS);
-    return Math.min(1, (double) (system.getProcessCpuTime() - startProcessNanos) / elapsedNanos);
+    long receivedNanos =
+        Math.max(
+            threads.getCurrentThreadCpuTime() - startThreadNanos,
+            (system.getProcessCpuTime() - startProcessNanos) / coreCount);
+    return Math.min(1, (double) receivedNanos / elapsedNanos);
   }
 }
