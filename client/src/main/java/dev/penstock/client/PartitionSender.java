@@ -114,9 +114,11 @@ final class PartitionSender {
     sendRequests();
   }
 
-  /** Applies a layout that {@code source} has sent. */
+  /** Applies a layout that {@code source} has sent; null if that server should not forward. */
   void applyLayout(
-      InetSocketAddress source, InetSocketAddress newPrimary, List<InetSocketAddress> primaries) {
+      @Nullable InetSocketAddress source,
+      InetSocketAddress newPrimary,
+      List<InetSocketAddress> primaries) {
     InetSocketAddress target = getTarget();
     boolean hasMoved = !newPrimary.equals(primary);
     boolean wasDirect = target.equals(primary);

@@ -314,9 +314,19 @@ final class ProducerSession {
               ? received
               : known;
       gateways.setServers(source, primaries, replicas);
+      // The leader omits a slow server from the replicas, so that its sources leave it.
+      boolean isSourceUsable =
+          !received.current()
+              || replicas.isEmpty()
+              || replicas.contains(source)
+              || primaries.contains(source);
       // Any server answers for a closed partition.
       for (int i = 0; i < senders.getAll().size(); i++) {
-        senders.getAll().get(i).applyLayout(source, primaries.get(i % primaries.size()), primaries);
+        senders
+            .getAll()
+            .get(i)
+            .applyLayout(
+                isSourceUsable ? source : null, primaries.get(i % primaries.size()), primaries);
       }
     } else if (received.current()
         && !known.formerPartitionIds().contains(received.firstPartitionId())) {

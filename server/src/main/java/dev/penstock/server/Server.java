@@ -291,7 +291,11 @@ public final class Server {
   private DataPlane createDataPlane(long incarnation) throws IOException {
     NettyEventLoop loop = loops.shard;
     MeshNetwork network = loops.dataNetwork;
-    Disk disk = new FileDisk(dataDirectory.getLogDirectory(), SyncDelay.createHook(Objects.requireNonNull(dataDirectory.getLogDirectory().getParent())));
+    Disk disk =
+        new FileDisk(
+            dataDirectory.getLogDirectory(),
+            SyncDelay.createHook(
+                Objects.requireNonNull(dataDirectory.getLogDirectory().getParent())));
     LogConfig logConfig = createLogConfig();
     return new DataPlane(
         loop,

@@ -107,7 +107,9 @@ final class ControlApi {
     Map<String, String> states = new TreeMap<>();
     for (JsonNode server : getDocument("/v1/cluster").path("servers")) {
       String state = server.path("state").asString("");
-      states.put(server.path("name").asString(), state.equals("up") && server.has("slow") ? "slow" : state);
+      states.put(
+          server.path("name").asString(),
+          state.equals("up") && server.has("slow") ? "slow" : state);
     }
     states.values().removeIf("up"::equals);
     return states;

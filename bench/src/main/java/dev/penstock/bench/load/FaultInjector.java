@@ -1,13 +1,5 @@
 package dev.penstock.bench.load;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import tools.jackson.databind.JsonNode;
 import dev.penstock.bench.history.ControlHistory;
 import dev.penstock.bench.workload.LoadPlan;
 import dev.penstock.bench.workload.Workload;
@@ -25,11 +17,22 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
-/** Faults the server processes of a local cluster, one server or zone at a time, and records every fault. */
+/**
+ * Faults the server processes of a local cluster, one server or zone at a time, and records every
+ * fault.
+ */
 final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final String NODE_PREFIX = "node:";
@@ -212,7 +215,8 @@ final class FaultInjector {
     List<String> names = selectServers(Objects.requireNonNullElse(fault.target(), "random"));
     String target = String.join(" ", names);
     String kind = action.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-    boolean isRestart = action == Workload.FaultAction.KILL || action == Workload.FaultAction.TERMINATE;
+    boolean isRestart =
+        action == Workload.FaultAction.KILL || action == Workload.FaultAction.TERMINATE;
     if (isRestart && disk != Workload.Disk.SAME) {
       kind += " (" + disk.name().toLowerCase(Locale.ROOT) + " disk)";
     }
@@ -244,7 +248,8 @@ final class FaultInjector {
     Map<String, String> zones = new TreeMap<>();
     document
         .path("servers")
-        .forEach(server -> zones.put(server.path("name").asString(), server.path("zone").asString()));
+        .forEach(
+            server -> zones.put(server.path("name").asString(), server.path("zone").asString()));
     String leaderZone = zones.getOrDefault(document.path("leader").asString(), "");
     if (leaderZone.isEmpty()) {
       throw new IOException("faults.target=zone needs a cluster whose servers have zones");
@@ -386,7 +391,8 @@ final class FaultInjector {
   }
 
   private static void sendSignal(String signal, List<ProcessHandle> processes) throws IOException {
-    String pids = processes.stream().map(p -> Long.toString(p.pid())).collect(Collectors.joining(" "));
+    String pids =
+        processes.stream().map(p -> Long.toString(p.pid())).collect(Collectors.joining(" "));
     Process kill = new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pids).start();
     if (kill.onExit().join().exitValue() != 0) {
       throw new IOException("Cannot send signal=%s to pids=%s".formatted(signal, pids));

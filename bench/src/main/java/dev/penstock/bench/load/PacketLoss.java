@@ -43,7 +43,8 @@ final class PacketLoss {
       long pid, Set<Integer> ownPorts, Set<Integer> clusterPorts, int percent, Duration duration)
       throws IOException, InterruptedException {
     String table = "penstock_bench_" + pid;
-    String ports = ownPorts.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+    String ports =
+        ownPorts.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
     Process nft =
         new ProcessBuilder("nft", "--interactive")
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)

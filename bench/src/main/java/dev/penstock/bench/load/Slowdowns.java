@@ -57,7 +57,8 @@ final class Slowdowns {
   }
 
   /** {@code servers} is that property of the cluster's document. */
-  static void dropPackets(ProcessHandle process, String name, JsonNode servers, Workload.Fault fault)
+  static void dropPackets(
+      ProcessHandle process, String name, JsonNode servers, Workload.Fault fault)
       throws IOException, InterruptedException {
     PacketLoss.dropPackets(
         process.pid(),

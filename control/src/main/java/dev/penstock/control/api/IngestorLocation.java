@@ -8,7 +8,7 @@ import java.util.Map;
  * A hint for routing records; the partitions themselves validate.
  *
  * @param primaries the primary of partition i, whose log id is {@code nodeKey + i}
- * @param replicas the servers that are up and hold a replica of any partition
+ * @param replicas the servers that are up, are not slow, and hold a replica of any partition
  * @param formerKeys the keys that the ingestor had with other partition counts
  */
 public record IngestorLocation(

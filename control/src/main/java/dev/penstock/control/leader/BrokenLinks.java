@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pairs of servers that reach the leader but not each other. It finds the fewest servers that
@@ -22,6 +23,9 @@ final class BrokenLinks {
 
   /** Longer than an agent's ping interval, so that a suspicion from before a return has ended. */
   private static final long MIN_CONNECTED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How long a link stays broken before one end is chosen without evidence against it. */
+  private static final long MIN_TIED_SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Link(String reporter, String suspect, long ageNanos) {
     boolean hasEnd(String server) {
@@ -98,7 +102,11 @@ final class BrokenLinks {
     Set<String> servers = new TreeSet<>(initial);
     List<Link> uncovered = findUncoveredLinks(links, servers);
     while (!uncovered.isEmpty() && 2 * (servers.size() + 1) < health.countRunningDataServers()) {
-      servers.add(findWorstServer(uncovered));
+      String worst = findWorstServer(uncovered);
+      if (worst == null) {
+        break;
+      }
+      servers.add(worst);
       uncovered = findUncoveredLinks(uncovered, servers);
     }
     return servers;
@@ -130,9 +138,9 @@ final class BrokenLinks {
   /**
    * Returns the server that is cut off from the most peers. Among equals it is the one that loses
    * packets on its other links too, then the one with more recent faults, and then the suspected
-   * one.
+   * one. Returns null while evidence against either end may still arrive.
    */
-  private String findWorstServer(List<Link> links) {
+  private @Nullable String findWorstServer(List<Link> links) {
     Map<String, Set<String>> peersByServer = new TreeMap<>();
     Map<String, Integer> suspicionCounts = new TreeMap<>();
     for (Link link : links) {
@@ -140,12 +148,22 @@ final class BrokenLinks {
       peersByServer.computeIfAbsent(link.suspect(), _ -> new TreeSet<>()).add(link.reporter());
       suspicionCounts.merge(link.suspect(), 1, Integer::sum);
     }
-    return Collections.max(
-        peersByServer.keySet(),
+    Comparator<String> evidence =
         Comparator.<String>comparingInt(
                 server -> Objects.requireNonNull(peersByServer.get(server)).size())
-            .thenComparingInt(health::getRecentLossPercent)
-            .thenComparingInt(health::countRecentFaults)
-            .thenComparingInt(server -> suspicionCounts.getOrDefault(server, 0)));
+            .thenComparingInt(health::getRecentLossPercent);
+    String worst =
+        Collections.max(
+            peersByServer.keySet(),
+            evidence
+                .thenComparingInt(health::countRecentFaults)
+                .thenComparingInt(server -> suspicionCounts.getOrDefault(server, 0)));
+    boolean isDecided =
+        links.stream()
+            .filter(link -> link.hasEnd(worst))
+            .anyMatch(link ->
+                link.ageNanos() >= MIN_TIED_SUSPICION_NANOS
+                    || evidence.compare(link.reporter(), link.suspect()) != 0);
+    return isDecided ? worst : null;
   }
 }

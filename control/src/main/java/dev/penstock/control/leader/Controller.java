@@ -54,7 +54,7 @@ public final class Controller implements Consensus.StateMachine {
     } else if (message instanceof ControllerMessage.Request request) {
       Result result = new Result.NotLeader();
       if (request.call() instanceof Call.LocateIngestor(String nodeId)
-          && Queries.locateIngestor(state, nodeId) instanceof Result.Ingestor hint) {
+          && Queries.locateIngestor(state, nodeId, _ -> false) instanceof Result.Ingestor hint) {
         result = hint;
       }
       environment.sendMessage(sender, new AgentMessage.Response(request.requestId(), result));

@@ -250,7 +250,8 @@ final class LoadBalancer {
           serverCosts.keySet().stream()
               .filter(server -> !health.isOverloaded(server))
               // A new process has compiled no code yet.
-              .filter(server -> health.isStable(server, health.hasRestarted(server) ? UNIT_HOLD_NANOS : 0))
+              .filter(server ->
+                  health.isStable(server, health.hasRestarted(server) ? UNIT_HOLD_NANOS : 0))
               .filter(server -> !server.equals(source))
               .toList();
       Optional<String> leastLoaded =

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,20 +68,25 @@ final class Queries {
     return parent != null
             && parent.isIngestor()
             && renderer.withholdsBarriers(state.getPendingRevision(parent.getKey()))
-        ? locatePartitions(state, parent.definition())
-        : locateIngestor(state, nodeId);
+        ? locatePartitions(state, parent.definition(), this::isSlow)
+        : locateIngestor(state, nodeId, this::isSlow);
+  }
+
+  private boolean isSlow(String server) {
+    return health.findSlowness(server) != null;
   }
 
   /** Needs only the replicated state, so a follower can answer too. */
-  static Result locateIngestor(ControlState state, String nodeId) {
+  static Result locateIngestor(ControlState state, String nodeId, Predicate<String> isSlow) {
     GraphNode node = state.getGraph().findNode(nodeId);
     if (node == null || node.kind() != NodeKind.INGESTOR) {
       return createNotFound("Unknown ingestor: id=" + nodeId);
     }
-    return locatePartitions(state, node);
+    return locatePartitions(state, node, isSlow);
   }
 
-  private static Result locatePartitions(ControlState state, GraphNode node) {
+  private static Result locatePartitions(
+      ControlState state, GraphNode node, Predicate<String> isSlow) {
     List<ServerInfo> primaries =
         state.getInstances(node.nodeKey()).stream()
             .map(partition -> state.getServer(partition.primary()).info())
@@ -89,6 +95,7 @@ final class Queries {
         state.getInstances(node.nodeKey()).stream()
             .flatMap(partition -> partition.members().replicas().stream())
             .distinct()
+            .filter(isSlow.negate())
             .map(state::getServer)
             .filter(ServerRecord::up)
             .map(ServerRecord::info)

@@ -62,8 +62,8 @@ final class ServerCapacities {
     long shortCount =
         servers.stream()
             .map(health.getReports()::get)
-            .filter(
-                report -> report != null && report.worst().cpuPercent() <= MAX_COMMON_SHORTAGE_CPU_PERCENT)
+            .filter(report ->
+                report != null && report.worst().cpuPercent() <= MAX_COMMON_SHORTAGE_CPU_PERCENT)
             .count();
     return 2 * shortCount >= servers.size();
   }
