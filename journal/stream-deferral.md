@@ -34,3 +34,7 @@ In seed 21325 a redirect's barrier arrived before its slice, and the emitter sen
 
 In a `sharedKeys` seed, an input reached its drain while an earlier one was pending. `TimeAlignment` remembered only a drain that was the stream's next barrier, so after the earlier one a third
 input ran ahead until that lane asked again, and the drain released its later records. It now remembers every drain that was reached.
+
+Five more of the first 1,600 `sharedKeys` seeds failed in the rule that breaks a tie: a drain does not wait for an input that waits for it. In four, that input had only asked to wait, and then rewound
+because an earlier call was stopped; the rule now needs the watermark's record of the wait. In one, all clocks stepped forward during the lag, and each partition's new lead was subtracted from times before the
+step, so each seemed to be behind the other. A barrier's wait now uses the offset from before the step for those times.

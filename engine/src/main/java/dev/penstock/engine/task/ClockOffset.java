@@ -15,6 +15,9 @@ public final class ClockOffset {
   /** By the monotonic time of each forward step, the upper bound before it. Both ascend. */
   private final NavigableMap<Long, Long> offsetsBeforeSteps = new TreeMap<>();
 
+  /** The bounds before each forward step, by the lowest ingest time that can follow it. */
+  private final NavigableMap<Long, ClockOffset> earlierOffsets = new TreeMap<>();
+
   private long minNanos;
   private long maxNanos;
   private long readingNanos;
@@ -26,6 +29,18 @@ public final class ClockOffset {
     readingNanos = receivedNanos;
   }
 
+  private ClockOffset(ClockOffset original) {
+    minNanos = original.minNanos;
+    maxNanos = original.maxNanos;
+    readingNanos = original.readingNanos;
+  }
+
+  /** Returns the bounds that applied when the partition had the ingest time {@code timeNanos}. */
+  ClockOffset getOffsetAt(long timeNanos) {
+    Map.Entry<Long, ClockOffset> earlier = earlierOffsets.higherEntry(timeNanos);
+    return earlier == null ? this : earlier.getValue();
+  }
+
   /**
    * Narrows the bounds by a later reading, or replaces them if the offset has changed. Returns
    * whether the clock has stepped forward.
@@ -33,6 +48,10 @@ public final class ClockOffset {
   public boolean addReading(ClockOffset next) {
     boolean hasStepped = next.minNanos - maxNanos > ClockLeads.TOLERANCE_NANOS;
     if (hasStepped) {
+      earlierOffsets.put(readingNanos + next.minNanos, new ClockOffset(this));
+      if (earlierOffsets.size() > MAX_STEP_COUNT) {
+        earlierOffsets.pollFirstEntry();
+      }
       offsetsBeforeSteps.values().removeIf(offsetNanos -> offsetNanos >= maxNanos);
       offsetsBeforeSteps.put(next.readingNanos, maxNanos);
       if (offsetsBeforeSteps.size() > MAX_STEP_COUNT) {

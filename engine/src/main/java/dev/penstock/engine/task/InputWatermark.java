@@ -235,6 +235,10 @@ final class InputWatermark {
     slowestPartitionId = 0;
   }
 
+  boolean isWaitingAt(long partitionId, long timeNanos) {
+    return waitingTimes.getOrDefault(partitionId, 0L) == timeNanos;
+  }
+
   void onSliceChanged(
       SliceItem.Task item, Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
     importsState = item.stateParent() != null;

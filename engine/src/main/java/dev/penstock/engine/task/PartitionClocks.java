@@ -67,17 +67,23 @@ final class PartitionClocks {
 
   /** Returns the ingest time {@code timeNanos} without its lead over the slowest clock. */
   long correctTime(long partitionId, long timeNanos) {
-    return subtractLead(partitionId, timeNanos, getBaseOffsets());
+    return subtractLead(findOffset(partitionId), timeNanos, getBaseOffsets());
   }
 
-  /** Returns the ingest time {@code timeNanos} without its lead over {@code basePartitionId}. */
+  /**
+   * Returns the ingest time {@code timeNanos} without its lead over {@code basePartitionId} at that
+   * time.
+   */
   long correctTime(long partitionId, long timeNanos, long basePartitionId) {
     ClockOffset base = findOffset(basePartitionId);
-    return base == null ? timeNanos : subtractLead(partitionId, timeNanos, List.of(base));
+    ClockOffset offset = findOffset(partitionId);
+    return base == null || offset == null
+        ? timeNanos
+        : subtractLead(offset.getOffsetAt(timeNanos), timeNanos, List.of(base));
   }
 
-  private long subtractLead(long partitionId, long timeNanos, List<ClockOffset> bases) {
-    ClockOffset offset = findOffset(partitionId);
+  private static long subtractLead(
+      @Nullable ClockOffset offset, long timeNanos, List<ClockOffset> bases) {
     return offset == null ? timeNanos : offset.subtractLead(timeNanos, bases);
   }
 

@@ -232,6 +232,8 @@ final class TimeAlignment {
     Wait wait = waitsByPartitionId.get(lane.getPartitionId());
     return wait != null
         && wait.followsChange
+        // The lane rewinds instead if a call for an earlier entry was stopped.
+        && watermark.isWaitingAt(lane.getPartitionId(), wait.timeNanos)
         && !listAwaitedLanes(lane.getPartitionId(), wait).isEmpty();
   }
 

@@ -6,11 +6,17 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.core.data.Batch;
+import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.graph.Operation;
+import dev.penstock.operator.BatchLimit;
+import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,10 +29,12 @@ final class BarrierAlignmentTest {
       "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
   private static final String SORT =
       "{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1h'}}, {'set': {'n': 'int(time)'}}";
+  private static final String DRAINED_SORT =
+      SORT + ", {'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}";
   private static final String FILTER = "{'filter': 'size(key) > 0'}";
   private static final String BOTH_INPUTS = "'left', 'right'";
 
-  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private ScriptedCluster cluster = new ScriptedCluster(1);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -382,6 +390,55 @@ final class BarrierAlignmentTest {
     assertThat(awaitValues()).containsExactly(0L, 1L, 2L);
   }
 
+  @Test
+  void sortsALaggingInputAtABarrierFromBeforeAStepOfAllClocks() {
+    startGraph(DRAINED_SORT);
+    cluster.appendRecords("p.b", List.of("other"));
+    setPaused(true);
+    cluster.appendTimes("p.a", 0, 2);
+    cluster.appendTimes("p.b", 1);
+    applyChange(createJunction("left", "'a'", FILTER));
+
+    cluster.simulation.getServers().forEach(server -> server.stepClock(Duration.ofMinutes(1)));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    // An entry makes the junction read the clocks again.
+    cluster.appendRecords("p.a", List.of("other"));
+    setPaused(false);
+    releaseHeldRecords();
+
+    assertThat(awaitValues("k")).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void sortsALaggingInputWhoseLastCallBeforeADrainIsStopped() {
+    // A batch with keyCount keys exceeds this cost on the store worker.
+    ExecutionLimits execution = new ExecutionLimits(BatchLimit.DEFAULT, 50_000, 2);
+    int keyCount = 1000;
+    cluster =
+        new ScriptedCluster(
+            new SimulatedCluster(
+                new Simulation(1),
+                9,
+                SimulatedCluster.replaceExecution(EngineLimits.DEFAULT, execution)));
+    startGraph(DRAINED_SORT);
+    cluster.appendRecords("p.b", List.of("other"));
+    setPaused(true);
+    cluster.appendTimes("p.a", 0, 2);
+    List<List<Object>> rows =
+        IntStream.range(0, keyCount)
+            .mapToObj(index ->
+                List.<Object>of(index == 0 ? "k" : "key" + index, Duration.ofSeconds(1).toNanos()))
+            .toList();
+    var _ =
+        cluster.submitBatch(cluster.getNode("p.b"), Batch.fromRows(ScriptedCluster.SCHEMA, rows));
+    applyChange(createJunction("left", "'a'", FILTER));
+    cluster.appendRecords("p.b", List.of("later"));
+
+    setPaused(false);
+
+    assertThat(awaitValues("k")).containsExactly(0L, 1L, 2L);
+  }
+
   private void appendAlternatingTimes() {
     for (long second = 0; second <= 11; second++) {
       cluster.appendTimes(second % 2 == 0 ? "p.a" : "p.b", second);
@@ -466,6 +523,14 @@ final class BarrierAlignmentTest {
 
   private void setPaused(boolean isPaused) {
     cluster.setPaused("p.right", isPaused);
+  }
+
+  private List<Object> awaitValues(String key) {
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return cluster.getOutputs().stream()
+        .filter(output -> output.fields().get("key").equals(key))
+        .map(output -> output.fields().get("n"))
+        .toList();
   }
 
   private List<Object> awaitValues() {
