@@ -9,6 +9,7 @@ more shared sinks, canaries and relays then found the two rows marked with *.
 | --- | --- | --- |
 | A reading was lost (streams-6; 34738, 40345, 46559) | `WindowSplits` asked whether a destination was in scope, but looked at only one emitter of a shared sink | Any of its nodes counts |
 | A reading counted twice* | A window remembered a former sink by its address, which a redirect changed | A redirect extends that memory, also of a window outside its scope |
+| A reading counted twice behind two windows | The later window was new, so it did not know a former sink whose records the earlier one held | Later windows inherit that memory |
 | `partial: false` for a part* | `RecordMoves` compared no filters if the change also replaced the ingestor | A new ingestor is compared with the one that it replaces |
 | `partial: false` in a restored pipeline (streams-5) | A deleted ingestor was forgotten at once unless it had receipts | One with records and split windows is kept for the same day. Rejected: marking every new ingestor, against S7's backfill |
 

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +46,7 @@ final class WindowSplits {
 
   private final Set<Long> splitKeys = new HashSet<>();
   private final Map<Long, List<String>> reroutedIdsByKey = new TreeMap<>();
-  private final List<GraphNode> amendedNodes = new ArrayList<>();
+  private final Map<Long, GraphNode> amendedNodesByKey = new LinkedHashMap<>();
 
   /**
    * The hashes of the destinations that some ingestors reach in the old graph, and of those that
@@ -107,6 +108,12 @@ final class WindowSplits {
         }
       }
     }
+    for (GraphNode node : graph.listHoldingJunctions()) {
+      if (node.getLogic().hasWindow()
+          && !Collections.disjoint(graph.getFlows(node.nodeId()).keySet(), ingestorKeys)) {
+        propagateFormerDestinations(node);
+      }
+    }
   }
 
   boolean isSplit(long nodeKey) {
@@ -120,7 +127,7 @@ final class WindowSplits {
 
   /** Returns the junctions whose {@link GraphNode.State} must record the outcome. */
   List<GraphNode> getAmendedNodes() {
-    return amendedNodes;
+    return List.copyOf(amendedNodesByKey.values());
   }
 
   private void decideJunction(GraphNode old, boolean isInScope, Predicate<GraphNode> isKept) {
@@ -184,6 +191,29 @@ final class WindowSplits {
     amendNode(node, splitCount, formerHashes, reach.endsWindow);
   }
 
+  /**
+   * A later window receives the records that {@code junction} holds, also if it is new or split.
+   */
+  private void propagateFormerDestinations(GraphNode junction) {
+    List<Long> hashes = getAmendedState(junction).formerDestinationHashes();
+    if (hashes.isEmpty()) {
+      return;
+    }
+    for (GraphNode later : findDestinations(graph, junction).values()) {
+      if (later.getLogic().hasWindow()) {
+        GraphNode.State state = getAmendedState(later);
+        Set<Long> formerHashes = new TreeSet<>(hashes);
+        formerHashes.removeAll(hashDestinations(findDestinations(graph, later)));
+        formerHashes.addAll(state.formerDestinationHashes());
+        amendNode(later.withState(state), state.splitCount(), formerHashes, false);
+      }
+    }
+  }
+
+  private GraphNode.State getAmendedState(GraphNode node) {
+    return Objects.requireNonNull(amendedNodesByKey.getOrDefault(node.nodeKey(), node).state());
+  }
+
   /** Returns {@code hashes}, and those of the sinks that get their backlogs. */
   private Set<Long> followRedirects(Collection<Long> hashes) {
     Set<Long> followed = new TreeSet<>(hashes);
@@ -200,7 +230,7 @@ final class WindowSplits {
             formerHashes.stream().limit(MAX_FORMER_DESTINATION_COUNT).toList(),
             endsWindow);
     if (!amended.equals(state)) {
-      amendedNodes.add(node.withState(amended));
+      amendedNodesByKey.put(node.nodeKey(), node.withState(amended));
     }
   }
 

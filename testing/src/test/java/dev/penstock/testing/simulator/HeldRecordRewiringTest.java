@@ -108,6 +108,19 @@ final class HeldRecordRewiringTest {
   }
 
   @Test
+  void splitsANewLaterWindowForASinkThatHasHadTheRecordsOfTheEarlierOne() {
+    StreamCluster cluster = startCluster(ENERGY, createOther(ENERGY), createBilling(METERS));
+    sendReadings(cluster, LongStream.range(0, 2));
+    StreamNode later = NEW_ENERGY.withInputs(createInputs(ENERGY.index()));
+    cluster.applyGraph(createGraph(ENERGY, createOther(ENERGY), later));
+    cluster.applyGraph(createGraph(ENERGY, createOther(ENERGY), later, createBilling(later)));
+    sendReadings(cluster, LongStream.range(2, 5));
+
+    cluster.releaseAndCheck();
+    assertThat(countReadings(cluster, BILLING_SINK)).containsExactly(1, 1, 3);
+  }
+
+  @Test
   void marksAWindowPartialIfItsRecordsMoveWhileTheIngestorIsReplaced() {
     StreamCluster cluster = new StreamCluster(servers, Set.of(), createCanary(Selector.ODD_TIMES));
     sendReadings(cluster, LongStream.of(15, 16));
