@@ -86,6 +86,11 @@ test("refuses an unknown token, and shows live rates after sign-in", async () =>
   assert.equal(await page.locator(".card").count(), 7);
   await page.click("#pipelines >> text=north");
   await waitForElement("#graph-title", "north");
+  await page.click('[data-vertex="north.meters"]');
+  await waitForElement(
+    "#inspector",
+    /Retention: free disk space\. A replay reaches back .*, to the first record/,
+  );
   await page.click('[data-vertex="north.clean"]');
   await waitForElement("#inspector", "filter: kwh >= 0.0");
   await saveScreenshot("graph");
