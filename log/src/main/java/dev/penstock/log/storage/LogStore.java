@@ -27,7 +27,7 @@ public final class LogStore {
     /** An unreleased or retained entry of the log is unreadable or missing. */
     void onCorruption(long logId);
 
-    /** {@link StoredLog#isOutOfSpace} may have changed for any log. */
+    /** {@link LogSpace#isOutOfSpace} may have changed for any log. */
     void onSpaceChanged();
   }
 
