@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
@@ -82,7 +83,7 @@ final class Forwarder {
                   request.contentHash(),
                   request.otherShares(),
                   batch == null ? null : batch.schema(),
-                  batch == null ? null : BatchCodec.encode(batch),
+                  batch == null || request.encodedRows() != null ? request.encodedRows() : BatchCodec.encode(batch),
                   request.options()),
           this::sendRequest,
           outcome -> completeRequest(requestId, outcome));
@@ -93,7 +94,12 @@ final class Forwarder {
   private void sendRequest(ForwardMessage.Request request) {
     Pending pending = pendingById.get(request.requestId());
     if (pending != null) {
-      endpoint.send(pending.server(), Network.Lane.LIVE, request);
+      // Native requests are pipelined, so they must all stay on one lane.
+      long sizeBytes =
+          request.producerId().startsWith(Partitions.NATIVE_PRODUCER_PREFIX) || request.rows() == null
+              ? 0
+              : request.rows().length + EncodedShare.sumSizeBytes(request.otherShares());
+      endpoint.send(pending.server(), Network.selectDataLane(sizeBytes), request);
     }
   }
 
@@ -131,7 +137,7 @@ final class Forwarder {
             batch,
             0,
             request.otherShares())
-        .withOptions(request.options());
+        .withOptions(request.options()).withEncodedRows(request.rows());
   }
 
   private <T> void convert(

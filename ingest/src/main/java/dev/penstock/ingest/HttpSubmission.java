@@ -125,7 +125,7 @@ final class HttpSubmission {
       }
     }
     batch = batch == null ? Batch.fromRows(route.schema(), List.of()) : batch;
-    return append(route, createRequest(partitionId, id, batch, otherShares))
+    return append(route, createRequest(partitionId, id, batch, otherShares).encodeIfLarge())
         .thenCompose(verdict -> followVerdict(route, shares, verdict));
   }
 

@@ -3,7 +3,9 @@ package dev.penstock.protocol;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Collects one message in a single pass. Large arrays are referenced, and so copied only once. */
@@ -31,13 +33,16 @@ public final class MessageOutput {
     this.stream = CodedOutputStream.newInstance(buffer, start, buffer.length - start);
   }
 
-  /** Returns what {@code writer} writes. It must not call this method itself. */
-  static byte[] collectBytes(Writer writer) throws IOException {
+  /**
+   * Returns what {@code writer} writes, which must not call this method itself. The result is valid
+   * until this thread's next call.
+   */
+  static MessageOutput collectMessage(Writer writer) throws IOException {
     for (byte[] buffer = BUFFERS.get(); ; buffer = new byte[Math.multiplyExact(buffer.length, 4)]) {
       try {
         MessageOutput output = new MessageOutput(buffer, 0);
         writer.writeMessage(output);
-        return output.toByteArray();
+        return output;
       } catch (CodedOutputStream.OutOfSpaceException _) {
         // The next iteration has a larger buffer.
       }
@@ -53,6 +58,17 @@ public final class MessageOutput {
       stream.writeUInt32NoTag(bytes.length);
       references.add(new Reference(getPosition(), bytes));
       referencedBytes += bytes.length;
+    }
+  }
+
+  /**
+   * Writes a field of type {@code string}. The JDK converts a long one with vector instructions.
+   */
+  void writeString(int number, String text) throws IOException {
+    if (text.length() < MIN_REFERENCED_BYTES) {
+      stream.writeString(number, text);
+    } else {
+      writeBytes(number, text.getBytes(StandardCharsets.UTF_8));
     }
   }
 
@@ -82,8 +98,25 @@ public final class MessageOutput {
     return start + stream.getTotalBytesWritten();
   }
 
-  private byte[] toByteArray() {
-    byte[] bytes = new byte[stream.getTotalBytesWritten() + referencedBytes];
+  int getSizeBytes() {
+    return stream.getTotalBytesWritten() + referencedBytes;
+  }
+
+  /** Returns arrays whose concatenation is the message. The referenced ones are not copied. */
+  List<byte[]> toParts() {
+    List<byte[]> parts = new ArrayList<>();
+    int source = start;
+    for (Reference reference : references) {
+      parts.add(Arrays.copyOfRange(buffer, source, reference.position));
+      parts.add(reference.bytes);
+      source = reference.position;
+    }
+    parts.add(Arrays.copyOfRange(buffer, source, getPosition()));
+    return parts;
+  }
+
+  byte[] toByteArray() {
+    byte[] bytes = new byte[getSizeBytes()];
     int source = start;
     int target = 0;
     for (Reference reference : references) {

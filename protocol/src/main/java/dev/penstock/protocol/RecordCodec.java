@@ -6,6 +6,7 @@ import com.google.protobuf.DynamicMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,23 @@ public final class RecordCodec<T> {
 
   /** Encodes {@code value} into an array of the exact size, which may be 0. */
   public byte[] encode(T value) {
+    return collectMessage(value).toByteArray();
+  }
+
+  /**
+   * Returns arrays whose concatenation is the result of {@link #encode}. It is a single array up to
+   * {@code maxCopiedBytes}. Above that, the large arrays in {@code value} are parts themselves.
+   */
+  public List<byte[]> encodeParts(T value, int maxCopiedBytes) {
+    MessageOutput output = collectMessage(value);
+    return output.getSizeBytes() <= maxCopiedBytes
+        ? List.of(output.toByteArray())
+        : output.toParts();
+  }
+
+  private MessageOutput collectMessage(T value) {
     try {
-      return MessageOutput.collectBytes(output -> binding.writeFields(output, value));
+      return MessageOutput.collectMessage(output -> binding.writeFields(output, value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -90,7 +90,7 @@ abstract class ValueBinding {
     @Override
     void writeValue(MessageOutput output, Object value) throws IOException {
       switch (type) {
-        case STRING -> output.stream.writeString(number, (String) value);
+        case STRING -> output.writeString(number, (String) value);
         case BYTES -> output.writeBytes(number, (byte[]) value);
         case BOOL -> output.stream.writeBool(number, (Boolean) value);
         case DOUBLE -> output.stream.writeDouble(number, (Double) value);

@@ -25,11 +25,13 @@ final class Version1Decoder {
 
   /** Reads a value with {@code layout}, and returns it as a message. */
   static byte[] convertMessage(ByteBuffer bytes, Descriptor layout) throws IOException {
-    return MessageOutput.collectBytes(output -> {
-      CodedInputStream input = CodedInputStream.newInstance(bytes.duplicate());
-      input.readRawByte();
-      new Version1Decoder(input).copyMessage(layout, output);
-    });
+    return MessageOutput.collectMessage(
+            output -> {
+              CodedInputStream input = CodedInputStream.newInstance(bytes.duplicate());
+              input.readRawByte();
+              new Version1Decoder(input).copyMessage(layout, output);
+            })
+        .toByteArray();
   }
 
   private void copyMessage(Descriptor layout, MessageOutput output) throws IOException {

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -67,6 +68,34 @@ final class RecordCodecTest {
       assertThat(CODEC.decode(CODEC.encode(envelope)))
           .usingRecursiveComparison()
           .isEqualTo(envelope);
+    }
+  }
+
+  @Test
+  void copiesNoLargeArrayIntoTheParts() {
+    byte[] rows = new byte[100_000];
+    new SplittableRandom(1).nextBytes(rows);
+    Envelope envelope =
+        new Envelope(List.of(new Payload(rows)), Map.of("a", 1L), Map.of(), null, List.of());
+    byte[] expected = CODEC.encode(envelope);
+
+    List<byte[]> parts = CODEC.encodeParts(envelope, expected.length - 1);
+
+    assertThat(parts).anySatisfy(part -> assertThat(part).isSameAs(rows));
+    ByteBuffer joined = ByteBuffer.allocate(expected.length);
+    parts.forEach(joined::put);
+    assertThat(joined.array()).isEqualTo(expected);
+    assertThat(CODEC.encodeParts(envelope, expected.length)).containsExactly(expected);
+  }
+
+  @Test
+  void encodesLongStringsLikeShortOnes() {
+    String text = "zähler \uD83D\uDE00 \uD800 ";
+    for (int count : List.of(1, 100_000)) {
+      Envelope value =
+          new Envelope(List.of(), Map.of(), Map.of(), List.of(text.repeat(count)), List.of());
+      assertThat(CODEC.decode(CODEC.encode(value)).names())
+          .containsExactly("zähler \uD83D\uDE00 ? ".repeat(count));
     }
   }
 

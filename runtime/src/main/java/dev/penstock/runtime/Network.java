@@ -14,6 +14,17 @@ import java.util.function.BiConsumer;
  * is never lost.
  */
 public interface Network {
+  /**
+   * A larger message belongs on {@link Lane#CATCH_UP}, because every later message of its lane
+   * waits for its transfer.
+   */
+  int MAX_LIVE_MESSAGE_BYTES = 2 << 20;
+
+  /** Returns the lane for a message of {@code sizeBytes} that other messages may overtake. */
+  static Lane selectDataLane(long sizeBytes) {
+    return sizeBytes > MAX_LIVE_MESSAGE_BYTES ? Lane.CATCH_UP : Lane.LIVE;
+  }
+
   /** Returns this server's name. */
   String getLocalName();
 

@@ -40,6 +40,7 @@ public final class BatchCodec {
   private static final Field SUFFIX_FIELD = new Field("_id", FieldType.STRING, true);
   private static final Field BYTES_KEY_FIELD = new Field("key", FieldType.BYTES, true);
   private static final Field LONG_KEY_FIELD = new Field("key", FieldType.INT, true);
+  private static final int LARGE_BATCH_BYTES = 1 << 20;
   private static final int KEYS_AS_BYTES = 0;
   private static final int KEYS_AS_LONGS = 1;
   private static final int KEYS_IN_FIRST_FIELD = 2;
@@ -251,6 +252,9 @@ public final class BatchCodec {
   }
 
   private static OutputBuffer createBuffer(Batch batch) {
-    return new OutputBuffer(Math.toIntExact(batch.getSizeBytes() * 3 / 4 + 128));
+    long sizeBytes = batch.getSizeBytes();
+    // Text does not shrink, and a large buffer is too costly to double.
+    long capacity = sizeBytes > LARGE_BATCH_BYTES ? sizeBytes * 17 / 16 : sizeBytes * 3 / 4 + 128;
+    return new OutputBuffer(Math.toIntExact(capacity));
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.api;
 
+import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.entry.EncodedShare;
@@ -77,6 +78,7 @@ public interface Partitions {
    *     stored with it, and the request is answered once those partitions have them
    * @param verdictOffset orders the shares of one producer, also if its sequence restarts; or 0
    * @param options the ingestor's options under which {@code batch} was decoded
+   * @param encodedRows null, or {@code batch} as {@link BatchCodec} writes it
    */
   record AppendRequest(
       long partitionId,
@@ -88,7 +90,11 @@ public interface Partitions {
       long verdictRevision,
       List<EncodedShare> otherShares,
       long verdictOffset,
-      Map<String, String> options) {
+      Map<String, String> options,
+      byte @Nullable [] encodedRows) {
+    /** The largest batch that the event loop should encode or decode. */
+    public static final int MAX_INLINE_BYTES = 1 << 20;
+
     /** Creates a request without {@code options}. */
     public AppendRequest(
         long partitionId,
@@ -110,7 +116,7 @@ public interface Partitions {
           verdictRevision,
           otherShares,
           verdictOffset,
-          Map.of());
+          Map.of(), null);
     }
 
     /** Creates a request without a {@code verdictOffset}. */
@@ -164,7 +170,18 @@ public interface Partitions {
               verdictRevision,
               otherShares,
               verdictOffset,
-              newOptions);
+              newOptions, encodedRows);
+    }
+
+    /** Adds {@code encodedRows} if the batch is too large to be encoded on the event loop. */
+    public AppendRequest encodeIfLarge() {
+      return batch != null && batch.getSizeBytes() > MAX_INLINE_BYTES
+          ? withEncodedRows(BatchCodec.encode(batch))
+          : this;
+    }
+
+    public AppendRequest withEncodedRows(byte @Nullable [] rows) {
+      return new AppendRequest(partitionId, producerId, sequence, previousSequence, contentHash, batch, verdictRevision, otherShares, verdictOffset, options, rows);
     }
 
     public boolean hasOtherShares() {

@@ -59,7 +59,7 @@ public final class LocalPartitions implements Partitions {
     budget = new ProducerBudget(loop, logs, logs.getMaxStateBytes() / STATE_BYTES_PER_RECEIPT_BYTE);
     loop.schedule(EXPIRY_INTERVAL_NANOS, this::removeExpiredProducers);
     activation = new Activation(loop, network, partitions, reports);
-    exchange = new ShareExchange(network, this, partitions);
+    exchange = new ShareExchange(loop, network, this, partitions);
     handover = new ReceiptHandover(loop, network, partitions, activation::findPrimary);
     activation.setFirstBarrierHook((change, partition, appendBarrier) ->
         handover.runAfterHandover(

@@ -114,6 +114,9 @@ public final class PartitionWriter {
   }
 
   void enqueue(Queued queued) {
+    if (queued.batch().getSizeBytes() > AppendRequest.MAX_INLINE_BYTES) {
+      appendQueued(); // Merging would copy and encode the large batch.
+    }
     queue.add(queued);
     if (queue.size() == 1) {
       scheduleAppend();
@@ -179,7 +182,7 @@ public final class PartitionWriter {
         origin,
         getNextPosition(),
         recordNumber,
-        EntryBody.encode(bodyPrefix, Batch.concatenate(batches)),
+        encodeBody(merged.getFirst().request(), Batch.concatenate(batches)),
         updates);
     forwardShares(updates);
     respondToMerged(merged, results);
@@ -331,6 +334,14 @@ public final class PartitionWriter {
     uncommittedCallbacks.stream()
         .flatMap(List::stream)
         .forEach(callback -> loop.execute(() -> callback.accept(result)));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A merged or converted batch is another object.
+  private EntryBody encodeBody(AppendRequest firstRequest, Batch batch) {
+    byte[] rows = firstRequest.encodedRows();
+    return rows != null && batch == firstRequest.batch() && batch.rowCount() > 0
+        ? new EntryBody(bodyPrefix, rows)
+        : EntryBody.encode(bodyPrefix, batch);
   }
 
   private void respondToMerged(List<Queued> merged, List<AppendResult> results) {

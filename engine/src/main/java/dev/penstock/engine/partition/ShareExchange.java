@@ -1,5 +1,9 @@
 package dev.penstock.engine.partition;
 
+import java.util.function.Supplier;
+import dev.penstock.core.data.Batch;
+import dev.penstock.runtime.Worker;
+import dev.penstock.runtime.EventLoop;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects this server's outboxes to other partitions' primaries. Used only on the event loop. */
 final class ShareExchange {
+  private final EventLoop loop;
   private final Partitions appender;
   private final Map<Long, Partition> partitions;
   private final Network.Endpoint<OutboxMessage> endpoint;
@@ -26,7 +31,10 @@ final class ShareExchange {
   /** The local partitions that have sent a share. */
   private final TreeSet<Long> senderIds = new TreeSet<>();
 
-  ShareExchange(Network network, Partitions appender, Map<Long, Partition> partitions) {
+  private @Nullable Worker decodeWorker;
+
+  ShareExchange(EventLoop loop, Network network, Partitions appender, Map<Long, Partition> partitions) {
+    this.loop = loop;
     this.appender = appender;
     this.partitions = partitions;
     endpoint = network.openEndpoint(OutboxMessage.class, this::handleMessage);
@@ -51,7 +59,9 @@ final class ShareExchange {
   void sendMessage(long partitionId, OutboxMessage message) {
     String primary = primaries.get(partitionId);
     if (primary != null) {
-      endpoint.send(primary, Network.Lane.LIVE, message);
+      // A producer has one share in flight to each partition, so its shares need no common lane.
+      long sizeBytes = message instanceof OutboxMessage.Append append ? EncodedShare.sumSizeBytes(append.request().shares()) : 0;
+      endpoint.send(primary, Network.selectDataLane(sizeBytes), message);
     }
   }
 
@@ -72,7 +82,7 @@ final class ShareExchange {
   private void handleMessage(String server, OutboxMessage message) {
     switch (message) {
       case OutboxMessage.Append(long senderId, var request) ->
-          appendShare(server, senderId, request);
+          receiveShare(server, senderId, request);
       case OutboxMessage.ExpiryQuery query ->
           Optional.ofNullable(partitions.get(query.partitionId()))
               .ifPresent(partition -> partition.getExpiry().answerQuery(query));
@@ -103,7 +113,25 @@ final class ShareExchange {
             query.senderId(), query.partitionId(), query.producerId(), query.sequence(), refusal);
   }
 
-  private void appendShare(String server, long senderId, UnsentRequest request) {
+  private void receiveShare(String server, long senderId, UnsentRequest request) {
+    byte[] rows = request.shares().getFirst().rows();
+    Supplier<Batch> decoder = () -> BatchCodec.decode(request.schema(), ByteBuffer.wrap(rows));
+    if (rows.length <= AppendRequest.MAX_INLINE_BYTES) {
+      appendShare(server, senderId, request, decoder.get());
+      return;
+    }
+    if (decodeWorker == null) {
+      decodeWorker = loop.createWorker("share-decoder");
+    }
+    decodeWorker.submit(
+        decoder::get,
+        batch -> appendShare(server, senderId, request, batch),
+        failure -> {
+          throw new IllegalStateException("Cannot decode a share of senderId=" + senderId, failure);
+        });
+  }
+
+  private void appendShare(String server, long senderId, UnsentRequest request, Batch batch) {
     EncodedShare share = request.shares().getFirst();
     long partitionId = share.partitionId();
     String producerId = request.producerId();
@@ -115,10 +143,10 @@ final class ShareExchange {
             sequence,
             -1,
             request.contentHash(),
-            BatchCodec.decode(request.schema(), ByteBuffer.wrap(share.rows())),
+            batch,
             request.revision(),
             List.of(),
-            request.verdictOffset()),
+            request.verdictOffset()).withEncodedRows(share.rows()),
         result ->
             endpoint.send(
                 server,

@@ -5,6 +5,7 @@ import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
 import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -17,6 +18,8 @@ import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,13 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ByteToMessageDecoder {
   static final int HEADER_BYTES = 8;
   static final int HEARTBEAT_PROTOCOL_ID = 0;
+
+  /**
+   * A larger payload stays on the heap, and passes through direct buffers in pieces. The receiver
+   * allocates and decodes it on a worker.
+   */
+  static final int MAX_BUFFERED_FRAME_BYTES = 2 << 20;
+
   private static final int WIRE_VERSION = 4;
   private static final int MAX_HELLO_BYTES = 4096;
   private static final long HANDSHAKE_TIMEOUT_NANOS =
@@ -42,6 +52,9 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable Session session;
   private @Nullable Channel channel;
   private Lane lane = Lane.CONTROL;
+  private @Nullable ByteBuffer largePayload;
+  private int largeProtocolId;
+  private boolean isWaitingForWorker;
   private boolean established;
   private volatile boolean closed;
 
@@ -128,6 +141,14 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    // The superclass would request another read.
+    if (!isWaitingForWorker) {
+      super.channelReadComplete(context);
+    }
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!closed && !(cause instanceof IOException)) {
       LOG.warn(
@@ -144,11 +165,20 @@ final class Connection extends ByteToMessageDecoder {
     if (established && session != null) {
       session.onBytesReceived();
     }
-    while (!closed && input.readableBytes() >= HEADER_BYTES) {
+    while (!closed
+        && !isWaitingForWorker
+        && !readLargeFrame(context, input)
+        && input.readableBytes() >= HEADER_BYTES) {
       int length = input.getInt(input.readerIndex());
       int protocolId = input.getInt(input.readerIndex() + Integer.BYTES);
       if (length < 0 || length > (established ? MeshNetwork.MAX_MESSAGE_BYTES : MAX_HELLO_BYTES)) {
         throw new IllegalArgumentException("Invalid frame length=" + length);
+      }
+      if (length > MAX_BUFFERED_FRAME_BYTES) {
+        input.skipBytes(HEADER_BYTES);
+        largeProtocolId = protocolId;
+        runOnWorker(context, () -> ByteBuffer.allocate(length), buffer -> largePayload = buffer);
+        return;
       }
       if (input.readableBytes() < HEADER_BYTES + length) {
         return;
@@ -160,7 +190,7 @@ final class Connection extends ByteToMessageDecoder {
           session.onHeartbeat(payload);
         } else {
           session.onMessage(lane);
-          mesh.dispatchMessage(session.getPeerName(), protocolId, payload);
+          mesh.loop.runGuarded(mesh.decodeMessage(session.getPeerName(), protocolId, payload));
         }
       } else if (protocolId == WIRE_VERSION) {
         onHello(HELLO_CODEC.decode(payload));
@@ -175,6 +205,55 @@ final class Connection extends ByteToMessageDecoder {
     if (closed) {
       input.skipBytes(input.readableBytes());
     }
+  }
+
+  /** Moves input to the large frame in progress, and returns false if there is none. */
+  private boolean readLargeFrame(ChannelHandlerContext context, ByteBuf input) {
+    ByteBuffer payload = largePayload;
+    if (payload == null) {
+      return false;
+    }
+    int length = Math.min(payload.remaining(), input.readableBytes());
+    input.readBytes(payload.slice(payload.position(), length));
+    if (payload.position(payload.position() + length).hasRemaining()) {
+      return true;
+    }
+    largePayload = null;
+    Session current = Objects.requireNonNull(session);
+    current.onMessage(lane);
+    int protocolId = largeProtocolId;
+    runOnWorker(
+        context,
+        () -> mesh.decodeMessage(current.getPeerName(), protocolId, payload.flip()),
+        Runnable::run);
+    return true;
+  }
+
+  /** Reads and decodes no input until {@code callback} has run, which keeps the frames in order. */
+  private <T> void runOnWorker(
+      ChannelHandlerContext context, Callable<T> task, Consumer<T> callback) {
+    isWaitingForWorker = true;
+    context.channel().config().setAutoRead(false);
+    mesh.getFrameWorker(lane)
+        .submit(
+            task,
+            result -> {
+              if (!closed) {
+                callback.accept(result);
+                resumeReading(context);
+              }
+            },
+            failure -> exceptionCaught(context, failure));
+  }
+
+  private void resumeReading(ChannelHandlerContext context) {
+    isWaitingForWorker = false;
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception e) {
+      exceptionCaught(context, e);
+    }
+    context.channel().config().setAutoRead(!isWaitingForWorker);
   }
 
   private void onHello(Hello hello) throws IOException {

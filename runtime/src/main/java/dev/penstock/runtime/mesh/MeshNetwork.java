@@ -1,5 +1,7 @@
 package dev.penstock.runtime.mesh;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.EnumMap;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Schemas;
 import dev.penstock.runtime.ClusterTiming;
@@ -71,7 +73,8 @@ public final class MeshNetwork implements Network {
   private final SslContext clientContext;
   private final SslContext serverContext;
   private final Worker resolver;
-  private final Map<Integer, Decoder> decoders = new HashMap<>();
+  private final Map<Integer, Decoder> decoders = new ConcurrentHashMap<>();
+  private final Map<Lane, Worker> frameWorkers = new EnumMap<>(Lane.class);
   private final List<PeerListener> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, Peer> peers = new HashMap<>();
   private final ArrayDeque<Session> unflushedSessions = new ArrayDeque<>();
@@ -144,7 +147,7 @@ public final class MeshNetwork implements Network {
   }
 
   /**
-   * Compresses the large messages that this server sends. It is off by default, because it costs
+   * Compresses the messages from 2 KiB to 2 MiB that this server sends. It is off by default, because it costs
    * about 15% more processor time. Turn it on where replication fills the links between servers;
    * see journal/single-machine-speed.md.
    */
@@ -178,7 +181,8 @@ public final class MeshNetwork implements Network {
       if (server.equals(getLocalName())) {
         loop.execute(() -> receiver.accept(server, message));
       } else {
-        sendPayload(getPeer(server).getOrOpenSession(), lane, protocolId, codec.encode(message));
+        List<byte[]> parts = codec.encodeParts(message, Connection.MAX_BUFFERED_FRAME_BYTES);
+        sendPayload(getPeer(server).getOrOpenSession(), lane, protocolId, parts);
       }
     };
   }
@@ -201,16 +205,22 @@ public final class MeshNetwork implements Network {
     return peers.computeIfAbsent(name, _ -> new Peer(this, name));
   }
 
-  /** Passes a message to its endpoint. A server ignores protocols that it does not run. */
-  void dispatchMessage(String peer, int protocolId, ByteBuffer payload) {
+  /** Returns the worker for the large frames of {@code lane}, so that no lane waits for another. */
+  Worker getFrameWorker(Lane lane) {
+    return frameWorkers.computeIfAbsent(lane, _ -> loop.createWorker("mesh-decoder"));
+  }
+
+  /**
+   * Returns the task that passes a message to its endpoint. A server ignores protocols that it does
+   * not run. May be called on any thread.
+   */
+  Runnable decodeMessage(String peer, int protocolId, ByteBuffer payload) {
     FrameCompression.Message message =
         protocolId == FrameCompression.PROTOCOL_ID
             ? FrameCompression.decompress(payload)
             : new FrameCompression.Message(protocolId, payload);
     Decoder decoder = decoders.get(message.protocolId());
-    if (decoder != null) {
-      loop.runGuarded(decoder.decodeMessage(peer, message.payload()));
-    }
+    return decoder == null ? () -> {} : decoder.decodeMessage(peer, message.payload());
   }
 
   /** Sets what receives the name of each refused peer that has an older wire version. */
@@ -302,17 +312,19 @@ public final class MeshNetwork implements Network {
     channel.pipeline().addLast(tls, connection);
   }
 
-  private void sendPayload(Session session, Lane lane, int protocolId, byte[] payload) {
+  private void sendPayload(Session session, Lane lane, int protocolId, List<byte[]> parts) {
+    byte[] payload = parts.getFirst();
     if (isCompressing
+        && parts.size() == 1
         && payload.length >= FrameCompression.MIN_PAYLOAD_BYTES
-        && payload.length <= MAX_MESSAGE_BYTES) {
+        && payload.length <= Connection.MAX_BUFFERED_FRAME_BYTES) {
       byte[] compressed = FrameCompression.compress(protocolId, payload);
       if (compressed.length < payload.length) {
-        session.send(lane, FrameCompression.PROTOCOL_ID, compressed);
+        session.send(lane, FrameCompression.PROTOCOL_ID, List.of(compressed));
         return;
       }
     }
-    session.send(lane, protocolId, payload);
+    session.send(lane, protocolId, parts);
   }
 
   private void flush() {

@@ -104,7 +104,7 @@ final class Session {
     return peerSessionId == 0 || peerSessionId == candidateId;
   }
 
-  void send(Lane lane, int protocolId, byte[] payload) {
+  void send(Lane lane, int protocolId, List<byte[]> parts) {
     if (overflowed) {
       return;
     }
@@ -114,19 +114,23 @@ final class Session {
       outbox = getOutbox(lane);
       dialLanes();
     }
-    if (payload.length > MeshNetwork.MAX_MESSAGE_BYTES
-        || outbox.getQueuedBytes() + payload.length > MAX_QUEUED_BYTES) {
+    long payloadBytes = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      payloadBytes += parts.get(index).length;
+    }
+    if (payloadBytes > MeshNetwork.MAX_MESSAGE_BYTES
+        || outbox.getQueuedBytes() + payloadBytes > MAX_QUEUED_BYTES) {
       LOG.warn(
           "Resetting a session over its limits: peer={}, lane={}, queuedBytes={}, messageBytes={}",
           peer.name,
           lane,
           outbox.getQueuedBytes(),
-          payload.length);
+          payloadBytes);
       overflowed = true;
       mesh.loop.execute(() -> reset(ResetCause.CLOSED));
       return;
     }
-    outbox.addFrame(protocolId, payload);
+    outbox.addFrame(protocolId, parts, (int) payloadBytes);
     scheduleFlush();
   }
 
@@ -261,7 +265,8 @@ final class Session {
   private void sendHeartbeat() {
     for (Outbox outbox : outboxes.values()) {
       if (outbox.isConnected()) {
-        outbox.addFrame(Connection.HEARTBEAT_PROTOCOL_ID, new byte[] {(byte) slowdownFactor});
+        outbox.addFrame(
+            Connection.HEARTBEAT_PROTOCOL_ID, List.of(new byte[] {(byte) slowdownFactor}), 1);
         outbox.flush();
         return;
       }
@@ -269,7 +274,8 @@ final class Session {
   }
 
   private Outbox getOutbox(Lane lane) {
-    return outboxes.computeIfAbsent(lane, _ -> new Outbox());
+    return outboxes.computeIfAbsent(
+        lane, _ -> new Outbox(() -> mesh.loop.schedule(0, this::scheduleFlush)));
   }
 
   private void scheduleFlush() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4Exception;
@@ -119,6 +120,34 @@ class MeshNetworkTest {
     }
     for (int i = 0; i < 2000; i++) {
       assertThat(first.events.take()).isEqualTo("b:" + i);
+      assertThat(second.events.take()).isEqualTo("a:" + i);
+    }
+  }
+
+  @Test
+  void deliversOtherLanesWhileALargeFrameWaitsForItsWorker() throws Exception {
+    startConnectedPair();
+    Node first = nodes.getFirst();
+    Node second = nodes.get(1);
+    Semaphore permit = new Semaphore(0);
+    second.loop.call(() -> {
+      second
+          .network
+          .getFrameWorker(Lane.LIVE)
+          .submit(() -> permit.tryAcquire(50, TimeUnit.SECONDS), _ -> {}, failures::add);
+      return null;
+    });
+    for (int i = 1; i <= 6; i++) {
+      first.send("b", i, i % 3 == 0 ? 0 : 3 << 20);
+    }
+    first.loop.execute(
+        () -> first.endpoint.send("b", Lane.CATCH_UP, new Note(7, new byte[3 << 20])));
+
+    String firstEvent = second.events.take();
+    permit.release();
+
+    assertThat(firstEvent).isEqualTo("a:7");
+    for (int i = 1; i <= 6; i++) {
       assertThat(second.events.take()).isEqualTo("a:" + i);
     }
   }
