@@ -98,7 +98,7 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
     }
     session.endWait(); // The brokers do not cause this wait.
     try {
-      writer.waitForIngestor(session);
+      writer.admitLargeInput(session);
       if (needsDecompressionPool) {
         decompressionRelease = DecodeReservation.reserveDecompression(session);
       } else {
@@ -175,6 +175,7 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
       decompressionRelease = null;
     }
     largeResponses.clear();
+    writer.endLargeInput();
     session.setDeadline(null);
   }
 

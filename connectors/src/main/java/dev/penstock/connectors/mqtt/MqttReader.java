@@ -1,5 +1,6 @@
 package dev.penstock.connectors.mqtt;
 
+import dev.penstock.connectors.session.DecodeReservation;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
 import dev.penstock.connectors.session.MessageFilter;
@@ -246,7 +247,8 @@ final class MqttReader implements SessionThread.Body {
     writer.waitForCapacity(session);
     List<Received> messages = new ArrayList<>();
     if (link.receptionGate.hasRequest() && inbox.isEmpty()) {
-      writer.waitForIngestor(session);
+      writer.endLargeInput();
+      writer.admitLargeInput(session);
       inbox.lag.recordLag();
       link.receptionGate.grantRequest();
     }
@@ -276,6 +278,9 @@ final class MqttReader implements SessionThread.Body {
             acknowledgeMessages(acknowledgers);
           });
       undecided.applyRemovals(removals);
+      if (messages.stream().anyMatch(message -> DecodeReservation.needsReservation(message.payload().length))) {
+        writer.endLargeInput();
+      }
       writer.waitForCapacity(session);
     }
   }

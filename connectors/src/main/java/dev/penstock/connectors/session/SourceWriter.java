@@ -38,6 +38,7 @@ public final class SourceWriter<M> {
   private static final int MAX_SUBMISSION_BYTES = 1 << 20;
   private static final int MAX_SUBMISSION_LETTER_LENGTH = 4 << 20;
   private static final int MAX_PENDING_BYTES = 12 << 20;
+  private static final int MAX_ADMITTED_BYTES = 2 * MAX_MESSAGE_BYTES;
   private static final int MAX_JOINED_MESSAGE_BYTES = 4 << 10;
 
   /** What a shorter message counts towards a run, since a binary one grows when transcoded. */
@@ -84,6 +85,9 @@ public final class SourceWriter<M> {
 
   /** The decoded size of the submissions that are not durable yet. */
   private final AtomicLong pendingBytes = new AtomicLong();
+
+  /** While it is positive, submissions pass {@code maxBacklog}; see {@link #admitLargeInput}. */
+  private final AtomicLong admittedBytes = new AtomicLong();
 
   private boolean hasExceededPendingBytes;
 
@@ -137,6 +141,7 @@ public final class SourceWriter<M> {
   /** Discards the messages of the previous connection, and expects them to be redelivered. */
   public void startConnection() {
     discardMessages();
+    endLargeInput();
     recentMessages.startConnection();
   }
 
@@ -281,7 +286,8 @@ public final class SourceWriter<M> {
             List.copyOf(undecodables),
             new TreeMap<>(positions),
             recentMessages.copyPendingHashes(),
-            ignoresBacklog,
+            // Dead letters must still wait for their log.
+            (admittedBytes.getAndAdd(-submissionBytes) > 0 && undecodables.isEmpty()) || ignoresBacklog,
             () -> {
               pendingBytes.addAndGet(-submissionBytes);
               window.release();
@@ -312,6 +318,23 @@ public final class SourceWriter<M> {
     }
   }
 
+  /**
+   * Blocks until the ingestor accepts records, and then admits the input for which the caller
+   * reserves shared memory as a whole, up to 16 MiB. So the source does not wait at {@code
+   * maxBacklog} while other sources wait for that memory. Thread-safe.
+   */
+  public void admitLargeInput(Session session) throws InterruptedException {
+    if (admittedBytes.get() <= 0) {
+      waitForIngestor(session);
+      admittedBytes.set(MAX_ADMITTED_BYTES);
+    }
+  }
+
+  /** Makes later submissions wait at {@code maxBacklog} again. Thread-safe. */
+  public void endLargeInput() {
+    admittedBytes.set(0);
+  }
+
   /** Blocks until the ingestor has accepted an empty submission. Thread-safe. */
   public void waitForIngestor(Session session) throws InterruptedException {
     CountDownLatch durable = new CountDownLatch(1);
@@ -324,6 +347,7 @@ public final class SourceWriter<M> {
                 List.of(),
                 Map.of(),
                 new long[0],
+                admittedBytes.get() > 0,
                 () -> {
                   window.release();
                   durable.countDown();

@@ -80,7 +80,7 @@ final class KafkaOffsetsTest {
   private volatile CompletableFuture<Boolean> acceptance;
 
   private volatile boolean isBacklogFull;
-  private boolean isHeldBack;
+  private volatile boolean isHeldBack;
 
   private final List<String> errors = new CopyOnWriteArrayList<>();
 
@@ -464,6 +464,37 @@ final class KafkaOffsetsTest {
     }
   }
 
+  @Test
+  void holdsNoSharedMemoryAfterALargeBatchFillsTheBacklog() throws Exception {
+    Map<String, Object> config = kafka.createProducerConfig();
+    config.putAll(Map.of("compression.type", "gzip", "batch.size", 8 << 20, "max.request.size", 8 << 20, "linger.ms", 20_000));
+    try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
+      for (int number = 0; number < 6; number++) {
+        var _ = producer.send(createPaddedMessage(number, 950_000));
+      }
+    }
+    Semaphore pool = getReceptionPool();
+    int freeKib = pool.availablePermits();
+    recordListener = () -> isBacklogFull = true;
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    addSources(10_000);
+    SourceConnection source = openSource("p.in", new ConcurrentHashMap<>(), numbers);
+    try {
+      waitUntil(() -> assertThat(numbers).containsExactly(0L, 1L, 2L, 3L, 4L, 5L));
+      waitUntil(() -> assertThat(pool.availablePermits()).isGreaterThanOrEqualTo(freeKib));
+
+      try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
+        var _ = producer.send(createPaddedMessage(6, 950_000));
+      }
+      waitUntil(() -> assertThat(isHeldBack).isTrue());
+      assertThat(numbers).hasSize(6);
+    } finally {
+      closeSource(source);
+      addSources(-10_000);
+    }
+  }
+
+  /** The other holders stand for sources whose other partitions are full or unavailable. */
   @Test
   void reservesALargePayloadWhileStalledSourcesHoldTheirs() throws Exception {
     List<Runnable> releases = new ArrayList<>();
