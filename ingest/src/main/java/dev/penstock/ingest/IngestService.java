@@ -1,5 +1,7 @@
 package dev.penstock.ingest;
 
+import java.util.concurrent.ThreadFactory;
+import dev.penstock.runtime.system.ThreadPriority;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class IngestService implements AutoCloseable {
   /** Few, because a small body can decode to a large batch, whose size is reserved afterwards. */
   private static final int WORKER_COUNT = 4;
+
+  /** On a small machine, the workers would otherwise leave the shard a fifth of a core. */
+  private static final int WORKER_NICE_VALUE = 5;
 
   private static final long PRODUCER_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
@@ -125,13 +130,17 @@ public final class IngestService implements AutoCloseable {
   }
 
   private static ExecutorService createWorkerThreads() {
+    ThreadFactory factory = Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory();
     return new ThreadPoolExecutor(
         WORKER_COUNT,
         WORKER_COUNT,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory(),
+        worker -> factory.newThread(() -> {
+          ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, WORKER_NICE_VALUE);
+          worker.run();
+        }),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }
