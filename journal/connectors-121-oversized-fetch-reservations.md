@@ -14,3 +14,9 @@ of its own, so that a second reservation cannot deadlock. The session's deadline
 
 **Open.** Enough sources at `maxBacklog` still fill a pool, and the large messages of others then wait (`reservesALargePayloadWhileStalledSourcesHoldTheirs`).
 At 1 GiB, that takes 32 with 1 MB batches, or four with 8 MB messages. A source cannot tell in advance whether its ingestor will accept all of a response.
+
+**Second fix.** The source no longer needs to know. The ingestor's answer to the empty submission now admits the whole response or message, up to 16 MiB
+past `maxBacklog`, so the source releases its memory before it stops. Ending the session at the first refusal was rejected: it would fetch and decompress a batch again
+for each megabyte that the backlog accepts. Test: `KafkaOffsetsTest.holdsNoSharedMemoryAfterALargeBatchFillsTheBacklog`.
+
+A source still stops with its memory when another of its partitions or the disk is full, when its dead letters wait, or beyond those 16 MiB.

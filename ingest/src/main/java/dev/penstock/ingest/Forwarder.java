@@ -1,9 +1,9 @@
 package dev.penstock.ingest;
 
-import dev.penstock.engine.api.Partitions;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
+import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
@@ -83,7 +83,9 @@ final class Forwarder {
                   request.contentHash(),
                   request.otherShares(),
                   batch == null ? null : batch.schema(),
-                  batch == null || request.encodedRows() != null ? request.encodedRows() : BatchCodec.encode(batch),
+                  batch == null || request.encodedRows() != null
+                      ? request.encodedRows()
+                      : BatchCodec.encode(batch),
                   request.options()),
           this::sendRequest,
           outcome -> completeRequest(requestId, outcome));
@@ -96,7 +98,8 @@ final class Forwarder {
     if (pending != null) {
       // Native requests are pipelined, so they must all stay on one lane.
       long sizeBytes =
-          request.producerId().startsWith(Partitions.NATIVE_PRODUCER_PREFIX) || request.rows() == null
+          request.producerId().startsWith(Partitions.NATIVE_PRODUCER_PREFIX)
+                  || request.rows() == null
               ? 0
               : request.rows().length + EncodedShare.sumSizeBytes(request.otherShares());
       endpoint.send(pending.server(), Network.selectDataLane(sizeBytes), request);
@@ -137,7 +140,8 @@ final class Forwarder {
             batch,
             0,
             request.otherShares())
-        .withOptions(request.options()).withEncodedRows(request.rows());
+        .withOptions(request.options())
+        .withEncodedRows(request.rows());
   }
 
   private <T> void convert(

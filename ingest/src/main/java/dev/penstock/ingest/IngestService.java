@@ -1,12 +1,11 @@
 package dev.penstock.ingest;
 
-import java.util.concurrent.ThreadFactory;
-import dev.penstock.runtime.system.ThreadPriority;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.system.ThreadPriority;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -130,17 +130,19 @@ public final class IngestService implements AutoCloseable {
   }
 
   private static ExecutorService createWorkerThreads() {
-    ThreadFactory factory = Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory();
+    ThreadFactory factory =
+        Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory();
     return new ThreadPoolExecutor(
         WORKER_COUNT,
         WORKER_COUNT,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        worker -> factory.newThread(() -> {
-          ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, WORKER_NICE_VALUE);
-          worker.run();
-        }),
+        worker ->
+            factory.newThread(() -> {
+              ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, WORKER_NICE_VALUE);
+              worker.run();
+            }),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }

@@ -1,8 +1,8 @@
 package dev.penstock.connectors.mqtt;
 
-import dev.penstock.connectors.session.DecodeReservation;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.mqtt.MqttLink.Received;
+import dev.penstock.connectors.session.DecodeReservation;
 import dev.penstock.connectors.session.MessageFilter;
 import dev.penstock.connectors.session.PacketHeader;
 import dev.penstock.connectors.session.SessionThread;
@@ -278,7 +278,8 @@ final class MqttReader implements SessionThread.Body {
             acknowledgeMessages(acknowledgers);
           });
       undecided.applyRemovals(removals);
-      if (messages.stream().anyMatch(message -> DecodeReservation.needsReservation(message.payload().length))) {
+      if (messages.stream()
+          .anyMatch(message -> DecodeReservation.needsReservation(message.payload().length))) {
         writer.endLargeInput();
       }
       writer.waitForCapacity(session);

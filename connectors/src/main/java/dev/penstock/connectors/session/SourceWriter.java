@@ -287,7 +287,8 @@ public final class SourceWriter<M> {
             new TreeMap<>(positions),
             recentMessages.copyPendingHashes(),
             // Dead letters must still wait for their log.
-            (admittedBytes.getAndAdd(-submissionBytes) > 0 && undecodables.isEmpty()) || ignoresBacklog,
+            (admittedBytes.getAndAdd(-submissionBytes) > 0 && undecodables.isEmpty())
+                || ignoresBacklog,
             () -> {
               pendingBytes.addAndGet(-submissionBytes);
               window.release();

@@ -1,8 +1,8 @@
 package dev.penstock.engine.api;
 
-import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.PartitionLayout;
 import dev.penstock.slice.Barrier;
@@ -116,7 +116,8 @@ public interface Partitions {
           verdictRevision,
           otherShares,
           verdictOffset,
-          Map.of(), null);
+          Map.of(),
+          null);
     }
 
     /** Creates a request without a {@code verdictOffset}. */
@@ -170,7 +171,8 @@ public interface Partitions {
               verdictRevision,
               otherShares,
               verdictOffset,
-              newOptions, encodedRows);
+              newOptions,
+              encodedRows);
     }
 
     /** Adds {@code encodedRows} if the batch is too large to be encoded on the event loop. */
@@ -181,7 +183,18 @@ public interface Partitions {
     }
 
     public AppendRequest withEncodedRows(byte @Nullable [] rows) {
-      return new AppendRequest(partitionId, producerId, sequence, previousSequence, contentHash, batch, verdictRevision, otherShares, verdictOffset, options, rows);
+      return new AppendRequest(
+          partitionId,
+          producerId,
+          sequence,
+          previousSequence,
+          contentHash,
+          batch,
+          verdictRevision,
+          otherShares,
+          verdictOffset,
+          options,
+          rows);
     }
 
     public boolean hasOtherShares() {

@@ -1,9 +1,6 @@
 package dev.penstock.engine.partition;
 
-import java.util.function.Supplier;
 import dev.penstock.core.data.Batch;
-import dev.penstock.runtime.Worker;
-import dev.penstock.runtime.EventLoop;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -11,13 +8,16 @@ import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.engine.entry.StateUpdate.UnsentRequest;
 import dev.penstock.engine.protocol.OutboxMessage;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Worker;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects this server's outboxes to other partitions' primaries. Used only on the event loop. */
@@ -33,7 +33,8 @@ final class ShareExchange {
 
   private @Nullable Worker decodeWorker;
 
-  ShareExchange(EventLoop loop, Network network, Partitions appender, Map<Long, Partition> partitions) {
+  ShareExchange(
+      EventLoop loop, Network network, Partitions appender, Map<Long, Partition> partitions) {
     this.loop = loop;
     this.appender = appender;
     this.partitions = partitions;
@@ -60,7 +61,10 @@ final class ShareExchange {
     String primary = primaries.get(partitionId);
     if (primary != null) {
       // A producer has one share in flight to each partition, so its shares need no common lane.
-      long sizeBytes = message instanceof OutboxMessage.Append append ? EncodedShare.sumSizeBytes(append.request().shares()) : 0;
+      long sizeBytes =
+          message instanceof OutboxMessage.Append append
+              ? EncodedShare.sumSizeBytes(append.request().shares())
+              : 0;
       endpoint.send(primary, Network.selectDataLane(sizeBytes), message);
     }
   }
@@ -138,15 +142,16 @@ final class ShareExchange {
     long sequence = request.sequence();
     appender.append(
         new AppendRequest(
-            partitionId,
-            producerId,
-            sequence,
-            -1,
-            request.contentHash(),
-            batch,
-            request.revision(),
-            List.of(),
-            request.verdictOffset()).withEncodedRows(share.rows()),
+                partitionId,
+                producerId,
+                sequence,
+                -1,
+                request.contentHash(),
+                batch,
+                request.revision(),
+                List.of(),
+                request.verdictOffset())
+            .withEncodedRows(share.rows()),
         result ->
             endpoint.send(
                 server,

@@ -1,7 +1,5 @@
 package dev.penstock.runtime.mesh;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.EnumMap;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Schemas;
 import dev.penstock.runtime.ClusterTiming;
@@ -31,12 +29,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -147,9 +147,9 @@ public final class MeshNetwork implements Network {
   }
 
   /**
-   * Compresses the messages from 2 KiB to 2 MiB that this server sends. It is off by default, because it costs
-   * about 15% more processor time. Turn it on where replication fills the links between servers;
-   * see journal/single-machine-speed.md.
+   * Compresses the messages from 2 KiB to 2 MiB that this server sends. It is off by default,
+   * because it costs about 15% more processor time. Turn it on where replication fills the links
+   * between servers; see journal/single-machine-speed.md.
    */
   public void enableCompression() {
     isCompressing = true;

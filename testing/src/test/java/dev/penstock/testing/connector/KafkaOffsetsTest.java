@@ -467,7 +467,16 @@ final class KafkaOffsetsTest {
   @Test
   void holdsNoSharedMemoryAfterALargeBatchFillsTheBacklog() throws Exception {
     Map<String, Object> config = kafka.createProducerConfig();
-    config.putAll(Map.of("compression.type", "gzip", "batch.size", 8 << 20, "max.request.size", 8 << 20, "linger.ms", 20_000));
+    config.putAll(
+        Map.of(
+            "compression.type",
+            "gzip",
+            "batch.size",
+            8 << 20,
+            "max.request.size",
+            8 << 20,
+            "linger.ms",
+            20_000));
     try (var producer = new KafkaProducer<byte[], byte[]>(config)) {
       for (int number = 0; number < 6; number++) {
         var _ = producer.send(createPaddedMessage(number, 950_000));
