@@ -59,7 +59,8 @@ public final class FeedEntry {
     this.payload = payload;
     whole = this;
     header = EntryFormat.readHeader(payload);
-    marksGap = !feed.isPartitionLog() && EntryBody.marksGap(payload);
+    boolean isIngested = feed.isPartitionLog() && header.mark().revisions() == null;
+    marksGap = !isIngested && EntryBody.marksGap(payload);
     barrier = EntryFormat.readBarrier(payload);
     flowChanges =
         barrier == null

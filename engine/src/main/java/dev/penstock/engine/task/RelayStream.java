@@ -78,6 +78,9 @@ final class RelayStream implements ShuffleMember {
     alignment.setAnnouncedBarriers(group.getBarriers());
     sender = group.addMember(getIndex(), this, this::onRowsCommitted);
     reportCommit();
+    if (state.getStreams().isEmpty()) {
+      reports.accept(new Report.SuccessorReady(log.getLogId()));
+    }
   }
 
   ShuffleSender getSender() {

@@ -5,9 +5,11 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +148,34 @@ final class PartitionedWindowTest {
     cluster.appendTimes("p.a", 2, 60);
 
     assertThat(awaitOutputs("recordCount")).containsExactly("2 false");
+  }
+
+  @Test
+  void windowBehindARelayIsPartialAfterADiscardUpstream() {
+    String counter = "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}";
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 2),
+            createJunction("count", "'a'", counter),
+            createNode(
+                "p.relay",
+                "data-3",
+                "'kind': 'relay', 'inputs': ['count'], 'key': 'key', 'partitions': 2"),
+            createJunction("minutes", "'relay'", MINUTE),
+            createEmitter()));
+    cluster.appendTimes("p.a", 1);
+    cluster.setPaused("p.count", true);
+    cluster.appendTimes("p.a", 2);
+    cluster.applyChange(
+        List.of(
+            createJunction("count", "'a'", "{'filter': true}, " + counter),
+            new Operation.KeepWindows()));
+    AdminCommand discard = new AdminCommand.DiscardBacklog("p.count", 2, Map.of());
+    cluster.members.await(member -> member.control().runCommand("operator", discard));
+    cluster.setPaused("p.count", false);
+    cluster.appendTimes("p.a", 3, 60);
+
+    assertThat(awaitOutputs("recordCount")).containsExactly("2 true");
   }
 
   private static Operation createIngestor(String name, int serverNumber, int partitionCount) {

@@ -91,6 +91,7 @@ final class StreamRules {
 
   private boolean hasDrainReason(long revision, int sortIndex) {
     return editsHolder(revision, sortIndex)
+        || mayRepartition(revision, sortIndex)
         || Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
             .flatMap(graph ->
                 graph
@@ -108,6 +109,27 @@ final class StreamRules {
                     || ((node.hasSort() || node.isKeyedRelay())
                         && node.index() != sortIndex
                         && hasConsumerInScope(revision, node.index())));
+  }
+
+  /** A sort drains when it gets another number of instances. */
+  private boolean mayRepartition(long revision, int sortIndex) {
+    return !listUpstreamCounts(revision - 1, sortIndex)
+        .equals(listUpstreamCounts(revision, sortIndex));
+  }
+
+  /**
+   * Returns the partition counts of the ingestors and keyed relays before a node, by their index.
+   */
+  private Map<Integer, Integer> listUpstreamCounts(long revision, int nodeIndex) {
+    StreamGraph graph = history.getGraph(revision);
+    StreamNode consumer = graph.nodes.get(nodeIndex);
+    return graph
+        .findNodes(node ->
+            consumer != null
+                && (node.isKeyedRelay() || node.kind() == StreamNode.Kind.INGESTOR)
+                && graph.isUpstream(node.index(), consumer))
+        .stream()
+        .collect(Collectors.toMap(StreamNode::index, StreamNode::parameter));
   }
 
   private boolean sharesPathWithRepartitionedRelay(long revision, StreamNode node) {
