@@ -75,6 +75,17 @@ class StoredWindowsTest {
         .allMatch(run -> run.origin().revision() == 5 && run.getRevision(0) == 5);
   }
 
+  /** Line protocol has the path suffix as a tag, and merges points with equal tags and times. */
+  @Test
+  void givesHeldRecordsOfOneKeyAndTimeDistinctPathSuffixes() {
+    JunctionFixture fixture =
+        restoreJunction("{sort: {time: 'time', lateness: '10s'}}", SORT_CHECKPOINT);
+    fixture.drain(1);
+    assertThat(fixture.outputs)
+        .extracting(run -> run.batch().getValue(0, 2) + run.getPathSuffix(0))
+        .containsExactlyInAnyOrder("2", "23", "24/c1", "25");
+  }
+
   private static JunctionFixture restoreJunction(String step, String checkpoint) {
     JunctionFixture fixture = new JunctionFixture("{steps: [" + step + "]}");
     fixture.store.applyDelta(Base64.getMimeDecoder().decode(checkpoint));

@@ -85,7 +85,7 @@ final class IdleSweep {
             table, address, nowNanos - step.timing().maxHoldNanos())) {
       return;
     }
-    KeyWindows entry = KeyWindowsCodec.readEntry(table, address, state);
+    KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
     byte[] key = table.copyKey(address);
     if (entry.partitionId == origin.partitionId()) {
       emitEntry(address, entry, key, closer.progressNanos);

@@ -27,11 +27,11 @@ final class KeyWindowsCodec {
 
   private KeyWindowsCodec() {}
 
-  static KeyWindows readEntry(StateTable table, int address, Junction.StateContext state) {
+  static KeyWindows readEntry(WindowStep step, StateTable table, int address, Junction.StateContext state) {
     ByteReader input = new ByteReader(table.readValue(address), 0);
     int version = input.readByte();
     if (version == OpenWindowCounts.VERSION_WITHOUT_REVISIONS) {
-      return Version1Windows.readEntry(input, table, address, state);
+      return Version1Windows.readEntry(input, step, table, address, state);
     }
     if (version != VERSION) {
       throw new IllegalStateException("Unsupported window state: version=" + version);

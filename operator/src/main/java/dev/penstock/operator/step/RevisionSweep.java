@@ -57,7 +57,7 @@ final class RevisionSweep {
   }
 
   private boolean visitEntry(int address) {
-    KeyWindows entry = KeyWindowsCodec.readEntry(table, address, state);
+    KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
     boolean hasEarlierWindow = false;
     for (OpenWindow window : entry.windows) {
       hasEarlierWindow |= window.streamRevision < endRevision;

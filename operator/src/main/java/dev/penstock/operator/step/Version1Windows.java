@@ -1,5 +1,8 @@
 package dev.penstock.operator.step;
 
+import com.google.common.primitives.Bytes;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.penstock.core.data.Records;
@@ -24,7 +27,7 @@ final class Version1Windows {
 
   /** Reads the value at {@code address} from {@code input}, which is after its version. */
   static KeyWindows readEntry(
-      ByteReader input, StateTable table, int address, Junction.StateContext state) {
+      ByteReader input, WindowStep step, StateTable table, int address, Junction.StateContext state) {
     KeyWindows entry = new KeyWindows();
     int windowCount = input.readLength();
     int flags = input.readByte();
@@ -56,7 +59,36 @@ final class Version1Windows {
         window.fieldsReference = id == 0 ? null : new LargeFields.Reference(id, input.readLength());
       }
     }
+    if (step.timing().isSort()) {
+      numberCopies(entry, step, table.copyKey(address), state);
+    }
     return entry;
+  }
+
+  /**
+   * The suffixes that distinguished the copies of a record were not stored. So the held records with
+   * one point time get {@code /c1}, {@code /c2} and so on, which keeps them apart in line protocol.
+   */
+  private static void numberCopies(
+      KeyWindows entry, WindowStep step, byte[] key, Junction.StateContext state) {
+    LargeFields largeFields = new LargeFields(step.declaration(), state);
+    Map<Long, Integer> nextNumbersBySortTime = new HashMap<>();
+    Map<Long, Integer> nextNumbersByFirstTime = new HashMap<>();
+    for (OpenWindow held : entry.windows) {
+      long firstNanos =
+          held.logicHash == step.logicHash()
+              ? step.layout().readFirstTimestamp(largeFields.loadFields(held, key), held.startNanos)
+              : held.startNanos;
+      int number =
+          Math.max(
+              nextNumbersBySortTime.getOrDefault(held.startNanos, 0),
+              nextNumbersByFirstTime.getOrDefault(firstNanos, 0));
+      nextNumbersBySortTime.put(held.startNanos, number + 1);
+      nextNumbersByFirstTime.put(firstNanos, number + 1);
+      if (number > 0) {
+        held.idSuffix = Bytes.concat(held.idSuffix, ("/c" + number).getBytes(StandardCharsets.UTF_8));
+      }
+    }
   }
 
   private static OpenWindow readWindow(ByteReader input) {

@@ -94,7 +94,7 @@ final class WindowBatch {
     KeyWindows entry =
         address == StateTable.ABSENT
             ? new KeyWindows()
-            : KeyWindowsCodec.readEntry(table, address, attempt.getState());
+            : KeyWindowsCodec.readEntry(step, table, address, attempt.getState());
     // One call may emit all of a key's windows, so their size must stay bounded.
     AllocationBudget.chargeBytes(entry.countReferencedBytes());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);

@@ -93,6 +93,20 @@ record WindowLayout(
     }
   }
 
+  /** Returns the first required timestamp in {@code encodedFields}, or {@code defaultNanos}. */
+  long readFirstTimestamp(byte[] encodedFields, long defaultNanos) {
+    ByteReader input = new ByteReader(encodedFields, 0);
+    for (int i = 0; i < storedFields.size() && input.getPosition() < encodedFields.length; i++) {
+      Field field = storedFields.get(i);
+      Vector value = new Vector(field.type().isVariableLength(), 1);
+      Rows.readValue(input, value, 0);
+      if (field.type() == FieldType.TIMESTAMP && !field.optional()) {
+        return value.getLong(0);
+      }
+    }
+    return defaultNanos;
+  }
+
   /** Returns rows of {@link EmittedWindows} that this layout has encoded, with their fields. */
   Records decodeRows(Records emitted) {
     int rowCount = emitted.getRowCount();
