@@ -170,7 +170,8 @@ final class StreamAlignment {
   }
 
   /**
-   * Returns whether a junction upstream has unread rows from before the upgrade, which come first.
+   * Returns whether a junction upstream has unread rows from before the upgrade, which come first
+   * within each revision. An input that waits for a barrier of this stream has none of the current one.
    */
   boolean awaitsFormerRows() {
     Map<Long, Long> endRevisions = log.getItem().conversion().formerInputEnds();
@@ -181,7 +182,9 @@ final class StreamAlignment {
               return state.getStream(partitionId).barrierRevision()
                       < endRevisions.getOrDefault(FlowNode.getNodeKey(partitionId), 0L)
                   && !arrivalsByPartitionId.containsKey(partitionId)
-                  && !lane.listUnfinishedSegments().isEmpty();
+                  && !lacksPassedBarrier(partitionId)
+                  && lane.listUnfinishedSegments().stream()
+                      .anyMatch(segment -> segment.openRevision() <= getStreamRevision());
             });
   }
 
