@@ -174,18 +174,22 @@ final class StreamAlignment {
    * within each revision. An input that waits for a barrier of this stream has none of the current one.
    */
   boolean awaitsFormerRows() {
-    Map<Long, Long> endRevisions = log.getItem().conversion().formerInputEnds();
-    return !endRevisions.isEmpty()
+    return !log.getItem().conversion().formerInputEnds().isEmpty()
         && lanes.stream()
             .anyMatch(lane -> {
               long partitionId = lane.getPartitionId();
-              return state.getStream(partitionId).barrierRevision()
-                      < endRevisions.getOrDefault(FlowNode.getNodeKey(partitionId), 0L)
+              return isFormerInput(partitionId)
                   && !arrivalsByPartitionId.containsKey(partitionId)
                   && !lacksPassedBarrier(partitionId)
                   && lane.listUnfinishedSegments().stream()
                       .anyMatch(segment -> segment.openRevision() <= getStreamRevision());
             });
+  }
+
+  /** Returns whether the partition has what a window or a sort upstream wrote before the upgrade. */
+  boolean isFormerInput(long partitionId) {
+    return state.getStream(partitionId).barrierRevision()
+        < log.getItem().conversion().formerInputEnds().getOrDefault(FlowNode.getNodeKey(partitionId), 0L);
   }
 
   boolean isConverted(long revision) {

@@ -212,6 +212,7 @@ final class TimeAlignment {
     return lanes.stream()
         .filter(
             lane -> FlowNode.getNodeKey(lane.getPartitionId()) != FlowNode.getNodeKey(partitionId))
+        .filter(lane -> !stream.followsFormerInput(lane.getPartitionId(), partitionId))
         .filter(wait.isAwaited)
         .filter(lane -> !watermark.hasReachedTime(lane, partitionId, wait.timeNanos))
         .toList();
