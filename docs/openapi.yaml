@@ -297,7 +297,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, allowReorder: {type: boolean}, allowMixedRevisions: {type: boolean}, idSuffix: {type: string}}}
+            schema: {type: object, properties: {id: {type: string}, revision: {type: integer}, destinations: {type: array, items: {type: string}}, beforeRevision: {type: integer}, allowReorder: {type: boolean}, allowMixedRevisions: {type: boolean}, idSuffix: {type: string}, inputSuffixes: {type: object, additionalProperties: {type: string}}}}
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
@@ -364,7 +364,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, properties: {id: {type: string}, after: {type: string}, idSuffix: {type: string}}}
+            schema: {type: object, properties: {id: {type: string}, after: {type: string}, idSuffix: {type: string}, inputSuffixes: {type: object, additionalProperties: {type: string}}}}
       responses:
         "200": {$ref: "#/components/responses/Report"}
         default: {$ref: "#/components/responses/Problem"}
@@ -929,6 +929,7 @@ components:
         beforeRevision: {type: integer}
         allowPartial: {type: boolean}
         idSuffix: {type: string}
+        inputSuffixes: {type: object, additionalProperties: {type: string}}
         recordsPerSecond: {type: integer}
         next: {type: string}
     Committed:

@@ -56,3 +56,10 @@ One run each, on three control servers:
 The script still fails at this load, and 1 and 2 unrelated changes got a 503 in the runs after. The outages are not comparable, because only those
 runs include the commit. An idle machine was not measured. A full fix must move `decideCommand`, and the followers'
 `PlannedEdit.findOrCompute`, off the event loop.
+
+## The election follows a full collection, not the blocked loop
+
+That last guess was wrong for the election: Raft's messages run on the supervisor. In one run with GC logs, at a load average of 130, the leader had one full collection
+(759 MB to 478 MB of 768 MB, 938 ms), and both followers ended their sessions with it during that pause. The idle graph holds about 270 MB there, 1.9 KB for each flow.
+So the fix must reduce the leader's heap. Candidates from a histogram, none of them tried: the speculative and the committed state each have their own segments
+(15 MB before the edit), the slices keep each rendered flow (18 MB), and the creation of a flow stores an empty id period (7 MB).

@@ -36,7 +36,21 @@ does, which also covers operator-50.
   and ignored a stated suffix. It now asks if the stored suffix is empty, any edge of the path is newer than the record and another emitter has used the sink, and a stated
   suffix always applies. Asking after every rewiring would refuse the ordinary repair of a lone emitter. Refusing a suffix that differs from the stored
   one would block dead letters of mixed revisions, whose replay has no range. The cost: a fresh suffix gives A's own earlier outputs second ids.
-- Open: no emitter suffix restores the suffix of an input that 0.3.0 rewired or renamed (T2-2, listed as replay-1), or whose junction was deleted and added again (T2-4, replay-2).
+
+## Inputs follow the same rule
+
+replay-1 and replay-2 had one cause. The emitter's suffix was stored or stated, but an input without a stored suffix silently took its current one. Now each route of each input has
+a stated suffix, else the stored one, else the current one, and the last only if no removed input of that node had other suffixes on its paths. One comparison of inputs also tells
+whether a path has gained an edge, for a replay and a reprocess alike. It replaced two markings of periods, which looked only at empty suffixes and only at a replay's junctions.
+
+| Option | Outcome |
+| --- | --- |
+| `--id-suffix` replaces the whole suffix | Two overlapping inputs get one id. |
+| Derive 0.3.0's suffixes from its history at the upgrade | A second planner, against the rule, and the history can have expired. |
+| Match inputs by node key only, and ask | A revert of a deletion would ask, although the planner itself keeps suffixes by name. Deleted nodes now record their periods. |
+| A stated suffix overrides every range of a redirect | The console and the manual pass the empty one, which would overwrite another emitter's rows. A partly delivered range beside one that needs a suffix would get second ids. |
+
+redirect-1 was similar: a use of a sink named its stream, and the ingestors behind a deleted `sort` were derived from the current graph. The use now stores them.
 
 ## Wrong guess
 

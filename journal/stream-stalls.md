@@ -17,7 +17,25 @@ the segment between them waited for the newest one's turn. An entry that the log
 **Seed 21303.** A sort's only input became another sort, whose log was full before the connecting barrier, because its sink waited for the first sort's held rows. The request that suspends `maxBacklog`
 went only to logs with an open cursor. It now goes also to those whose barrier is yet to come.
 
-## Open: chained junctions after the upgrade
+## Chained junctions after the upgrade
 
-With `pre → first → second`, `pre` paused and an ingestor replaced under 0.3.0, `second` waits for ever after the upgrade (24 of 24 cases; 12 controls pass).
-The guess was a stored predecessor on the segments of `second`. Clearing the predecessors of all its flows after the conversion changed nothing, and was undone.
+With `pre → first → second`, `pre` paused and an ingestor replaced under 0.3.0, `second` waited for ever after the upgrade (24 of 24 cases).
+The first guess was a stored predecessor on the segments of `second`. Clearing those changed nothing.
+
+`second` reads the stream of `first` only after its *former inputs*, the ingestors' streams in which 0.3.0 wrote the rows of `first`. That wait is free of cycles
+only if no awaited former input waits for the stream. Two did:
+
+- A new ingestor had passed its opening barrier under 0.3.0, and waited until `second` had it too, which needs the stream. It has no rows of the current revision, and is no longer awaited.
+- A `sort` aligns a change of one input with the others by ingest time, so a former input waited for the stream's time. It no longer does. Letting the stream pass a former input
+  that waits for time would also end the cycle, but could make that input's rows late, and so dead letters.
+
+A generator found the second cause: pipelines of two to five junctions, one of them paused, with up to three of 14 kinds of change before the upgrade, and in some runs one after it.
+It compared each key's sum and order, and required every change to retire.
+
+| Build | Pipelines | Stalled |
+| --- | --- | --- |
+| Before (fewer kinds of change) | 80 | 11 |
+| First cause removed | 240 | 12 |
+| Both | 420 | 0 |
+
+Three of the 420 had times out of order, all after their last `sort` or `window` had been removed from unsorted input.

@@ -34,6 +34,15 @@ how far the junction is.
 The junction gets the barriers of the old revisions from its slice. It appends at once those that its inputs have passed, and aligns on the others
 as usual. A mirror waits for the segment that it mirrors, so old rows come first. The visible cost is one revision in the history.
 
+## Repairs and held copies
+
+A reprocess compares the signatures of the logs' owners, and a mirror had a derived one. It now has the current one if the mirrored segments had. That alone would have accepted the command
+and skipped the rows in the ingestor's stream, whose flow the upgrade ends. Those get the version that 0.3.0 would have given them, the ingestor's flow through the junction (`ReprocessTargets`).
+The mirror's version lacks the direct path of a node that reads both.
+
+0.3.0 did not store the suffix of a held record, so `explode` copies cannot get their own back. A time offset would move every held point, and guessing `/0`, `/1` would put a filtered copy
+into another's series. Records of one key and time are numbered `/c1`, `/c2` instead. A held correction thus becomes a second point.
+
 ## Mixed releases
 
 The feature level alone would refuse an old server only once it reaches the leader. Until then two data servers could replicate entries that one

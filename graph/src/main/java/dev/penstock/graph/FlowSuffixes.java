@@ -34,11 +34,19 @@ public record FlowSuffixes(Map<String, String> suffixesByInput, String emitterSu
 
   /** Identifies an input across renames. */
   static String formatInput(FlowNode source, @Nullable String route) {
-    return source.nodeKey() + ":" + Objects.requireNonNullElse(route, "");
+    return formatInput(source.nodeKey(), route);
+  }
+
+  static String formatInput(long sourceKey, @Nullable String route) {
+    return sourceKey + ":" + Objects.requireNonNullElse(route, "");
   }
 
   static String formatInput(Flow.Link link) {
     return formatInput(link.source().getNode(), link.route());
+  }
+
+  public static long parseSourceKey(String input) {
+    return Long.parseLong(input, 0, input.indexOf(':'), 10);
   }
 
   String getInputSuffix(Flow.Link link) {

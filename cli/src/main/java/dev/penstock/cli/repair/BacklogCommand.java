@@ -160,7 +160,8 @@ public final class BacklogCommand {
 
     @Override
     final void addOptions(ObjectNode body) {
-      body.put("allowReorder", allowReorder).put("idSuffix", idSuffix.value);
+      body.put("allowReorder", allowReorder);
+      idSuffix.addToBody(body);
     }
   }
 
@@ -206,6 +207,8 @@ public final class BacklogCommand {
             "Reprocess although other routes or nodes downstream keep logic that has changed.")
     private boolean allowMixedRevisions;
 
+    @Mixin private InputSuffixOption inputSuffixes = new InputSuffixOption();
+
     Reprocess() {
       super("reprocess");
     }
@@ -213,6 +216,7 @@ public final class BacklogCommand {
     @Override
     String prepareRequest(ObjectNode body, JsonNode backlog, String subject) {
       body.put("allowMixedRevisions", allowMixedRevisions);
+      inputSuffixes.addToBody(body);
       return "Reprocess "
           + subject
           + " under the current revision"

@@ -48,6 +48,8 @@ public final class DeadLettersCommand {
   static final class Replay extends NodeCommand {
     @Mixin private IdSuffixOption idSuffix = new IdSuffixOption();
 
+    @Mixin private InputSuffixOption inputSuffixes = new InputSuffixOption();
+
     @Mixin private ConfirmationOption confirmation = new ConfirmationOption();
 
     @Option(
@@ -60,7 +62,9 @@ public final class DeadLettersCommand {
       confirmation.requireConfirmation(
           terminal,
           (purge ? "Replay and purge" : "Replay") + " the dead letters of " + nodeId + "?");
-      ObjectNode body = ApiClient.createCommandBody().put("idSuffix", idSuffix.value);
+      ObjectNode body = ApiClient.createCommandBody();
+      idSuffix.addToBody(body);
+      inputSuffixes.addToBody(body);
       ReplayTotals totals = new ReplayTotals();
       JsonNode step = api.post(getPath("dead-letters/replay"), body);
       while (step.path("records").asLong() > 0) {

@@ -36,6 +36,8 @@ public final class ReplayCommand extends NodeCommand {
 
   @Mixin private IdSuffixOption idSuffix = new IdSuffixOption();
 
+  @Mixin private InputSuffixOption inputSuffixes = new InputSuffixOption();
+
   @Mixin private ConfirmationOption confirmation = new ConfirmationOption();
 
   @Option(
@@ -70,8 +72,9 @@ public final class ReplayCommand extends NodeCommand {
             .put("beforeRevision", beforeRevision)
             .put("allowPartial", allowPartial)
             .put("recordsPerSecond", recordsPerSecond)
-            .put("idSuffix", idSuffix.value)
             .put("next", next);
+    idSuffix.addToBody(body);
+    inputSuffixes.addToBody(body);
     JsonNode step = api.post(getPath("replay?dryRun=true"), body);
     printNotes(terminal, step);
     long totalCount = step.path("remainingRecords").asLong();

@@ -91,7 +91,7 @@ public sealed interface AdminCommand {
       return null;
     }
 
-    /** Returns the suffix of the records for which the emitter has none stored at their sink. */
+    /** Returns the suffix that the command states for the emitter. */
     default @Nullable String idSuffix() {
       return null;
     }
@@ -142,7 +142,8 @@ public sealed interface AdminCommand {
       boolean allowMixedRevisions,
       long firstRevision,
       boolean allowReorder,
-      @Nullable String idSuffix)
+      @Nullable String idSuffix,
+      Map<String, String> inputSuffixes)
       implements EmitterCommand {
     /** Creates a reprocess that states the empty suffix. */
     public ReprocessBacklog(
@@ -161,7 +162,8 @@ public sealed interface AdminCommand {
           allowMixedRevisions,
           firstRevision,
           allowReorder,
-          "");
+          "",
+          Map.of());
     }
 
     public ReprocessBacklog(String nodeId, long beforeRevision) {

@@ -115,7 +115,7 @@ final class CallHandler {
           callback.accept(flowQueries.getDownstreamFlows(nodeId, ingestorKey));
       case Call.GetIdPeriods(List<Long> nodeKeys, long fromRevision) ->
           callback.accept(
-              new Result.IdPeriods(IdPeriodReader.readPeriods(state, nodeKeys, fromRevision)));
+              new Result.IdPeriods(IdPeriodReader.readPathPeriods(state, nodeKeys, fromRevision)));
       case Call.PlanFlows plan -> flowQueries.planFlows(plan.operations(), callback);
       case Call.LocateDeadLetters(String nodeId, boolean allowsUnknownNode) ->
           callback.accept(queries.locateDeadLetters(nodeId, allowsUnknownNode));

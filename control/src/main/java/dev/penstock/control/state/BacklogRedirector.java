@@ -113,6 +113,13 @@ final class BacklogRedirector {
           segment ->
               destination.equals(segment.version().destination())
                       && !replacesHeaders
+                      && suffixes
+                          .getSuffix(flow, segment)
+                          .equals(
+                              state
+                                  .flows
+                                  .getProgram(segment.version().signature())
+                                  .getEmitterSuffix())
                       && !BacklogEditor.isRedirected(segment)
                   ? segment.version()
                   : redirectVersion(

@@ -3,10 +3,12 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.FlowSuffixes;
+import dev.penstock.graph.InputMatcher;
 import dev.penstock.graph.SuffixRestorer;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -49,20 +51,14 @@ final class BacklogReprocessor {
     long beforeRevision = command.beforeRevision();
     Map<Long, Long> revisionsByIngestor = new TreeMap<>(node.repair().reprocessedRevisions());
     for (FlowRecord flow : BacklogEditor.getFlows(state, node)) {
-      FlowRecord.Segment current = flow.segments().getLast();
-      if (!current.isClosed()) {
-        backlogs.replaceVersions(
-            flow,
-            BacklogEditor.selectSegments(flow, beforeRevision),
-            segment -> createVersion(flow, segment));
-        backlogs.putNode(
-            UnchangedRanges.recordReprocess(
-                state, flow, BacklogEditor.selectSegments(flow, beforeRevision), 0));
-        flow.segments().stream()
-            .filter(segment -> BacklogEditor.isSelected(segment, beforeRevision))
-            .forEach(segment ->
-                revisionsByIngestor.merge(
-                    flow.id().ingestorKey(), segment.closeRevision(), Math::max));
+      ReprocessTargets targets = new ReprocessTargets(state, flow);
+      List<FlowRecord.Segment> selected =
+          targets.selectReprocessable(BacklogEditor.selectSegments(flow, beforeRevision));
+      if (!selected.isEmpty()) {
+        backlogs.replaceVersions(flow, selected, segment -> createVersion(flow, segment, targets));
+        backlogs.putNode(UnchangedRanges.recordReprocess(state, flow, selected, 0));
+        revisionsByIngestor.merge(
+            flow.id().ingestorKey(), selected.getLast().closeRevision(), Math::max);
       }
     }
     NodeRecord repaired = state.getNode(node.getKey());
@@ -75,38 +71,69 @@ final class BacklogReprocessor {
    * Returns the flow's current version with the id suffixes of {@code segment}, and stores its
    * nodes.
    */
-  FlowRecord.Version createVersion(FlowRecord flow, FlowRecord.Segment segment) {
-    FlowRecord.Version current = flow.segments().getLast().version();
-    Predicate<FlowNode> isEvaluated =
-        node -> !node.ownsLog() || node.nodeKey() == flow.id().nodeKey();
-    Map<Long, FlowSuffixes> earlier = new HashMap<>();
-    segment.version().programSignatures().stream()
-        .map(state.flows::getProgram)
-        .filter(isEvaluated)
-        .forEach(node ->
-            earlier.put(
-                node.nodeKey(),
-                FlowSuffixes.of(
-                    node,
-                    node.inputs().stream()
-                        .map(input -> state.flows.getProgram(input.signature()))
-                        .toList())));
-    earlier.computeIfPresent(
-        flow.id().nodeKey(), (_, own) -> own.withEmitterSuffix(suffixes.getSuffix(flow, segment)));
-    SuffixRestorer restorer =
-        new SuffixRestorer(
-            state.flows::getProgram,
-            node ->
-                isEvaluated.test(node)
-                    ? earlier.getOrDefault(node.nodeKey(), FlowSuffixes.NONE)
-                    : null);
-    List<FlowNode> nodes = current.programSignatures().stream().map(restorer::restoreNode).toList();
+  FlowRecord.Version createVersion(
+      FlowRecord flow, FlowRecord.Segment segment, ReprocessTargets targets) {
+    FlowRecord.Version current = targets.getCurrent(segment).version();
+    List<FlowNode> nodes =
+        restoreNodes(
+                state,
+                flow,
+                segment,
+                current,
+                command.inputSuffixes(),
+                suffixes.getSuffix(flow, segment))
+            .stream()
+            .map(SuffixRestorer.Restored::node)
+            .toList();
     state.flows.addPrograms(nodes);
     return new FlowRecord.Version(
-        restorer.restoreNode(current.signature()).signature(),
+        nodes.get(current.programSignatures().indexOf(current.signature())).signature(),
         current.destination(),
         nodes.stream().map(FlowNode::signature).toList(),
         current.inputLogKeys(),
         segment.version().upstreamIngestorIds());
+  }
+
+  /** Returns the nodes of the flow's current version, with the id suffixes of {@code segment}. */
+  static List<SuffixRestorer.Restored> restoreNodes(
+      ControlState state,
+      FlowRecord flow,
+      FlowRecord.Segment segment,
+      FlowRecord.Version current,
+      Map<String, String> inputSuffixes,
+      String emitterSuffix) {
+    long nodeKey = flow.id().nodeKey();
+    Predicate<FlowNode> isEvaluated = node -> !node.ownsLog() || node.nodeKey() == nodeKey;
+    List<InputMatcher.EarlierNode> earlier = new ArrayList<>();
+    for (String signature : segment.version().programSignatures()) {
+      FlowNode node = state.flows.getProgram(signature);
+      if (isEvaluated.test(node)) {
+        List<FlowNode> sources =
+            node.inputs().stream().map(input -> state.flows.getProgram(input.signature())).toList();
+        earlier.add(
+            new InputMatcher.EarlierNode(
+                node.nodeKey(), node.nodeId(), FlowSuffixes.of(node, sources).suffixesByInput()));
+      }
+    }
+    List<FlowNode> nodes =
+        current.programSignatures().stream().map(state.flows::getProgram).toList();
+    List<FlowNode> evaluated =
+        nodes.stream()
+            .map(node ->
+                isEvaluated.test(node)
+                    ? node
+                    : node.deriveVersion(node.signature(), List.of(), null))
+            .toList();
+    SuffixRestorer restorer =
+        new SuffixRestorer(
+            new InputMatcher(evaluated, earlier, flow.id().ingestorKey()),
+            inputSuffixes,
+            (node, _) -> node.nodeKey() == nodeKey ? emitterSuffix : "");
+    return nodes.stream()
+        .map(node ->
+            isEvaluated.test(node)
+                ? restorer.restoreNode(node.signature())
+                : new SuffixRestorer.Restored(node, Set.of(), null))
+        .toList();
   }
 }

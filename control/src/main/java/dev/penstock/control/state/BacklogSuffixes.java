@@ -2,11 +2,13 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.IdHistory;
+import dev.penstock.control.api.SharedIdCheck;
 import dev.penstock.graph.Flow;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.SuffixRestorer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,20 +18,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the emitter suffixes of the segments that one command or change moves or reprocesses. */
 public final class BacklogSuffixes {
+  private static final int STORED_SUFFIX_LEVEL = 3;
+
   private final ControlState state;
   private final IdHistory history;
   private final Map<SegmentId, String> suffixesBySegment = new HashMap<>();
   private final Map<String, Map<Long, List<SinkUse>>> usesByDestination = new HashMap<>();
   private final Map<String, List<FlowRecord>> movedFlowsByDestination = new TreeMap<>();
   private @Nullable String conflict;
+  private boolean needsStatedSuffix;
 
-  private BacklogSuffixes(ControlState state, List<NodeRecord> emitters) {
+  private BacklogSuffixes(ControlState state, List<NodeRecord> emitters, boolean isReprocess) {
     this.state = state;
     long fromRevision =
         emitters.stream()
@@ -40,7 +46,10 @@ public final class BacklogSuffixes {
     history =
         new IdHistory(
             IdPeriodReader.readPeriods(
-                state, emitters.stream().map(NodeRecord::getKey).toList(), fromRevision));
+                state,
+                emitters.stream().map(NodeRecord::getKey).toList(),
+                fromRevision,
+                isReprocess));
   }
 
   static BacklogSuffixes selectForCommand(ControlState state, AdminCommand.EmitterCommand command) {
@@ -53,17 +62,30 @@ public final class BacklogSuffixes {
                   .flatMap(node -> BacklogEditor.getFlows(state, node).stream())
                   .map(flow ->
                       new BacklogRange(
-                          flow, BacklogEditor.selectSegments(flow, redirect.beforeRevision())))
+                          flow,
+                          BacklogEditor.selectSegments(flow, redirect.beforeRevision()),
+                          flow.segments().getLast()))
                   .toList();
           default -> List.of();
         };
     BacklogSuffixes suffixes =
         new BacklogSuffixes(
             state,
-            ranges.stream().map(range -> state.getNode(range.flow().id().nodeKey())).toList());
+            ranges.stream()
+                .map(range -> state.getNode(range.flow().id().nodeKey()))
+                .distinct()
+                .toList(),
+            command instanceof AdminCommand.ReprocessBacklog);
     ranges.stream()
-        .filter(range -> range.getCurrent().version().destination() != null)
+        .filter(range -> range.current().version().destination() != null)
         .forEach(range -> suffixes.selectForRange(range, command));
+    // The commands of an unconverted state were accepted by an earlier release.
+    if (command instanceof AdminCommand.ReprocessBacklog reprocess
+        && state.getFeatureLevel() >= STORED_SUFFIX_LEVEL) {
+      SharedIdCheck sharedIds = new SharedIdCheck();
+      ranges.forEach(range -> suffixes.checkInputs(range, reprocess, sharedIds));
+    }
+    suffixes.overrideStoredSuffixes(ranges, command);
     return suffixes;
   }
 
@@ -81,7 +103,7 @@ public final class BacklogSuffixes {
                         .filter(node -> !node.removed()))
                 .limit(1);
     BacklogSuffixes suffixes =
-        new BacklogSuffixes(state, movedEmitters.stream().flatMap(streamRecords).toList());
+        new BacklogSuffixes(state, movedEmitters.stream().flatMap(streamRecords).toList(), false);
     record Move(FlowRecord flow, GraphNode emitter, String assignedSuffix) {}
     List<Move> moves = new ArrayList<>();
     for (GraphNode moved : movedEmitters) {
@@ -112,7 +134,10 @@ public final class BacklogSuffixes {
   private void selectForRange(BacklogRange range, AdminCommand.EmitterCommand command) {
     FlowRecord flow = range.flow();
     NodeRecord emitter = state.getNode(flow.id().nodeKey());
-    FlowNode current = getProgram(range.getCurrent());
+    if (!emitter.definition().nodeId().equals(command.nodeId())) {
+      return; // The reprocess of a junction moves no segment of a consumer.
+    }
+    FlowNode current = getProgram(range.current());
     String destination =
         command instanceof AdminCommand.RedirectBacklog redirect
             ? redirect.destination()
@@ -120,20 +145,87 @@ public final class BacklogSuffixes {
     String stated =
         command.idSuffix() != null ? command.idSuffix() : emitter.definition().findDeclaredSuffix();
     for (FlowRecord.Segment segment : range.segments()) {
-      boolean hasGainedSuffix =
-          command instanceof AdminCommand.ReprocessBacklog
-              && getProgram(segment).getEmitterSuffix().isEmpty()
-              && !current.getEmitterSuffix().isEmpty();
-      // The reprocess of a junction moves no segment of a consumer.
-      boolean needsSuffix =
-          history.sharesIds(segment.version().destination(), destination)
-              ? hasGainedSuffix
-              : emitter.definition().nodeId().equals(command.nodeId());
-      if (needsSuffix && !selectSuffix(flow, segment, destination, stated)) {
+      if (!history.sharesIds(segment.version().destination(), destination)
+          && !selectSuffix(flow, segment, destination, stated)) {
         conflict = IdHistory.describeMissingSuffix(current, destination, segment.openRevision());
         return;
       }
     }
+  }
+
+  /**
+   * A stated suffix that no segment needs applies to all. The empty one removes none, because
+   * another emitter has the ids without it.
+   */
+  private void overrideStoredSuffixes(
+      List<BacklogRange> ranges, AdminCommand.EmitterCommand command) {
+    String stated = command.idSuffix();
+    if (needsStatedSuffix || stated == null || stated.isEmpty()) {
+      return;
+    }
+    for (BacklogRange range : ranges) {
+      FlowNode node = getProgram(range.current());
+      if (node.destination() != null
+          && state.getNode(node.nodeKey()).definition().nodeId().equals(command.nodeId())) {
+        range.segments().forEach(segment -> putSuffix(range.flow(), segment, stated));
+      }
+    }
+  }
+
+  /** Checks the ids on the inputs that the segments of {@code range} did not have. */
+  private void checkInputs(
+      BacklogRange range, AdminCommand.ReprocessBacklog command, SharedIdCheck sharedIds) {
+    FlowRecord flow = range.flow();
+    NodeRecord node = state.getNode(flow.id().nodeKey());
+    FlowRecord.Version current = range.current().version();
+    for (FlowRecord.Segment segment : range.segments()) {
+      boolean isReplaced =
+          (node.definition().nodeId().equals(command.nodeId())
+                  || Objects.equals(segment.version().destination(), current.destination()))
+              && !node.repair().isSegmentDiscarded(flow.id().ingestorKey(), segment.openRevision())
+              && RepairValidator.findObstacle(state, segment.version(), current) == null;
+      if (!isReplaced || conflict != null) {
+        continue;
+      }
+      Set<String> newInputs = new TreeSet<>();
+      for (SuffixRestorer.Restored restored :
+          BacklogReprocessor.restoreNodes(
+              state, flow, segment, current, command.inputSuffixes(), "")) {
+        conflict = conflict != null ? conflict : restored.conflict();
+        newInputs.addAll(restored.newInputs());
+      }
+      if (conflict == null && current.destination() != null) {
+        conflict = selectForNewInputs(range, segment, newInputs, command.idSuffix(), sharedIds);
+      }
+    }
+  }
+
+  /** Returns why the segment could repeat another emitter's ids, or null. */
+  private @Nullable String selectForNewInputs(
+      BacklogRange range,
+      FlowRecord.Segment segment,
+      Set<String> newInputs,
+      @Nullable String stated,
+      SharedIdCheck sharedIds) {
+    FlowRecord flow = range.flow();
+    FlowNode emitter = getProgram(range.current());
+    long ingestorKey = flow.id().ingestorKey();
+    String stored = getProgram(segment).getEmitterSuffix();
+    if (getSuffix(flow, segment).equals(stored)
+        && history.mayRepeatOtherIds(emitter, ingestorKey, stored, newInputs)) {
+      String suffix =
+          stated != null
+              ? stated
+              : state.getNode(emitter.nodeKey()).definition().findDeclaredSuffix();
+      if (suffix == null || (stated == null && suffix.equals(stored))) {
+        return IdHistory.describeSharedIds(emitter, stored, newInputs);
+      }
+      needsStatedSuffix = true;
+      putSuffix(flow, segment, suffix);
+    }
+    String selected = getSuffix(flow, segment);
+    return sharedIds.addEmitter(
+        emitter, ingestorKey, selected, selected.equals(stored) && newInputs.isEmpty());
   }
 
   /**
@@ -184,14 +276,19 @@ public final class BacklogSuffixes {
         history.findEmitterSuffix(
             id.nodeKey(), id.ingestorKey(), segment.openRevision(), destination);
     String suffix = stored != null ? stored : stated;
+    needsStatedSuffix |= stored == null;
     if (suffix == null) {
       return state
           .getNode(id.nodeKey())
           .repair()
           .isSegmentDiscarded(id.ingestorKey(), segment.openRevision());
     }
-    suffixesBySegment.put(new SegmentId(id, segment.openRevision()), suffix);
+    putSuffix(flow, segment, suffix);
     return true;
+  }
+
+  private void putSuffix(FlowRecord flow, FlowRecord.Segment segment, String suffix) {
+    suffixesBySegment.put(new SegmentId(flow.id(), segment.openRevision()), suffix);
   }
 
   private List<SinkUse> listOtherUses(FlowRecord flow, String destination) {

@@ -25,7 +25,7 @@ public record EndedIdPeriods(List<IdPeriod> periods) {
     for (FlowChange change :
         Iterables.concat(transition.flowChanges(), transition.streamChanges())) {
       FlowId id = new FlowId(change.nodeKey(), change.ingestorKey());
-      if (!visitedIds.add(id) || after.findNodeByKey(id.nodeKey()) == null) {
+      if (!visitedIds.add(id)) {
         continue;
       }
       IdPeriod old = describeFlow(before, id, revision);
@@ -40,29 +40,24 @@ public record EndedIdPeriods(List<IdPeriod> periods) {
 
   /** Returns the same periods for a change that is rebased to {@code revision}. */
   public EndedIdPeriods withRevision(long revision) {
-    return new EndedIdPeriods(
-        periods.stream()
-            .map(old ->
-                new IdPeriod(
-                    old.nodeKey(), old.ingestorKey(), revision, old.destination(), old.suffixes()))
-            .toList());
+    return new EndedIdPeriods(periods.stream().map(old -> old.withEnd(revision)).toList());
   }
 
   static IdPeriod describeFlow(Graph graph, FlowId id, long beforeRevision) {
-    Flow flow = findFlow(graph, id);
+    GraphNode node = graph.findNodeByKey(id.nodeKey());
+    Flow flow = node == null ? null : findFlow(graph, node, id);
     return new IdPeriod(
         id.nodeKey(),
         id.ingestorKey(),
         beforeRevision,
         flow == null ? null : flow.getNode().destination(),
-        flow == null ? FlowSuffixes.NONE : FlowSuffixes.of(flow));
+        flow == null ? FlowSuffixes.NONE : FlowSuffixes.of(flow),
+        node == null ? null : node.nodeId(),
+        false,
+        false);
   }
 
-  private static @Nullable Flow findFlow(Graph graph, FlowId id) {
-    GraphNode node = graph.findNodeByKey(id.nodeKey());
-    if (node == null) {
-      return null;
-    }
+  private static @Nullable Flow findFlow(Graph graph, GraphNode node, FlowId id) {
     Flow flow = graph.getFlows(node.nodeId()).get(id.ingestorKey());
     return flow != null ? flow : graph.getStreamFlows(node.nodeId()).get(id.ingestorKey());
   }

@@ -50,6 +50,10 @@ public final class FlowTable {
   private final UpdateRecorder recorder;
   private final Map<FlowId, FlowRecord> byId = new LinkedHashMap<>();
   private final Map<String, FlowNode> programs = new Object2ObjectHashMap<>(16, 0.6f, false);
+
+  /** Not replicated. */
+  private final Map<String, FlowNode> derivedPrograms = new HashMap<>();
+
   private final SetIndex<Long, FlowId> idsByNode = new SetIndex<>();
   private final SetIndex<Long, FlowId> idsByIngestor = new SetIndex<>();
 
@@ -118,8 +122,11 @@ public final class FlowTable {
   }
 
   public FlowNode getProgram(String signature) {
-    return Objects.requireNonNull(
-        programs.get(signature), () -> "No program: signature=" + signature);
+    FlowNode stored = programs.get(signature);
+    return stored != null
+        ? stored
+        : Objects.requireNonNull(
+            derivedPrograms.get(signature), () -> "No program: signature=" + signature);
   }
 
   /** Returns whether every segment that {@code revision} closed has retired. */
@@ -318,6 +325,13 @@ public final class FlowTable {
 
   List<FlowNode> copyPrograms() {
     return List.copyOf(programs.values());
+  }
+
+  /**
+   * Lets {@link #getProgram} find versions that follow from the graph and that no segment runs yet.
+   */
+  void cacheDerivedPrograms(Map<String, FlowNode> nodesBySignature) {
+    derivedPrograms.putAll(nodesBySignature);
   }
 
   /** Adds node versions, each of which a segment is about to use. */

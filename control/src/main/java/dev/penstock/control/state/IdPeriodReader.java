@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import com.google.common.collect.Sets;
 import dev.penstock.control.api.IdPeriod;
 import dev.penstock.graph.FlowSuffixes;
 import dev.penstock.graph.GraphJson;
@@ -8,6 +9,7 @@ import dev.penstock.graph.IdSuffixes;
 import dev.penstock.graph.PlanSummary;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,182 +17,197 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import tools.jackson.databind.JsonNode;
 
 /** Collects the id periods of some nodes from the graph and the retained changes. Used once. */
 public final class IdPeriodReader {
+  /** The last change of a release before 0.4.0 that gave a node other inputs. */
+  private record Rewiring(long revision, int maxEarlierInputCount) {}
+
   private final ControlState state;
   private final Set<Long> nodeKeys;
-  private final Set<String> nodeIds = new HashSet<>();
+  private final long fromRevision;
+  private final boolean findsSharedSinks;
+  private final Map<String, String> scopesByDestination = new HashMap<>();
+
+  /** Has the current and the former ids of the nodes. */
+  private final Map<String, Long> keysByNodeId = new HashMap<>();
+
+  private final Map<Long, Rewiring> rewiringsByNodeKey = new HashMap<>();
+
+  /**
+   * The nodes that have been inputs of those of {@link #nodeKeys}, or have had one of their ids.
+   */
+  private final Set<Long> relatedKeys = new HashSet<>();
 
   /** Newest first. */
   private final Map<FlowId, List<IdPeriod>> periodsByFlow = new TreeMap<>();
 
-  private IdPeriodReader(ControlState state, Collection<Long> nodeKeys) {
+  private IdPeriodReader(
+      ControlState state, Collection<Long> nodeKeys, long fromRevision, boolean findsSharedSinks) {
+    this.findsSharedSinks = findsSharedSinks;
     this.state = state;
     this.nodeKeys = Set.copyOf(nodeKeys);
+    this.fromRevision = fromRevision;
   }
 
   /** Returns the periods that end after {@code fromRevision}. */
-  public static List<IdPeriod> readPeriods(
+  static List<IdPeriod> readPeriods(
+      ControlState state, Collection<Long> nodeKeys, long fromRevision, boolean findsSharedSinks) {
+    return new IdPeriodReader(state, nodeKeys, fromRevision, findsSharedSinks).collectPeriods();
+  }
+
+  /** Also returns the periods of the nodes that were upstream, or had one of these nodes' ids. */
+  public static List<IdPeriod> readPathPeriods(
       ControlState state, Collection<Long> nodeKeys, long fromRevision) {
-    IdPeriodReader reader = new IdPeriodReader(state, nodeKeys);
-    reader.nodeKeys.forEach(reader::addCurrentPeriods);
-    long firstRevision = reader.addEndedPeriods(fromRevision);
+    List<IdPeriod> periods = new ArrayList<>();
+    Set<Long> visitedKeys = new HashSet<>();
+    Set<Long> nextKeys = Set.copyOf(nodeKeys);
+    while (visitedKeys.addAll(nextKeys)) {
+      IdPeriodReader reader = new IdPeriodReader(state, nextKeys, fromRevision, true);
+      periods.addAll(reader.collectPeriods());
+      nextKeys = Set.copyOf(Sets.difference(reader.relatedKeys, visitedKeys));
+    }
+    return periods;
+  }
+
+  private List<IdPeriod> collectPeriods() {
+    nodeKeys.forEach(this::addCurrentPeriods);
+    long firstRevision = addEndedPeriods();
     List<IdPeriod> result = new ArrayList<>();
-    reader.periodsByFlow.forEach((id, periods) -> {
-      result.addAll(reader.markRewiredPeriods(id, reader.markAmbiguousPeriods(id, periods)));
-      result.add(
-          new IdPeriod(
-              id.nodeKey(),
-              id.ingestorKey(),
-              Math.min(firstRevision, reader.getUnchangedRevision(id)),
-              null,
-              FlowSuffixes.NONE));
+    periodsByFlow.forEach((id, periods) -> {
+      result.addAll(periods);
+      result.addAll(listUnrecordedPeriods(id, periods.getLast(), firstRevision));
     });
     return result;
   }
 
+  /**
+   * Returns the periods before {@code oldest}, whose destination is certain from {@code
+   * firstRevision}.
+   */
+  private List<IdPeriod> listUnrecordedPeriods(FlowId id, IdPeriod oldest, long firstRevision) {
+    long unchangedRevision = getUnchangedRevision(id);
+    Rewiring rewiring =
+        rewiringsByNodeKey.getOrDefault(
+            id.nodeKey(), new Rewiring(state.history.getOldestRevision(), 1));
+    Collection<String> suffixes = oldest.suffixes().suffixesByInput().values();
+    boolean lacksInputs =
+        rewiring.maxEarlierInputCount > 1
+            || (rewiring.maxEarlierInputCount == 1 && !suffixes.stream().allMatch(String::isEmpty));
+    return List.of(
+        oldest.createUnrecorded(
+            Math.min(firstRevision, unchangedRevision),
+            oldest.suffixes().withEmitterSuffix(""),
+            false),
+        oldest.createUnrecorded(
+            Math.min(rewiring.revision, unchangedRevision), FlowSuffixes.NONE, lacksInputs));
+  }
+
   private void addCurrentPeriods(long nodeKey) {
     GraphNode node = state.graph.findNodeByKey(nodeKey);
-    if (node != null) {
-      nodeIds.add(node.nodeId());
-      Set<Long> keys = new TreeSet<>(state.graph.getFlows(node.nodeId()).keySet());
-      keys.addAll(state.graph.getStreamFlows(node.nodeId()).keySet());
-      keys.forEach(key ->
-          addPeriod(
-              EndedIdPeriods.describeFlow(state.graph, new FlowId(nodeKey, key), Long.MAX_VALUE)));
+    if (node == null) {
+      return;
     }
+    keysByNodeId.put(node.nodeId(), nodeKey);
+    Set<Long> keys = new TreeSet<>(state.graph.getFlows(node.nodeId()).keySet());
+    keys.addAll(state.graph.getStreamFlows(node.nodeId()).keySet());
+    List<SinkUse> otherUses = listOtherUses(node);
+    for (long key : keys) {
+      FlowId id = new FlowId(nodeKey, key);
+      IdPeriod period = EndedIdPeriods.describeFlow(state.graph, id, Long.MAX_VALUE);
+      List<String> ingestorIds = new ArrayList<>(GraphEdit.listUpstreamIngestors(state.graph, key));
+      ingestorIds.add(state.getNode(key).definition().nodeId());
+      boolean sharesSink =
+          otherUses.stream()
+              .anyMatch(use ->
+                  use.flowId().ingestorKey() == key || use.carriesRecordsOf(state, ingestorIds));
+      addPeriod(sharesSink ? period.withSharedSink() : period);
+    }
+  }
+
+  private List<SinkUse> listOtherUses(GraphNode node) {
+    if (!findsSharedSinks || node.sink() == null) {
+      return List.of();
+    }
+    String scope = IdSuffixes.getScope(node.sink().destination());
+    return SinkUse.collectUses(
+            state,
+            other -> scopesByDestination.computeIfAbsent(other, IdSuffixes::getScope).equals(scope))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .filter(use -> use.flowId().nodeKey() != node.nodeKey())
+        .toList();
   }
 
   /** Returns the revision from which the periods are complete. */
-  private long addEndedPeriods(long fromRevision) {
+  private long addEndedPeriods() {
+    long firstRevision = Math.max(fromRevision, state.history.getOldestRevision());
     for (ChangeRecord change : state.history.copyCommittedAfter(fromRevision).reversed()) {
       PlanSummary plan = Objects.requireNonNull(change.view().plan());
-      EndedIdPeriods ended = change.endedIdPeriods();
-      if (ended != null) {
-        ended.periods().stream()
-            .filter(period -> nodeKeys.contains(period.nodeKey()))
-            .forEach(this::addPeriod);
-      } else if (plan.diff().stream()
-          .anyMatch(diff -> nodeIds.contains(diff.node()) && isRewired(diff))) {
-        return change.view().revision();
-      }
+      long revision = change.view().revision();
       plan.renames()
           .forEach((newId, oldId) -> {
-            if (nodeIds.contains(newId)) {
-              nodeIds.add(oldId);
+            Long nodeKey = keysByNodeId.get(newId);
+            if (nodeKey != null) {
+              keysByNodeId.putIfAbsent(oldId, nodeKey);
             }
           });
+      EndedIdPeriods ended = change.endedIdPeriods();
+      if (ended != null) {
+        ended.periods().forEach(this::addEndedPeriod);
+        continue;
+      }
+      for (PlanSummary.NodeDiff diff : plan.diff()) {
+        Long nodeKey = keysByNodeId.get(diff.node());
+        if (nodeKey != null && addRewiring(nodeKey, diff, revision)) {
+          firstRevision = Math.max(firstRevision, revision);
+        }
+      }
     }
-    return Math.max(fromRevision, state.history.getOldestRevision());
+    return firstRevision;
   }
 
-  private static boolean isRewired(PlanSummary.NodeDiff diff) {
-    return diff.action() != PlanSummary.Action.EDIT
-        || !GraphJson.MAPPER
-            .readTree(diff.beforeJson())
-            .asObject()
-            .retain("inputs", "sink")
-            .equals(
-                GraphJson.MAPPER.readTree(diff.afterJson()).asObject().retain("inputs", "sink"));
+  private void addEndedPeriod(IdPeriod period) {
+    if (nodeKeys.contains(period.nodeKey())) {
+      addPeriod(period);
+      period
+          .suffixes()
+          .suffixesByInput()
+          .keySet()
+          .forEach(input -> relatedKeys.add(FlowSuffixes.parseSourceKey(input)));
+      if (period.nodeId() != null) {
+        keysByNodeId.putIfAbsent(period.nodeId(), period.nodeKey());
+      }
+    } else if (keysByNodeId.containsKey(period.nodeId())) {
+      relatedKeys.add(period.nodeKey());
+    }
+  }
+
+  /** Returns whether {@code diff} changes the node's identity, inputs or sink. */
+  private boolean addRewiring(long nodeKey, PlanSummary.NodeDiff diff, long revision) {
+    JsonNode before =
+        GraphJson.MAPPER.readTree(Objects.requireNonNullElse(diff.beforeJson(), "{}"));
+    JsonNode after = GraphJson.MAPPER.readTree(Objects.requireNonNullElse(diff.afterJson(), "{}"));
+    if (before.path("inputs").equals(after.path("inputs"))) {
+      return diff.action() != PlanSummary.Action.EDIT
+          || !before.path("sink").equals(after.path("sink"));
+    }
+    rewiringsByNodeKey.merge(
+        nodeKey,
+        new Rewiring(revision, before.path("inputs").size()),
+        (later, earlier) ->
+            new Rewiring(
+                later.revision,
+                Math.max(later.maxEarlierInputCount, earlier.maxEarlierInputCount)));
+    return true;
   }
 
   /** Returns the revision since which no change has had the flow in scope. */
   private long getUnchangedRevision(FlowId id) {
     FlowRecord flow = state.flows.find(id);
     return flow == null ? Long.MAX_VALUE : flow.getLastRevision();
-  }
-
-  /**
-   * An emitter that has been assigned a suffix because of other edges now receives records that
-   * another emitter delivered. Its former ids could overwrite those, so a repair must state them.
-   */
-  private List<IdPeriod> markAmbiguousPeriods(FlowId id, List<IdPeriod> periods) {
-    GraphNode node = state.graph.findNodeByKey(id.nodeKey());
-    FlowSuffixes current = periods.getFirst().suffixes();
-    if (node == null || current.emitterSuffix().isEmpty()) {
-      return periods;
-    }
-    List<IdPeriod> marked = new ArrayList<>();
-    IdPeriod next = periods.getFirst();
-    boolean hasGainedOverlap = false;
-    for (IdPeriod period : periods) {
-      boolean isPlain = period.suffixes().emitterSuffix().isEmpty();
-      hasGainedOverlap |=
-          isPlain
-              && node.findDeclaredSuffix() == null
-              && !next.suffixes().emitterSuffix().isEmpty()
-              && Objects.equals(period.destination(), next.destination());
-      boolean hasOtherInputs =
-          !period
-              .suffixes()
-              .suffixesByInput()
-              .keySet()
-              .containsAll(current.suffixesByInput().keySet());
-      marked.add(
-          isPlain && (hasGainedOverlap || hasOtherInputs)
-              ? markIfPlain(period, period.beforeRevision())
-              : period);
-      next = period;
-    }
-    return marked;
-  }
-
-  /**
-   * An edge that a record's revision lacked can carry records that another emitter delivered to the
-   * sink, so a repair must state the suffix of the revisions with plain ids before the latest such
-   * edge.
-   */
-  private List<IdPeriod> markRewiredPeriods(FlowId id, List<IdPeriod> periods) {
-    String destination = periods.getFirst().destination();
-    if (destination == null) {
-      return periods;
-    }
-    long edgeRevision = getLatestEdgeRevision(id.ingestorKey());
-    List<IdPeriod> marked = new ArrayList<>(periods);
-    marked.removeIf(period -> period.beforeRevision() <= edgeRevision);
-    if (edgeRevision == 0 || marked.isEmpty() || !hasOtherEmitter(id, destination)) {
-      return periods;
-    }
-    if (periods.stream().noneMatch(period -> period.beforeRevision() == edgeRevision)) {
-      marked.add(markIfPlain(marked.getLast(), edgeRevision));
-    }
-    periods.stream()
-        .filter(period -> period.beforeRevision() <= edgeRevision)
-        .forEach(period -> marked.add(markIfPlain(period, period.beforeRevision())));
-    return marked;
-  }
-
-  /** Returns the last revision that added a current input of one of the nodes, or 0. */
-  private long getLatestEdgeRevision(long ingestorKey) {
-    long revision = 0;
-    for (List<IdPeriod> periods : periodsByFlow.values()) {
-      Set<String> currentInputs = periods.getFirst().suffixes().suffixesByInput().keySet();
-      for (IdPeriod period : periods) {
-        if (period.ingestorKey() == ingestorKey
-            && !period.suffixes().suffixesByInput().keySet().containsAll(currentInputs)) {
-          revision = Math.max(revision, period.beforeRevision());
-        }
-      }
-    }
-    return revision;
-  }
-
-  private boolean hasOtherEmitter(FlowId id, String destination) {
-    String scope = IdSuffixes.getScope(destination);
-    return SinkUse.collectUses(state, other -> IdSuffixes.getScope(other).equals(scope))
-        .getOrDefault(id.ingestorKey(), List.of())
-        .stream()
-        .anyMatch(use -> use.flowId().nodeKey() != id.nodeKey());
-  }
-
-  private static IdPeriod markIfPlain(IdPeriod period, long beforeRevision) {
-    return new IdPeriod(
-        period.nodeKey(),
-        period.ingestorKey(),
-        beforeRevision,
-        period.suffixes().emitterSuffix().isEmpty() ? null : period.destination(),
-        period.suffixes());
   }
 
   private void addPeriod(IdPeriod period) {

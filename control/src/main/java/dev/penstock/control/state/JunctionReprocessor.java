@@ -95,8 +95,10 @@ public final class JunctionReprocessor {
     }
     Set<Long> readerKeys = new TreeSet<>();
     for (FlowRecord own : BacklogEditor.getFlows(state, junction)) {
-      List<FlowRecord.Segment> range = BacklogEditor.selectSegments(own, command.beforeRevision());
-      if (range.isEmpty() || own.segments().getLast().isClosed()) {
+      List<FlowRecord.Segment> range =
+          new ReprocessTargets(state, own)
+              .selectReprocessable(BacklogEditor.selectSegments(own, command.beforeRevision()));
+      if (range.isEmpty()) {
         continue;
       }
       for (FlowId id :
@@ -181,18 +183,18 @@ public final class JunctionReprocessor {
   private void replaceVersions(
       NodeRecord consumer, FlowRecord flow, List<FlowRecord.Segment> selected) {
     String nodeId = consumer.definition().nodeId();
-    FlowRecord.Segment current = flow.segments().getLast();
+    ReprocessTargets targets = new ReprocessTargets(state, flow);
     List<FlowRecord.Segment> replaced =
-        selected.stream()
-            .filter(segment ->
-                limits.isInScope(nodeId)
-                    && !current.isClosed()
-                    && Objects.equals(
-                        segment.version().destination(), current.version().destination())
-                    && RepairValidator.findObstacle(state, segment.version(), current.version())
-                        == null)
+        targets.selectReprocessable(selected).stream()
+            .filter(segment -> {
+              FlowRecord.Version current = targets.getCurrent(segment).version();
+              return limits.isInScope(nodeId)
+                  && Objects.equals(segment.version().destination(), current.destination())
+                  && RepairValidator.findObstacle(state, segment.version(), current) == null;
+            })
             .toList();
-    backlogs.replaceVersions(flow, replaced, segment -> reprocessor.createVersion(flow, segment));
+    backlogs.replaceVersions(
+        flow, replaced, segment -> reprocessor.createVersion(flow, segment, targets));
     backlogs.putNode(
         UnchangedRanges.recordReprocess(state, flow, replaced, selected.getLast().closeRevision()));
     (replaced.size() == selected.size() ? reprocessedIds : unchangedIds).add(nodeId);

@@ -9,7 +9,6 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.slice.EmitterRepair;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -152,7 +151,6 @@ public final class RedirectOrder {
         && state.graph.findNodeByKey(flow.id().ingestorKey()) != null) {
       return null; // The members of the shared sink have been waiting for it.
     }
-    long ingestorKey = flow.id().ingestorKey();
     Set<String> selection = state.flows.getSelection(first);
     long closeRevision = first.isClosed() ? first.closeRevision() : Long.MAX_VALUE;
     long selectionEnd = findSelectionEnd(flow, first, selection);
@@ -160,7 +158,7 @@ public final class RedirectOrder {
     String nodeId = state.getNode(flow.id().nodeKey()).definition().nodeId();
     state.findNodes(nodeId).forEach(node -> ownKeys.add(node.getKey()));
     Stream<SinkUse> siblings =
-        usesByIngestor.getOrDefault(ingestorKey, List.of()).stream()
+        streamUsesOfSameRecords(flow)
             .filter(use ->
                 ownKeys.contains(use.flowId().nodeKey())
                     ? use.isEnded() && use.lastOpenRevision() >= closeRevision
@@ -326,12 +324,20 @@ public final class RedirectOrder {
                 || sharesIngestor(flow, use));
   }
 
+  /** Returns the uses by the flow's stream, and by other streams that its ingestors have fed. */
+  private Stream<SinkUse> streamUsesOfSameRecords(FlowRecord flow) {
+    return usesByIngestor.values().stream()
+        .flatMap(List::stream)
+        .filter(use ->
+            use.flowId().ingestorKey() == flow.id().ingestorKey()
+                || ((flow.readsJunctionStream() || !use.upstreamIngestorIds().isEmpty())
+                    && sharesIngestor(flow, use)));
+  }
+
   private boolean sharesIngestor(FlowRecord flow, SinkUse use) {
-    Set<String> ids =
-        new HashSet<>(GraphEdit.listUpstreamIngestors(state.graph, use.flowId().ingestorKey()));
-    ids.add(use.ingestorId());
-    return flow.segments().stream()
-        .anyMatch(segment -> !Collections.disjoint(ids, flow.getIngestorIds(segment)));
+    Set<String> ids = new HashSet<>();
+    flow.segments().forEach(segment -> ids.addAll(flow.getIngestorIds(segment)));
+    return use.carriesRecordsOf(state, ids);
   }
 
   /**

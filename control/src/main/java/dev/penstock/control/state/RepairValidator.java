@@ -51,10 +51,11 @@ final class RepairValidator {
     boolean hasSegment = false;
     for (NodeRecord emitter : emitters) {
       for (FlowRecord flow : BacklogEditor.getFlows(state, emitter)) {
-        FlowRecord.Segment current = flow.segments().getLast();
-        for (FlowRecord.Segment segment : flow.segments()) {
-          if (!current.isClosed()
-              && BacklogEditor.isSelected(segment, reprocess.beforeRevision())) {
+        ReprocessTargets targets = new ReprocessTargets(state, flow);
+        for (FlowRecord.Segment segment :
+            BacklogEditor.selectSegments(flow, reprocess.beforeRevision())) {
+          FlowRecord.Segment current = targets.getCurrent(segment);
+          if (!current.isClosed()) {
             hasSegment = true;
             String obstacle = findObstacle(state, segment.version(), current.version());
             if (obstacle != null) {

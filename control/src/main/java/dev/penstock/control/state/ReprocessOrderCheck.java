@@ -41,7 +41,7 @@ public final class ReprocessOrderCheck {
   }
 
   private boolean hasOtherLogic(BacklogRange range) {
-    String current = hashLogic(flows.getProgram(range.getCurrent().version().signature()));
+    String current = hashLogic(flows.getProgram(range.current().version().signature()));
     return !range
         .streamEarlierVersions()
         .map(version -> hashLogic(flows.getProgram(version.signature())))

@@ -92,9 +92,7 @@ public final class RevisionMixCheck {
   private Optional<String> findEditedConsumer(BacklogRange range) {
     return listDownstreamRanges(range).stream()
         .filter(reader ->
-            reader
-                .streamEarlierVersions()
-                .anyMatch(version -> isEdited(version, reader.getCurrent())))
+            reader.streamEarlierVersions().anyMatch(version -> isEdited(version, reader.current())))
         .findFirst()
         .map(reader ->
             "%s would apply its earlier steps, inputs or sink to the current output of %s, unless you undo that edit first"
@@ -106,7 +104,7 @@ public final class RevisionMixCheck {
    * A change splits open windows only after the backlog, so they can have records of both logics.
    */
   private Optional<String> findMixedWindow(BacklogRange range) {
-    List<String> logic = listJunctionLogic(range.getCurrent().version());
+    List<String> logic = listJunctionLogic(range.current().version());
     if (range.streamEarlierVersions().map(this::listJunctionLogic).allMatch(logic::equals)) {
       return Optional.empty();
     }

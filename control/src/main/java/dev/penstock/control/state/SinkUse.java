@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.control.protocol.Hashes;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param isEnded whether the flow had no other segment for the destination when this was recorded
  * @param inputsRevision the last revision at which it came there or changed {@code inputsHash}
  * @param inputsHash the {@link SharedSinkTable#hashInputs} of the newest segment
+ * @param upstreamIngestorIds for a junction's stream, those of all the segments
  */
 public record SinkUse(
     FlowId flowId,
@@ -40,7 +43,8 @@ public record SinkUse(
     long repairId,
     boolean isEnded,
     long inputsRevision,
-    long inputsHash) {
+    long inputsHash,
+    List<String> upstreamIngestorIds) {
 
   /** Returns the summary of {@code previous} and {@code segment}. */
   static SinkUse addSegment(
@@ -66,6 +70,13 @@ public record SinkUse(
         selectionRevision = previous.selectionRevision;
       }
     }
+    List<String> upstreamIds = segment.version().upstreamIngestorIds();
+    if (previous != null && !previous.upstreamIngestorIds.equals(upstreamIds)) {
+      upstreamIds =
+          Stream.concat(previous.upstreamIngestorIds.stream(), upstreamIds.stream())
+              .distinct()
+              .toList();
+    }
     return new SinkUse(
         flow.id(),
         flows.getProgram(segment.version().signature()).nodeId(),
@@ -79,7 +90,21 @@ public record SinkUse(
         0,
         false,
         inputsRevision,
-        inputsHash);
+        inputsHash,
+        upstreamIds);
+  }
+
+  /**
+   * Returns whether the flow can have had records of an ingestor with one of {@code ingestorIds}.
+   */
+  boolean carriesRecordsOf(ControlState state, Collection<String> ingestorIds) {
+    Set<String> ids =
+        new HashSet<>(GraphEdit.listUpstreamIngestors(state.graph, flowId.ingestorKey()));
+    ids.add(ingestorId);
+    if (!upstreamIngestorIds.isEmpty()) {
+      ids.addAll(state.history.followRenames(Set.copyOf(upstreamIngestorIds), startRevision));
+    }
+    return !Collections.disjoint(ids, ingestorIds);
   }
 
   SinkUse withOutcome(long newRepairId, boolean hasEnded) {
@@ -96,7 +121,8 @@ public record SinkUse(
         newRepairId,
         hasEnded,
         inputsRevision,
-        inputsHash);
+        inputsHash,
+        upstreamIngestorIds);
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.protocol.Release;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the commands that a release before 0.4.0 has logged, with that release's result. */
@@ -145,7 +146,8 @@ public final class CommandReplay {
               reprocess.allowMixedRevisions(),
               reprocess.firstRevision(),
               true,
-              "");
+              "",
+              Map.of());
       case AdminCommand.DiscardBacklog discard when isFirstLevel ->
           new AdminCommand.DiscardBacklog(
               discard.nodeId(), discard.beforeRevision(), discard.positions());

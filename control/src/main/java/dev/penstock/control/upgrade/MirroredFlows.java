@@ -12,10 +12,12 @@ import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.SegmentId;
 import dev.penstock.graph.Flow;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +43,22 @@ final class MirroredFlows {
   private final Map<Long, NavigableSet<Long>> revisionsByIngestor = new TreeMap<>();
   private final List<FlowRecord> flows = new ArrayList<>();
 
+  /** The node versions that the current flows of each stream read. */
+  private final Map<FlowId, FlowNode> currentInputs = new HashMap<>();
+
   MirroredFlows(ControlState state) {
     this.state = state;
     stored = state.getFlows();
+    for (GraphNode node : state.getGraph().getNodes()) {
+      state
+          .getGraph()
+          .getStreamFlows(node.nodeId())
+          .forEach((streamKey, flow) ->
+              flow.getInputs()
+                  .forEach(input ->
+                      currentInputs.put(
+                          new FlowId(input.getNode().nodeKey(), streamKey), input.getNode())));
+    }
     Map<FlowId, List<Source>> sourcesByMirror = new TreeMap<>();
     for (FlowRecord flow : stored.getAll()) {
       for (Segment segment : flow.segments()) {
@@ -157,7 +172,7 @@ final class MirroredFlows {
     Version version = source.segment.version();
     Map<String, @Nullable FlowNode> mirrors = new LinkedHashMap<>();
     FlowNode root =
-        Objects.requireNonNull(mirrorNode(version.signature(), source, streamKey, mirrors));
+        Objects.requireNonNull(mirrorNode(version.signature(), sources, streamKey, mirrors));
     List<FlowNode> nodes = mirrors.values().stream().filter(Objects::nonNull).toList().reversed();
     nodes.forEach(node -> programs.put(node.signature(), node));
     return new Version(
@@ -170,12 +185,36 @@ final class MirroredFlows {
         sources.stream().map(other -> stored.get(other.flowId).ingestorId()).toList());
   }
 
+  /**
+   * Returns whether {@code sources} read the current version of a log's owner, so a reprocess fits
+   * them.
+   */
+  private boolean isOutputUnchanged(long ownerKey, List<Source> sources) {
+    GraphNode owner = state.getGraph().findNodeByKey(ownerKey);
+    return owner != null
+        && sources.stream()
+            .allMatch(source -> {
+              Flow current =
+                  state.getGraph().getFlows(owner.nodeId()).get(source.flowId.ingestorKey());
+              return current != null
+                  && source
+                      .segment
+                      .version()
+                      .programSignatures()
+                      .contains(current.getNode().signature());
+            });
+  }
+
   /** Returns null if the stream does not reach the node version {@code signature}. */
   private @Nullable FlowNode mirrorNode(
-      String signature, Source source, long streamKey, Map<String, @Nullable FlowNode> mirrors) {
+      String signature,
+      List<Source> sources,
+      long streamKey,
+      Map<String, @Nullable FlowNode> mirrors) {
     if (mirrors.containsKey(signature)) {
       return mirrors.get(signature);
     }
+    Source source = sources.getLast();
     FlowNode node = stored.getProgram(signature);
     List<FlowNode.Input> inputs = new ArrayList<>();
     boolean isReached;
@@ -183,13 +222,21 @@ final class MirroredFlows {
       isReached =
           node.kind() != NodeKind.INGESTOR
               && findStreamKeys(source, node.nodeKey()).contains(streamKey);
+      FlowNode current =
+          isReached && isOutputUnchanged(node.nodeKey(), sources)
+              ? currentInputs.get(new FlowId(node.nodeKey(), streamKey))
+              : null;
+      if (current != null) {
+        mirrors.put(signature, current);
+        return current;
+      }
       if (node.nodeKey() != streamKey) {
         // A log owner's inputs are not evaluated, and only distinguish it from the stream's root.
         inputs.add(new FlowNode.Input("", null, ""));
       }
     } else {
       for (FlowNode.Input input : node.inputs()) {
-        FlowNode upstream = mirrorNode(input.signature(), source, streamKey, mirrors);
+        FlowNode upstream = mirrorNode(input.signature(), sources, streamKey, mirrors);
         if (upstream != null) {
           inputs.add(
               new FlowNode.Input(

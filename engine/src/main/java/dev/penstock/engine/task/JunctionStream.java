@@ -204,9 +204,13 @@ final class JunctionStream implements Scheduler.Pollable {
     return alignment.awaitsPartitionBefore(partitionId, revision);
   }
 
-  /** Returns whether the rows of {@code partitionId} wait for those from before the upgrade in {@code otherId}. */
+  /**
+   * Returns whether the rows of {@code partitionId} wait for those from before the upgrade in
+   * {@code otherId}.
+   */
   boolean followsFormerInput(long partitionId, long otherId) {
-    return state.getStream(partitionId).head().revisions() != null && alignment.isFormerInput(otherId);
+    return state.getStream(partitionId).head().revisions() != null
+        && alignment.isFormerInput(otherId);
   }
 
   boolean hasWaitingPartition() {

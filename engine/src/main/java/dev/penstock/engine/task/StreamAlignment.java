@@ -171,7 +171,8 @@ final class StreamAlignment {
 
   /**
    * Returns whether a junction upstream has unread rows from before the upgrade, which come first
-   * within each revision. An input that waits for a barrier of this stream has none of the current one.
+   * within each revision. An input that waits for a barrier of this stream has none of the current
+   * one.
    */
   boolean awaitsFormerRows() {
     return !log.getItem().conversion().formerInputEnds().isEmpty()
@@ -186,10 +187,15 @@ final class StreamAlignment {
             });
   }
 
-  /** Returns whether the partition has what a window or a sort upstream wrote before the upgrade. */
+  /**
+   * Returns whether the partition has what a window or a sort upstream wrote before the upgrade.
+   */
   boolean isFormerInput(long partitionId) {
     return state.getStream(partitionId).barrierRevision()
-        < log.getItem().conversion().formerInputEnds().getOrDefault(FlowNode.getNodeKey(partitionId), 0L);
+        < log.getItem()
+            .conversion()
+            .formerInputEnds()
+            .getOrDefault(FlowNode.getNodeKey(partitionId), 0L);
   }
 
   boolean isConverted(long revision) {

@@ -6,6 +6,7 @@ import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StateTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The stored form of {@link KeyWindows}. It starts with the header of {@link OpenWindowCounts}. */
 final class KeyWindowsCodec {
@@ -27,7 +28,9 @@ final class KeyWindowsCodec {
 
   private KeyWindowsCodec() {}
 
-  static KeyWindows readEntry(WindowStep step, StateTable table, int address, Junction.StateContext state) {
+  /** {@code step} may be null unless it is a sort. */
+  static KeyWindows readEntry(
+      @Nullable WindowStep step, StateTable table, int address, Junction.StateContext state) {
     ByteReader input = new ByteReader(table.readValue(address), 0);
     int version = input.readByte();
     if (version == OpenWindowCounts.VERSION_WITHOUT_REVISIONS) {

@@ -57,7 +57,7 @@ public record LargeFields(StateDeclaration declaration, Junction.StateContext st
       return null;
     }
     KeyWindows entry =
-        KeyWindowsCodec.readEntry(table, address, new Junction.StateContext(store, 0, 0));
+        KeyWindowsCodec.readEntry(null, table, address, new Junction.StateContext(store, 0, 0));
     if (entry.countReferencedBytes() == 0) {
       return null;
     }

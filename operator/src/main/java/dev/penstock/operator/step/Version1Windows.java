@@ -1,16 +1,17 @@
 package dev.penstock.operator.step;
 
-import com.google.common.primitives.Bytes;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import dev.penstock.core.data.Records;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StateTable;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the {@link KeyWindows} that releases before 0.4.0 have stored. Their windows and held
@@ -27,7 +28,11 @@ final class Version1Windows {
 
   /** Reads the value at {@code address} from {@code input}, which is after its version. */
   static KeyWindows readEntry(
-      ByteReader input, WindowStep step, StateTable table, int address, Junction.StateContext state) {
+      ByteReader input,
+      @Nullable WindowStep step,
+      StateTable table,
+      int address,
+      Junction.StateContext state) {
     KeyWindows entry = new KeyWindows();
     int windowCount = input.readLength();
     int flags = input.readByte();
@@ -59,15 +64,16 @@ final class Version1Windows {
         window.fieldsReference = id == 0 ? null : new LargeFields.Reference(id, input.readLength());
       }
     }
-    if (step.timing().isSort()) {
+    if (step != null && step.timing().isSort()) {
       numberCopies(entry, step, table.copyKey(address), state);
     }
     return entry;
   }
 
   /**
-   * The suffixes that distinguished the copies of a record were not stored. So the held records with
-   * one point time get {@code /c1}, {@code /c2} and so on, which keeps them apart in line protocol.
+   * The suffixes that distinguished the copies of a record were not stored. So the held records
+   * with one point time get {@code /c1}, {@code /c2} and so on, which keeps them apart in line
+   * protocol.
    */
   private static void numberCopies(
       KeyWindows entry, WindowStep step, byte[] key, Junction.StateContext state) {
@@ -86,7 +92,8 @@ final class Version1Windows {
       nextNumbersBySortTime.put(held.startNanos, number + 1);
       nextNumbersByFirstTime.put(firstNanos, number + 1);
       if (number > 0) {
-        held.idSuffix = Bytes.concat(held.idSuffix, ("/c" + number).getBytes(StandardCharsets.UTF_8));
+        held.idSuffix =
+            Bytes.concat(held.idSuffix, ("/c" + number).getBytes(StandardCharsets.UTF_8));
       }
     }
   }

@@ -50,7 +50,12 @@ final class BacklogEndpoints {
         Endpoint.get("/v1/nodes/{id}/backlog", Permission.READ, this::getBacklog),
         createRepairEndpoint("redirect", this::createRedirect, "sink", "allowReorder", "idSuffix"),
         createRepairEndpoint(
-            "reprocess", this::createReprocess, "allowReorder", "allowMixedRevisions", "idSuffix"),
+            "reprocess",
+            this::createReprocess,
+            "allowReorder",
+            "allowMixedRevisions",
+            "idSuffix",
+            "inputSuffixes"),
         createRepairEndpoint("discard", this::createDiscard, "all", "end", "dropRecords"),
         Endpoint.post("/v1/nodes/{id}/pause", Permission.CHANGE, call -> setPaused(call, true)),
         Endpoint.post("/v1/nodes/{id}/resume", Permission.CHANGE, call -> setPaused(call, false)));
@@ -256,7 +261,11 @@ final class BacklogEndpoints {
             : JsonMapper.shared().readTree(Objects.requireNonNull(flows.node().sink()).sinkJson());
     BacklogRepair repair =
         new BacklogRepair(
-            services, flows, beforeRevision, body.getFlag("allowReorder"), body.findIdSuffix());
+            services,
+            flows,
+            beforeRevision,
+            body.getFlag("allowReorder"),
+            SuffixProperties.readSuffixes(body, services.control()));
     repair.requireCompatibleSink(sink);
     requireGrantedSecrets(call, flows, sink);
     return repair.prepareRedirect(limits, sink);
@@ -289,7 +298,11 @@ final class BacklogEndpoints {
     AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     long beforeRevision = readBeforeRevision(body, flows);
     return new BacklogRepair(
-            services, flows, beforeRevision, body.getFlag("allowReorder"), body.findIdSuffix())
+            services,
+            flows,
+            beforeRevision,
+            body.getFlag("allowReorder"),
+            SuffixProperties.readSuffixes(body, services.control()))
         .prepareReprocess(limits, body.getFlag("allowMixedRevisions"));
   }
 

@@ -8,6 +8,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.DeadLetterReader;
+import dev.penstock.server.repair.StatedSuffixes;
 import dev.penstock.server.replay.LetterPages;
 import dev.penstock.server.replay.Redelivery;
 import dev.penstock.server.replay.Replay;
@@ -66,6 +67,7 @@ final class ReplayEndpoints {
             "allowPartial",
             "recordsPerSecond",
             "idSuffix",
+            "inputSuffixes",
             "next");
     Replay.Request request = readRequest(body, flows.revision());
     NodeCalls.checkLimits(call, body, flows);
@@ -100,7 +102,7 @@ final class ReplayEndpoints {
             })));
   }
 
-  private static Replay.Request readRequest(RequestObject body, long currentRevision) {
+  private Replay.Request readRequest(RequestObject body, long currentRevision) {
     if (body.has("fromRevision") == body.has("fromTime")) {
       throw new HttpProblem(
           400, "Expected exactly one of the properties 'fromRevision' and 'fromTime'");
@@ -120,7 +122,7 @@ final class ReplayEndpoints {
             : Long.MAX_VALUE,
         body.getFlag("allowPartial"),
         recordsPerSecond,
-        body.findIdSuffix());
+        SuffixProperties.readSuffixes(body, services.control()));
   }
 
   private static long readEpochNanos(RequestObject body, String name) {
@@ -134,7 +136,8 @@ final class ReplayEndpoints {
 
   private void replayLetters(Call call) throws IOException {
     String nodeId = NodeCalls.getNodeId(call);
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "after", "idSuffix");
+    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "after", "idSuffix", "inputSuffixes");
+    StatedSuffixes suffixes = SuffixProperties.readSuffixes(body, services.control());
     long offset = readOffset(body, "after", 0);
     call.sendJson(
         awaitResult(
@@ -158,7 +161,7 @@ final class ReplayEndpoints {
                   id -> call.requireScope(NodeIds.getPipeline(id)),
                   nodeId,
                   page.records(),
-                  body.findIdSuffix(),
+                  suffixes,
                   pageDecoders,
                   redelivery,
                   delivery);

@@ -14,7 +14,6 @@ import dev.penstock.server.response.HttpProblem;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,7 +25,7 @@ public record BacklogRepair(
     NodeFlows flows,
     long beforeRevision,
     boolean allowReorder,
-    @Nullable String idSuffix) {
+    StatedSuffixes suffixes) {
   /** Throws a 400 unless {@code sink} can take the format of each segment. */
   public void requireCompatibleSink(JsonNode sink) {
     Planner planner = new Planner(services.compiler(), services.connectors());
@@ -56,7 +55,12 @@ public record BacklogRepair(
                   services, flows, destination, segment -> segment.isClosedBy(beforeRevision)));
     }
     return new AdminCommand.RedirectBacklog(
-        flows.node().nodeId(), beforeRevision, destination, sink.toString(), limits, idSuffix);
+        flows.node().nodeId(),
+        beforeRevision,
+        destination,
+        sink.toString(),
+        limits,
+        suffixes.emitterSuffix());
   }
 
   /** Holds the node until the command has run, if the command depends on its cursors. */
@@ -93,7 +97,8 @@ public record BacklogRepair(
         allowMixedRevisions,
         firstRevision,
         allowReorder,
-        idSuffix);
+        suffixes.emitterSuffix(),
+        suffixes.suffixesByInput());
   }
 
   public static Map<Long, Long> readEndPositions(ClusterServices services, NodeFlows flows) {

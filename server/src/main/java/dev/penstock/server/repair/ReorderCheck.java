@@ -141,7 +141,9 @@ final class ReorderCheck {
     if (index == segments.size()) {
       return false;
     }
-    if (!backlog.isComplete() || segments.getLast().closeRevision() != 0) {
+    // The last segments of an ended flow may have retired, but have sent nothing during a pause.
+    if (!backlog.isComplete()
+        || (segments.getLast().closeRevision() != 0 && !segments.get(index).openedWhilePaused())) {
       return true;
     }
     if (!hasAllCursors && hasUncountedRows(segments.subList(index, segments.size()), moved)) {

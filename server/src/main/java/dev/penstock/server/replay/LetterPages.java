@@ -6,12 +6,12 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.repair.StatedSuffixes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Divides a page of dead letters among {@link LetterReplay}s, by node and by size. */
 public final class LetterPages {
@@ -25,7 +25,7 @@ public final class LetterPages {
       Consumer<String> scopeCheck,
       String nodeId,
       List<RecordFailure> failures,
-      @Nullable String idSuffix,
+      StatedSuffixes suffixes,
       ReplayDecoders.Page decoders,
       Redelivery redelivery,
       Runnable onFull) {
@@ -47,7 +47,7 @@ public final class LetterPages {
           Redelivery.requireRunning(flows);
           LetterReplay replay =
               new LetterReplay(
-                  services, flows, successors, scopeCheck, idSuffix, decoders, redelivery);
+                  services, flows, successors, scopeCheck, suffixes, decoders, redelivery);
           List<List<RecordFailure>> parts =
               flows.node().kind() == NodeKind.INGESTOR
                   ? splitLetters(group, flows.node().outputSchema().size())

@@ -25,6 +25,7 @@ import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.repair.StatedSuffixes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -87,7 +88,7 @@ final class LetterReplay {
   private final Redelivery redelivery;
   private final Map<Long, List<FlowNode>> flowsByIngestor = new HashMap<>();
   private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
-  private final @Nullable String idSuffix;
+  private final StatedSuffixes statedSuffixes;
   private final Map<Long, String> keyFieldsByIngestor = new HashMap<>();
 
   /**
@@ -98,10 +99,10 @@ final class LetterReplay {
       NodeFlows flows,
       NodeSuccessors successors,
       Consumer<String> scopeCheck,
-      @Nullable String idSuffix,
+      StatedSuffixes statedSuffixes,
       ReplayDecoders.Page decoders,
       Redelivery redelivery) {
-    this.idSuffix = idSuffix;
+    this.statedSuffixes = statedSuffixes;
     this.services = services;
     node = flows.node();
     ingestors = flows.flows().stream().map(flow -> flow.nodes().getFirst()).toList();
@@ -233,7 +234,13 @@ final class LetterReplay {
     ReplayIds ids =
         idsByIngestor.computeIfAbsent(
             ingestorKey,
-            _ -> new ReplayIds(services.control(), currentNodes, oldestRevision, idSuffix));
+            _ ->
+                new ReplayIds(
+                    services.control(),
+                    currentNodes,
+                    node.nodeKey(),
+                    oldestRevision,
+                    statedSuffixes));
     List<FlowNode> nodes = ids.restoreSuffixes(ownKey, first.revision());
     Origin origin =
         new Origin(

@@ -11,6 +11,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.repair.StatedSuffixes;
 import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
@@ -27,7 +28,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -45,7 +45,6 @@ public final class Replay {
    * Which records to replay, and how.
    *
    * @param allowPartial whether to skip, instead of refusing, what the log no longer holds
-   * @param idSuffix for the records for which the emitter has no suffix stored at its sink
    */
   public record Request(
       long fromRevision,
@@ -53,7 +52,7 @@ public final class Replay {
       long beforeRevision,
       boolean allowPartial,
       long recordsPerSecond,
-      @Nullable String idSuffix) {
+      StatedSuffixes suffixes) {
     boolean hasStarted(Origin origin) {
       return origin.revision() >= fromRevision && origin.ingestTimeNanos() >= fromNanos;
     }
@@ -143,13 +142,13 @@ public final class Replay {
   }
 
   /**
-   * Refuses the replay before its first delivery if a later record of the partition needs {@code
-   * idSuffix}.
+   * Refuses the replay before its first delivery if a later record of the partition needs a stated
+   * suffix.
    */
   private void requireSuffixes(
       FlowGraph flow, LogReader reader, Inspector.EntryPage bounds, Origin first) {
     long ingestorKey = FlowNode.getNodeKey(first.partitionId());
-    for (long revision : getIds(flow).listUnknownRevisions(ingestorKey, first.revision())) {
+    for (long revision : getIds(flow).listAmbiguousRevisions(ingestorKey, first.revision())) {
       LogReader.Entry start =
           reader.searchEntry(
               bounds, origin -> origin.revision() >= revision && request.hasStarted(origin));
@@ -175,7 +174,11 @@ public final class Replay {
         flow.getIngestor().nodeKey(),
         _ ->
             new ReplayIds(
-                services.control(), flow.nodes(), request.fromRevision(), request.idSuffix()));
+                services.control(),
+                flow.nodes(),
+                flow.getIngestor().nodeKey(),
+                request.fromRevision(),
+                request.suffixes()));
   }
 
   /** Returns whether a deleted range below {@code endOffset} can have held requested records. */

@@ -1,16 +1,24 @@
 package dev.penstock.server.replay;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.IdHistory;
+import dev.penstock.control.api.SharedIdCheck;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.IdSuffixes;
+import dev.penstock.graph.InputMatcher;
 import dev.penstock.graph.SuffixRestorer;
+import dev.penstock.server.repair.StatedSuffixes;
 import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,23 +27,39 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class ReplayIds {
-  private final List<FlowNode> nodes;
-  private final Map<String, FlowNode> nodesBySignature = new HashMap<>();
-  private final ControlClient control;
-  private final @Nullable String statedSuffix;
-  private final IdHistory history;
-  private final Map<List<Long>, List<FlowNode>> nodesByIngestorAndRevision = new HashMap<>();
+  private record Restoration(List<FlowNode> nodes, List<String> conflicts) {}
 
-  /** Blocks. {@code statedSuffix} overrides the stored suffix of every emitter. */
+  private final List<FlowNode> nodes;
+
+  /** The nodes that the records pass, from the one at which they start. */
+  private final Map<String, FlowNode> passedBySignature = new LinkedHashMap<>();
+
+  private final ControlClient control;
+  private final StatedSuffixes stated;
+  private final IdHistory history;
+  private final ListMultimap<String, FlowNode> emittersByScope = ArrayListMultimap.create();
+  private final Map<List<Long>, Restoration> restorationsByIngestorAndRevision = new HashMap<>();
+
+  /** Blocks. The records start at the node {@code startKey}, with the suffixes of its inputs. */
   ReplayIds(
       ControlClient control,
       List<FlowNode> nodes,
+      long startKey,
       long fromRevision,
-      @Nullable String statedSuffix) {
+      StatedSuffixes stated) {
     this.nodes = nodes;
     this.control = control;
-    this.statedSuffix = statedSuffix;
-    nodes.forEach(node -> nodesBySignature.put(node.signature(), node));
+    this.stated = stated;
+    for (FlowNode node : nodes) {
+      if (node.nodeKey() == startKey
+          || node.inputs().stream()
+              .anyMatch(input -> passedBySignature.containsKey(input.signature()))) {
+        passedBySignature.put(node.signature(), node);
+        if (node.destination() != null) {
+          emittersByScope.put(IdSuffixes.getScope(node.destination()), node);
+        }
+      }
+    }
     history =
         new IdHistory(
             Futures.awaitResult(
@@ -44,35 +68,67 @@ final class ReplayIds {
   }
 
   /**
-   * Returns the first revision of each period from {@code fromRevision} for which the last node has
-   * no stored suffix.
+   * Returns the first revision of each period from {@code fromRevision} that needs a stated suffix.
    */
-  List<Long> listUnknownRevisions(long ingestorKey, long fromRevision) {
-    FlowNode emitter = nodes.getLast();
+  List<Long> listAmbiguousRevisions(long ingestorKey, long fromRevision) {
     return Stream.concat(
             Stream.of(fromRevision),
             history
-                .getEndRevisions(emitter.nodeKey(), ingestorKey)
+                .collectEndRevisions(ingestorKey)
                 .subSet(fromRevision + 1, Long.MAX_VALUE)
                 .stream())
-        .filter(revision -> findStoredSuffix(emitter, ingestorKey, revision) == null)
+        .filter(revision -> !getRestoration(ingestorKey, revision).conflicts.isEmpty())
         .toList();
   }
 
-  /** Returns the nodes in their order. Throws a 409 if an emitter needs a stated suffix. */
+  /** Returns the nodes in their order. Throws a 409 if one needs a stated suffix. */
   List<FlowNode> restoreSuffixes(long ingestorKey, long revision) {
-    return nodesByIngestorAndRevision.computeIfAbsent(
-        List.of(ingestorKey, revision),
-        _ -> {
-          SuffixRestorer restorer =
-              new SuffixRestorer(
-                  signature -> Objects.requireNonNull(nodesBySignature.get(signature)),
-                  node ->
-                      history
-                          .getSuffixes(node.nodeKey(), ingestorKey, revision)
-                          .withEmitterSuffix(selectEmitterSuffix(node, ingestorKey, revision)));
-          return nodes.stream().map(node -> restorer.restoreNode(node.signature())).toList();
-        });
+    Restoration restoration = getRestoration(ingestorKey, revision);
+    if (!restoration.conflicts.isEmpty()) {
+      throw new HttpProblem(
+          409,
+          "Cannot replay the records of revision %s. %s. A stated suffix applies to all records of this replay"
+              .formatted(revision, restoration.conflicts.getFirst()));
+    }
+    return restoration.nodes;
+  }
+
+  private Restoration getRestoration(long ingestorKey, long revision) {
+    return restorationsByIngestorAndRevision.computeIfAbsent(
+        List.of(ingestorKey, revision), _ -> restoreNodes(ingestorKey, revision));
+  }
+
+  private Restoration restoreNodes(long ingestorKey, long revision) {
+    List<String> conflicts = new ArrayList<>();
+    SuffixRestorer restorer =
+        new SuffixRestorer(
+            new InputMatcher(nodes, history.listNodes(ingestorKey, revision), ingestorKey),
+            stated.suffixesByInput(),
+            (node, newInputs) ->
+                node.destination() == null
+                    ? ""
+                    : selectEmitterSuffix(node, newInputs, ingestorKey, revision, conflicts));
+    List<FlowNode> restored =
+        nodes.stream().map(node -> restorer.restoreNode(node.signature()).node()).toList();
+    passedBySignature.keySet().stream()
+        .skip(1)
+        .flatMap(signature -> Stream.ofNullable(restorer.restoreNode(signature).conflict()))
+        .forEach(conflicts::add);
+    SharedIdCheck sharedIds = new SharedIdCheck();
+    for (FlowNode emitter : emittersByScope.values()) {
+      String suffix = restorer.restoreNode(emitter.signature()).node().getEmitterSuffix();
+      String conflict =
+          sharedIds.addEmitter(
+              emitter,
+              ingestorKey,
+              suffix,
+              suffix.equals(findStoredSuffix(emitter, ingestorKey, revision))
+                  && restorer.restoreNode(emitter.signature()).newInputs().isEmpty());
+      if (conflict != null) {
+        conflicts.add(conflict);
+      }
+    }
+    return new Restoration(restored, conflicts);
   }
 
   /**
@@ -98,21 +154,33 @@ final class ReplayIds {
         : history.findEmitterSuffix(node.nodeKey(), ingestorKey, revision, destination);
   }
 
-  private String selectEmitterSuffix(FlowNode node, long ingestorKey, long revision) {
-    if (statedSuffix != null && node.destination() != null) {
-      return statedSuffix;
+  /** One stated suffix cannot replace the stored ones of several emitters of a sink. */
+  private String selectEmitterSuffix(
+      FlowNode emitter,
+      Set<String> newInputs,
+      long ingestorKey,
+      long revision,
+      List<String> conflicts) {
+    String destination = Objects.requireNonNull(emitter.destination());
+    String stored = findStoredSuffix(emitter, ingestorKey, revision);
+    String suffix = stated.emitterSuffix();
+    if (stored != null
+        && !history.mayRepeatOtherIds(emitter, nodes.getFirst().nodeKey(), stored, newInputs)
+        && (suffix == null || emittersByScope.get(IdSuffixes.getScope(destination)).size() > 1)) {
+      return stored;
     }
-    return Optional.ofNullable(findStoredSuffix(node, ingestorKey, revision))
-        .or(() ->
-            Optional.ofNullable(
-                Futures.awaitResult(control.getNodeFlows(node.nodeId()))
-                    .node()
-                    .findDeclaredSuffix()))
-        .orElseThrow(() ->
-            new HttpProblem(
-                409,
-                IdHistory.describeMissingSuffix(
-                        node, Objects.requireNonNull(node.destination()), revision)
-                    + ". A stated suffix applies to all records of this replay. It cannot restore the suffix of an input that was rewired or renamed before release 0.4.0"));
+    if (suffix != null) {
+      return suffix;
+    }
+    String declared =
+        Futures.awaitResult(control.getNodeFlows(emitter.nodeId())).node().findDeclaredSuffix();
+    if (declared != null && !declared.equals(stored)) {
+      return declared;
+    }
+    conflicts.add(
+        stored == null
+            ? IdHistory.describeMissingSuffix(emitter, destination, revision)
+            : IdHistory.describeSharedIds(emitter, stored, newInputs));
+    return emitter.getEmitterSuffix();
   }
 }

@@ -130,15 +130,88 @@ final class StoredFormatTest {
                       rows.valueStream()
                           .map(row -> path.equals("paused-sort") ? setOwnLabel(row) : row)),
                   row -> removeIdentity(path, row)));
-      waitUntil(
-          "every change has retired",
-          () ->
-              cluster
-                  .getDocument("/v1/changes")
-                  .path("changes")
-                  .valueStream()
-                  .allMatch(change -> change.path("state").asString().equals("retired")));
+      waitUntilChangesRetire();
     }
+  }
+
+  /** The graph is that of {@code write_unretired_archive.py}. */
+  @Test
+  void continuesAndRepairsTheBacklogsOfUnretiredChanges() throws IOException {
+    restoreDataDirectories("0.3.0-unretired.zip");
+    JsonNode expected = readExpectedAnswers();
+    cluster.startAll();
+    try (RecordingSink sink = new RecordingSink(HELD_SINK_ADDRESS);
+        ApiClient api = cluster.openApi()) {
+      for (String node : List.of("window.out", "merge.out", "junction.second")) {
+        cluster.runConfirmed("backlog reprocess --allow-reorder reprocessed-" + node);
+      }
+      cluster.runConfirmed("backlog redirect --id-suffix= redirected.out");
+      for (JsonNode request : expected.path("requests")) {
+        api.post(request.path("path").asString(), request.path("body"));
+      }
+      expected.path("sums").forEachEntry((path, sums) -> assertSums(sink, path, sums));
+      waitUntilChangesRetire();
+      for (String path : List.of("window", "merge", "junction")) {
+        assertThat(sink.getRows("reprocessed-" + path))
+            .as(path)
+            .extracting(row -> row.fields().get("label"))
+            .containsOnly("2");
+      }
+      assertThat(listRows(sink, "copies", "a"))
+          .as("the time and the _output tag of each point in line protocol")
+          .extracting(row -> row.get("time") + row.get("_id").replaceFirst("^[^/]*(/h~[^/]*)?", ""))
+          .doesNotHaveDuplicates();
+      assertReplayAsksForInputSuffixes(api, sink);
+    }
+  }
+
+  /** The first two batches passed one input, and the third two overlapping ones. */
+  private void assertReplayAsksForInputSuffixes(ApiClient api, RecordingSink sink)
+      throws IOException {
+    long rewiredRevision = cluster.getDocument("/v1/changes/rewired-2").path("revision").asLong();
+    ObjectNode request =
+        ApiClient.createCommandBody()
+            .put("fromRevision", 1)
+            .put("beforeRevision", rewiredRevision)
+            .put("idSuffix", "");
+    assertThatThrownBy(() -> api.post("/v1/nodes/rewired.out/replay", request))
+        .hasMessageContaining("--input-suffix rewired.second/rewired.in=");
+    cluster.runConfirmed(
+        "replay rewired.out --from-revision=1 --id-suffix= --input-suffix=rewired.second/rewired.in= --input-suffix=rewired.second/rewired.copy=/rewired.copy --before-revision="
+            + rewiredRevision);
+    assertThat(sumAmounts(sink, "rewired", "a")).isEqualTo(6 * HELD_BATCH_MINUTES);
+  }
+
+  private static void assertSums(RecordingSink sink, String path, JsonNode sums) {
+    sums.forEachEntry((key, sum) -> {
+      int expectedSum =
+          switch (path) {
+            case "copies", "reprocessed-merge" -> 2 * sum.asInt();
+            case "rewired" -> sum.asInt() + HELD_BATCH_MINUTES;
+            default -> sum.asInt();
+          };
+      waitUntil(
+          "%s has the sum %d for key %s".formatted(path, expectedSum, key),
+          () -> sumAmounts(sink, path, key) >= expectedSum);
+      assertThat(sumAmounts(sink, path, key)).as(path).isEqualTo(expectedSum);
+    });
+  }
+
+  private static int sumAmounts(RecordingSink sink, String path, String key) {
+    return listRows(sink, path, key).stream()
+        .mapToInt(row -> Integer.parseInt(row.get("amount")))
+        .sum();
+  }
+
+  private void waitUntilChangesRetire() {
+    waitUntil(
+        "every change has retired",
+        () ->
+            cluster
+                .getDocument("/v1/changes")
+                .path("changes")
+                .valueStream()
+                .allMatch(change -> change.path("state").asString().equals("retired")));
   }
 
   @Test

@@ -102,7 +102,7 @@ final class MovedBacklogTest {
   }
 
   @Test
-  void requiresASuffixForARedirectToTheSinkOfADeletedSort() throws IOException {
+  void requiresAllowReorderAndASuffixForARedirectToTheSinkOfADeletedSort() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "gone");
     sink.setStatus("gone-b", 503);
     Path file =
@@ -128,6 +128,12 @@ final class MovedBacklogTest {
             pipeline
                 .runCommand(
                     "apply", "--yes", "--redirect-backlog", "--force", "-f", file.toString())
+                .err())
+        .contains("out of order", "gone.out");
+    pipeline.applyText(source + direct);
+    assertThat(
+            pipeline
+                .runCommand("backlog", "redirect", "gone.second", "--allow-reorder", "--yes")
                 .err())
         .contains("idSuffix");
   }

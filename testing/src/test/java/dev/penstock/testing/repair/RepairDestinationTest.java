@@ -1,10 +1,10 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.parseJson;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ids and headers of repaired records after emitters have moved, on real processes. */
@@ -176,10 +177,7 @@ final class RepairDestinationTest {
   @Test
   void replaysWithTheIdsOfAPredecessorWithOtherRoutes() throws IOException {
     pipeline.applyGraph(SCALE, "");
-    applyOperations(
-        "{'op':'put','node':'%s.split','definition':{'kind':'junction','inputs':['source'],'routes':[{'name':'low','when':'value < 5'}]}}"
-            .formatted(name),
-        formatEmitter("out", "split", name));
+    applyOperations(formatSplit(), formatEmitter("out", "split", name));
     String id = sendRecord(1);
     applyOperations(formatDeletion("out"), formatEmitter("second", "split:low", name));
 
@@ -208,8 +206,7 @@ final class RepairDestinationTest {
   void asksForASuffixOnceAnEmitterReadsTheRouteOfAnother() throws IOException {
     pipeline.applyGraph(SCALE, "");
     applyOperations(
-        "{'op':'put','node':'%s.split','definition':{'kind':'junction','inputs':['source'],'routes':[{'name':'low','when':'value < 5'}]}}"
-            .formatted(name),
+        formatSplit(),
         formatEmitter("low", "split:low", name),
         formatEmitter("out", "split:default", name));
     String id = sendRecord(1);
@@ -225,8 +222,7 @@ final class RepairDestinationTest {
   void asksForASuffixOnceAJunctionReadsTheRouteOfADeletedEmitter(String inputs) throws IOException {
     pipeline.applyGraph(SCALE, "");
     applyOperations(
-        "{'op':'put','node':'%s.split','definition':{'kind':'junction','inputs':['source'],'routes':[{'name':'low','when':'value < 5'}]}}"
-            .formatted(name),
+        formatSplit(),
         formatJunction("scale", "split:default"),
         formatEmitter("low", "split:low", name),
         formatEmitter("out", "scale", name));
@@ -250,7 +246,128 @@ final class RepairDestinationTest {
 
     pipeline.runJson("replay", name + ".out", "--from-revision=1", "--yes");
 
-    expectFailure("replay-2", () -> assertThat(listOutputs()).hasSize(2));
+    assertThat(listOutputs()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"split,split:low", "split:low,split"})
+  void replaysWithTheIdsOfAnInputThatHasOtherRoutes(String before, String after)
+      throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(formatSplit(), formatEmitter("out", "step','" + before, name));
+    sendRecord(2);
+    applyOperations(formatEmitter("out", "step','" + after, name));
+    assertThat(runReplay()).doesNotContain("suffix");
+    assertThat(listOutputs()).hasSize(2);
+  }
+
+  @Test
+  void replaysWithTheInputSuffixesOfAnEmitterThatWasDeletedAndAddedAgain() throws IOException {
+    pipeline.applyGraph(SCALE, name);
+    applyOperations(formatEmitter("out", "step','source", name));
+    sendRecord(2);
+    applyOperations(formatDeletion("out"));
+    applyOperations(formatEmitter("out", "step','source", name));
+    assertThat(runReplay("--id-suffix=")).doesNotContain("suffix");
+    assertThat(listOutputs()).hasSize(2);
+  }
+
+  @Test
+  void asksForTheSuffixOfAnInputThatMayReplaceAnother() throws IOException {
+    pipeline.applyGraph(SCALE, name);
+    applyOperations(formatEmitter("out", "step','source", name));
+    sendRecord(2);
+    applyOperations(formatJunction("next", "source"), formatEmitter("out", "next','source", name));
+    String option = "--input-suffix=%1$s.out/%1$s.next=".formatted(name);
+    assertThat(runReplay("--id-suffix="))
+        .contains("--input-suffix", name + ".out/" + name + ".next");
+    assertThat(runReplay(option.replace(".next", ".step"))).contains("names no input");
+    assertThat(runReplay(option + "/" + name + ".source")).contains("would repeat the ids");
+    assertThat(runReplay(option)).doesNotContain("suffix");
+    assertThat(listOutputs()).hasSize(2);
+  }
+
+  @Test
+  void asksForTheSuffixOfAnInputThatBypassesADeletedMerge() throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(formatJunction("merge", "step','source"), formatEmitter("out", "merge", name));
+    sendRecord(2);
+    applyOperations(formatDeletion("merge"), formatEmitter("out", "step", name));
+    assertThat(runReplay()).contains("--input-suffix");
+    assertThat(runReplay("--input-suffix=%1$s.out/%1$s.step=/%1$s.source".formatted(name)))
+        .doesNotContain("suffix");
+    assertThat(listOutputs()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'kind'", "'idSuffix':'','kind'", "'idSuffix':'/equal','kind'"})
+  void givesNewIdsOnlyToTheRouteOfAnotherEmitter(String properties) throws IOException {
+    String suffix = properties.contains("/equal") ? "/equal" : "";
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(
+        formatSplit(),
+        formatJunction("scale", "split:default"),
+        formatEmitter("low", "split:low", name).replace("'kind'", properties),
+        formatEmitter("out", "scale", name).replace("'kind'", properties));
+    List<String> ids = pipeline.sendValues(4, 5);
+    waitUntil(() -> assertThat(listOutputs()).hasSize(2));
+    applyOperations(formatJunction("scale", "split"), formatDeletion("low"));
+    assertThat(runReplay()).contains("--id-suffix", "--input-suffix");
+    runReplay(
+        "--id-suffix=" + suffix,
+        "--input-suffix=%1$s.scale/%1$s.split:low=/scaled".formatted(name));
+    assertThat(listOutputs())
+        .containsExactlyInAnyOrder(
+            ids.getFirst() + suffix + "=4",
+            ids.getLast() + suffix + "=50",
+            ids.getFirst() + "/scaled" + suffix + "=40");
+  }
+
+  @Test
+  void asksForASuffixToReprocessWithTheRouteOfADeletedEmitter() throws IOException {
+    pipeline.applyGraph(SCALE, "");
+    applyOperations(
+        formatSplit(),
+        formatJunction("scale", "split:low"),
+        formatEmitter("high", "split:default", name),
+        formatEmitter("out", "scale", name));
+    pipeline.runJson("pause", name + ".out", "--yes");
+    // Each partition has a backlog before the record of the other route.
+    String ownId = pipeline.sendValues(1, 4).getFirst();
+    String id = pipeline.sendValues(5, 5).getFirst();
+    waitUntil(() -> assertThat(listOutputs()).hasSize(1));
+    applyOperations(formatJunction("scale", "split"), formatDeletion("high"));
+    assertThat(runReprocess()).contains("--id-suffix");
+    runReprocess(
+        "--id-suffix=", "--input-suffix=%1$s.scale/%1$s.split:default=/scaled".formatted(name));
+    pipeline.runJson("resume", name + ".out", "--yes");
+    waitUntil(() ->
+        assertThat(listOutputs()).hasSize(6).contains(id + "=5", id + "/scaled=50", ownId + "=10"));
+  }
+
+  @Test
+  void reprocessesWithAStatedSuffixInsteadOfTheStoredOne() throws IOException {
+    sink.setStatus(name, 503);
+    pipeline.applyGraph(SCALE, name);
+    String id = sendRecord(0);
+    pipeline.applyGraph("{set: {value: value * 20}}", name);
+    runReprocess("--id-suffix=/fresh");
+    sink.setStatus(name, 200);
+    waitUntil(() -> assertThat(listOutputs()).contains(id + "/fresh=20"));
+  }
+
+  @Test
+  void keepsTheIdsOfTwoEmittersDistinctInALetterReplay() throws IOException {
+    pipeline.applyGraph("{filter: 1 / (value - value) > 0}", name);
+    String id = sendRecord(0);
+    waitUntilLetterExists("step");
+    pipeline.applyGraph(SCALE, name);
+    applyOperations(formatJunction("scale", "step"), formatEmitter("second", "scale", name));
+    String[] command = {"dead-letters", "replay", name + ".step", "--yes", "--id-suffix="};
+    assertThat(pipeline.runCommand(command).err()).contains("the same ids");
+    command[command.length - 1] += "/second";
+    pipeline.runJson(command);
+    assertThat(listOutputs()).containsExactlyInAnyOrder(id + "=10", id + "/second=100");
   }
 
   @Test
@@ -398,6 +515,25 @@ final class RepairDestinationTest {
                 .path("outputs")
                 .asLong())
         .isOne();
+  }
+
+  /** Returns the error output. */
+  private String runReplay(String... options) {
+    return runRepair("replay %s.out --from-revision=1", options);
+  }
+
+  private String runReprocess(String... options) {
+    return runRepair("backlog reprocess %s.out --allow-reorder --allow-mixed-revisions", options);
+  }
+
+  private String runRepair(String command, String... options) {
+    String[] arguments = (command.replace("%s", name) + " --yes").split(" ", -1);
+    return pipeline.runCommand(ObjectArrays.concat(arguments, options, String.class)).err();
+  }
+
+  private String formatSplit() {
+    return "{'op':'put','node':'%s.split','definition':{'kind':'junction','inputs':['source'],'routes':[{'name':'low','when':'value < 5'}]}}"
+        .formatted(name);
   }
 
   private List<String> listOutputs() {

@@ -102,6 +102,23 @@ final class RedirectOrderTest {
     assertThat(moveWithRedirect(2)).contains("out of order", "p.copy");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAChangeAfterAnEmitterBehindADeletedSortHasUsedThatSink(boolean hasRetired) {
+    cluster.applyChange(
+        createNode(
+            "p.sort",
+            "data-1",
+            "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'time': 'timestamp(seq)'}}, {'sort': {'time': 'time', 'lateness': '1s'}}]"),
+        createEmitter("p.copy", "data-4", "sort", 2));
+    cluster.appendRecords("p.in", 5);
+    if (!hasRetired) {
+      cluster.stalledDestinations.add(2);
+    }
+    cluster.applyChange(Operation.delete("p.copy"), Operation.delete("p.sort"));
+    assertThat(moveWithRedirect(2)).contains("out of order", "p.copy");
+  }
+
   @Test
   void refusesAChangeAfterAnotherFilterHasGainedItsKeys() {
     cluster.applyChange(

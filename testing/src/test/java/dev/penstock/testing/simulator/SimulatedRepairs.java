@@ -14,8 +14,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -79,23 +81,34 @@ final class SimulatedRepairs {
         random.nextInt(5) == 0
             ? Repair.DISCARDED
             : current != null ? current.destination() : generator.pickDestination();
-    if (destination == Repair.DISCARDED || random.nextInt(3) == 0) {
-      submitRepair(emitter, revision, destination, 0, onDone);
-      return;
-    }
+    boolean holdsEmitter = destination != Repair.DISCARDED && random.nextInt(3) != 0;
+    retryWithSuffix(
+        emitter,
+        (idSuffix, onOutcome) -> {
+          LongConsumer submit =
+              holdId -> submitRepair(emitter, revision, destination, holdId, idSuffix, onOutcome);
+          if (holdsEmitter) {
+            holdEmitter(emitter, revision, destination, submit);
+          } else {
+            submit.accept(0);
+          }
+        },
+        _ -> onDone.run());
+  }
+
+  /** Passes the id of a hold to {@code submit}, or 0 if the redirect needs {@code allowReorder}. */
+  private void holdEmitter(NodeSpec emitter, int revision, int destination, LongConsumer submit) {
     callControl(
         cluster,
         control -> control.holdEmitter(emitter.getNodeId()),
         hold -> {
           if (hasLaterSegment(hold.flows(), revision, Integer.toString(destination))) {
-            cluster.call(
-                member -> member.control().releaseEmitter(hold),
-                _ -> submitRepair(emitter, revision, destination, 0, onDone));
+            cluster.call(member -> member.control().releaseEmitter(hold), _ -> submit.accept(0));
           } else {
-            submitRepair(emitter, revision, destination, hold.holdId(), onDone);
+            submit.accept(hold.holdId());
           }
         },
-        onDone);
+        () -> submit.accept(0));
   }
 
   /** Reprocesses the backlog of a current emitter, with {@code allowReorder}. */
@@ -118,16 +131,21 @@ final class SimulatedRepairs {
                   flows.revision(),
                   cluster.simulation.getNowNanos());
           RepairLimits limits = new RepairLimits(flows.revision(), List.of());
-          runCommand(
-              new AdminCommand.ReprocessBacklog(
-                  emitter.getNodeId(),
-                  flows.revision(),
-                  limits,
-                  Map.of(),
-                  true,
-                  firstRevision,
-                  true,
-                  "/moved." + emitter.getNodeId()),
+          retryWithSuffix(
+              emitter,
+              (idSuffix, onOutcome) ->
+                  runCommand(
+                      new AdminCommand.ReprocessBacklog(
+                          emitter.getNodeId(),
+                          flows.revision(),
+                          limits,
+                          Map.of(),
+                          true,
+                          firstRevision,
+                          true,
+                          idSuffix,
+                          Map.of()),
+                      onOutcome),
               isCommitted -> {
                 if (isCommitted) {
                   cluster.history.reprocesses.add(reprocess);
@@ -157,7 +175,12 @@ final class SimulatedRepairs {
 
   /** A {@code holdId} of 0 stands for {@code allowReorder}. */
   private void submitRepair(
-      NodeSpec emitter, long revision, int destination, long holdId, Runnable onDone) {
+      NodeSpec emitter,
+      long revision,
+      int destination,
+      long holdId,
+      String idSuffix,
+      Consumer<Boolean> onOutcome) {
     AdminCommand command =
         destination == Repair.DISCARDED
             ? new AdminCommand.DiscardBacklog(emitter.getNodeId(), revision, Map.of())
@@ -167,7 +190,7 @@ final class SimulatedRepairs {
                 Integer.toString(destination),
                 NodeSpec.formatSink(destination),
                 RepairLimits.NONE.withHold(holdId),
-                "/moved." + emitter.getNodeId());
+                idSuffix);
     long submitNanos = cluster.simulation.getNowNanos();
     runCommand(
         command,
@@ -184,7 +207,7 @@ final class SimulatedRepairs {
                     holdId != 0,
                     false));
           }
-          onDone.run();
+          onOutcome.accept(isCommitted);
         });
   }
 
@@ -198,6 +221,20 @@ final class SimulatedRepairs {
             runCommand(
                 new AdminCommand.PauseEmitter(node.withOtherName().getNodeId(), false),
                 _ -> pausedIndexes.remove(node.index())));
+  }
+
+  /** Submits the command without an id suffix, and with one if that is refused. */
+  private static void retryWithSuffix(
+      NodeSpec emitter, BiConsumer<String, Consumer<Boolean>> submit, Consumer<Boolean> onOutcome) {
+    submit.accept(
+        null,
+        isCommitted -> {
+          if (isCommitted) {
+            onOutcome.accept(true);
+          } else {
+            submit.accept("/moved." + emitter.getNodeId(), onOutcome);
+          }
+        });
   }
 
   private void runCommand(AdminCommand command, Consumer<Boolean> onOutcome) {
