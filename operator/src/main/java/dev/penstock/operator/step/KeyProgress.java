@@ -39,8 +39,11 @@ final class KeyProgress {
 
   final List<Source> sources = new ArrayList<>(2);
 
-  /** The ingest time of the key's first record, or 0 if that is unknown. */
-  final long firstNanos;
+  /**
+   * The ingest time of the key's first record, or 0 if that is unknown. Behind a keyed relay, that
+   * of the first since it was idle.
+   */
+  long firstNanos;
 
   KeyProgress(long firstNanos) {
     this.firstNanos = firstNanos;

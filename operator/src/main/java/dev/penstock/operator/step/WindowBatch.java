@@ -109,6 +109,9 @@ final class WindowBatch {
     entry.applyInputChanges(history, timing);
     if (entry.progress != null) {
       closer.removeEndedSources(entry.progress);
+      if (isRekeyed && nowNanos - lastNanos >= timing.idleNanos()) {
+        entry.progress.firstNanos = nowNanos;
+      }
     } else if (closer.hasOtherIngestors(entry) || timing.isSort()) {
       boolean isNew = entry.watermarkNanos == Long.MIN_VALUE;
       entry.progress = new KeyProgress(isNew ? nowNanos : 0);

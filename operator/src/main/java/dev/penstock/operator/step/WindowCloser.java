@@ -24,6 +24,12 @@ final class WindowCloser {
   /** The sweep finds a key that has longer to wait. */
   private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /**
+   * How long a re-keyed key learns which partitions send it. They store their parts of one upload
+   * at different times.
+   */
+  private static final long SOURCE_DISCOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final WindowStep step;
   private final Junction.StateContext state;
   private final StreamHistory history;
@@ -270,6 +276,12 @@ final class WindowCloser {
     }
     long idleNanos = step.timing().idleNanos();
     long completionNanos = window.dueNanos;
+    if (progress.countSources(true) > 0) {
+      completionNanos =
+          Math.max(
+              completionNanos,
+              progress.firstNanos + Math.min(SOURCE_DISCOVERY_NANOS, idleNanos / 2));
+    }
     for (KeyProgress.Source source : progress.sources) {
       if (source.watermarkNanos < window.endNanos && !hasEnded(source)) {
         completionNanos = Math.max(completionNanos, source.lastNanos + idleNanos);

@@ -178,6 +178,25 @@ final class PartitionedWindowTest {
     assertThat(awaitOutputs("recordCount")).containsExactly("2 true");
   }
 
+  @Test
+  void windowBehindARelayHasAllPartsOfAnUploadForANewOrIdleKey() {
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 1),
+            createIngestor("b", 2, 1),
+            createNode("p.relay", "data-3", "'kind': 'relay', 'inputs': ['a', 'b'], 'key': 'key'"),
+            createJunction("minutes", "'relay'", MINUTE.replace("1h", "6s")),
+            createEmitter()));
+    for (long startSeconds : List.of(0L, 600L)) {
+      cluster.appendTimes("p.a", startSeconds, startSeconds + 60);
+      cluster.appendTimes("p.b", startSeconds, startSeconds + 60);
+      cluster.simulation.runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(awaitOutputs("recordCount"))
+        .containsExactly("2 false", "2 true", "2 false", "2 true");
+  }
+
   private static Operation createIngestor(String name, int serverNumber, int partitionCount) {
     return createNode(
         "p." + name, "data-" + serverNumber, INGESTOR + ", 'partitions': " + partitionCount);
