@@ -30,6 +30,11 @@ as much, for a gain that only the repeated notes give. A small cache serves read
 Entries are compressed when they leave the write-ahead log, on the maintenance thread. Compressing them at the append would cost the shard time and
 give the ratio of single entries.
 
+With every core of the machine saturated, alternating runs of a 65 s outage caught up at 6.1, 7.0 and 6.6 times the live rate without compression, and at
+5.1, 12.1 and 6.6 times with it. `single` at 800,000 readings/s then gave 491k, 536k and 465k readings per CPU-second without retention, and 450k, 413k and 425k
+with it. Over those whole runs, the servers used 4, 9 and 2% more processor time. [Performance](../docs/performance.md#retention-and-backlogs) has the catch-up on
+reserved cores. The cost in throughput and latency still needs a quiet machine.
+
 ## What went wrong
 
 - Eight simulator tests and one process test filled a disk with `xxxx`, and no longer did. The simulator tests keep their records and turn compression
