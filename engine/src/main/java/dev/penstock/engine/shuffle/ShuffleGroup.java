@@ -1,11 +1,11 @@
 package dev.penstock.engine.shuffle;
 
 import dev.penstock.core.format.BatchCodec;
+import dev.penstock.engine.clock.ClockOffset;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.protocol.ShuffleMessage.Status;
-import dev.penstock.engine.task.ClockOffset;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.StreamBarrier;
 import java.util.BitSet;

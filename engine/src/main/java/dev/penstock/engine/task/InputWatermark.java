@@ -2,6 +2,8 @@ package dev.penstock.engine.task;
 
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
+import dev.penstock.engine.clock.ClockLeads;
+import dev.penstock.engine.clock.PartitionClocks;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.ServingLog;

@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.engine.clock.PartitionClocks;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.owner.ServingLog;

@@ -1,4 +1,4 @@
-package dev.penstock.engine.task;
+package dev.penstock.engine.clock;
 
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.link.LogLinks;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the current ingest time of a junction's partitions from their primaries. Entries alone
  * cannot tell a lag from a clock that is behind, and show no lead while their partition lags.
  */
-final class PartitionClocks {
+public final class PartitionClocks {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The log of a disconnected partition may have been deleted, so it may never respond. */
@@ -33,14 +33,14 @@ final class PartitionClocks {
   /** The offsets that can be the lowest since some time, or null if a reading has changed them. */
   private @Nullable List<ClockOffset> baseOffsets;
 
-  PartitionClocks(LogLinks links, Runnable onFirstReading) {
+  public PartitionClocks(LogLinks links, Runnable onFirstReading) {
     this.links = links;
     this.onFirstReading = onFirstReading;
     loop = links.getLoop();
   }
 
   /** Requests the readings of {@code partitionIds} that are due, and drops all other partitions. */
-  void requestReadings(Set<Long> partitionIds) {
+  public void requestReadings(Set<Long> partitionIds) {
     for (Probe probe : List.copyOf(probes.values())) {
       if (!partitionIds.contains(probe.link.getLogId())) {
         probe.link.leave(probe.requestId, probe);
@@ -57,7 +57,7 @@ final class PartitionClocks {
   }
 
   /** Returns whether the partition's progress is unknown until its first reading arrives. */
-  boolean awaitsReading(long partitionId, BooleanSupplier isDisconnected) {
+  public boolean awaitsReading(long partitionId, BooleanSupplier isDisconnected) {
     Probe probe = probes.get(partitionId);
     return probe != null
         && probe.offset == null
@@ -66,7 +66,7 @@ final class PartitionClocks {
   }
 
   /** Returns the ingest time {@code timeNanos} without its lead over the slowest clock. */
-  long correctTime(long partitionId, long timeNanos) {
+  public long correctTime(long partitionId, long timeNanos) {
     return subtractLead(findOffset(partitionId), timeNanos, getBaseOffsets());
   }
 
@@ -74,7 +74,7 @@ final class PartitionClocks {
    * Returns the ingest time {@code timeNanos} without its lead over {@code basePartitionId} at that
    * time.
    */
-  long correctTime(long partitionId, long timeNanos, long basePartitionId) {
+  public long correctTime(long partitionId, long timeNanos, long basePartitionId) {
     ClockOffset base = findOffset(basePartitionId);
     ClockOffset offset = findOffset(partitionId);
     return base == null || offset == null
@@ -88,7 +88,7 @@ final class PartitionClocks {
   }
 
   /** Returns the current time of the slowest clock, or 0 if none has been read. */
-  long getSlowestTimeNanos() {
+  public long getSlowestTimeNanos() {
     long nowNanos = loop.getMonotonicNanos();
     return getBaseOffsets().stream()
         .mapToLong(offset -> nowNanos + offset.getLowestNanos(nowNanos))

@@ -1,4 +1,4 @@
-package dev.penstock.engine.task;
+package dev.penstock.engine.clock;
 
 import dev.penstock.core.data.Origin;
 import dev.penstock.runtime.EventLoop;
@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * future. Such a partition would otherwise appear to be read further than it is. The estimate only
  * lowers progress, so a wrong one can delay a window but not complete it early.
  */
-final class ClockLeads {
+public final class ClockLeads {
   static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
@@ -32,11 +32,11 @@ final class ClockLeads {
   /** The offset of a correct clock. */
   private long baseOffsetNanos;
 
-  ClockLeads(EventLoop loop) {
+  public ClockLeads(EventLoop loop) {
     this.loop = loop;
   }
 
-  void observeEntry(Origin origin) {
+  public void observeEntry(Origin origin) {
     long timeNanos = origin.ingestTimeNanos();
     samples.merge(
         origin.partitionId(),
@@ -50,7 +50,7 @@ final class ClockLeads {
   }
 
   /** If all of {@code partitionIds} are ahead, the local clock counts as behind. */
-  void updateBase(Set<Long> partitionIds) {
+  public void updateBase(Set<Long> partitionIds) {
     samples.keySet().retainAll(partitionIds);
     long localNanos = loop.getEpochNanos() - loop.getMonotonicNanos();
     baseOffsetNanos =
@@ -60,7 +60,7 @@ final class ClockLeads {
   }
 
   /** Returns the partition's ingest time {@code timeNanos} without its lead. */
-  long correctTime(long partitionId, long timeNanos) {
+  public long correctTime(long partitionId, long timeNanos) {
     Sample sample = samples.get(partitionId);
     long leadNanos = sample == null ? 0 : sample.offsetNanos - baseOffsetNanos;
     return leadNanos > TOLERANCE_NANOS ? timeNanos - leadNanos : timeNanos;

@@ -1,4 +1,4 @@
-package dev.penstock.engine.task;
+package dev.penstock.engine.clock;
 
 import java.util.Collection;
 import java.util.Comparator;
