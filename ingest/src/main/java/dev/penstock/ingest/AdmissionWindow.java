@@ -1,9 +1,10 @@
 package dev.penstock.ingest;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -32,6 +33,8 @@ final class AdmissionWindow {
   /** One request's claim on the window. */
   abstract static class Ticket {
     private final long sizeBytes;
+    private long finishTag;
+    private long arrivalNumber;
     private long chargedBytes;
     private long admittedNanos;
     private boolean isAdmitted;
@@ -45,7 +48,13 @@ final class AdmissionWindow {
   }
 
   private final LongSupplier clock;
-  private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+  private final boolean sharesByBytes;
+  private final SequencedSet<Ticket> waiting =
+      new TreeSet<>(
+          Comparator.<Ticket>comparingLong(ticket -> ticket.finishTag)
+              .thenComparingLong(ticket -> ticket.arrivalNumber));
+  private long admittedTag;
+  private long arrivalCount;
   private long windowBytes;
   private long admittedBytes;
 
@@ -61,15 +70,24 @@ final class AdmissionWindow {
   private long previousPeriodLatencyNanos = Long.MAX_VALUE;
 
   AdmissionWindow(LongSupplier clock) {
-    this(clock, INITIAL_WINDOW_BYTES);
+    this(clock, INITIAL_WINDOW_BYTES, false);
   }
 
-  /** The window keeps {@code initialBytes} for as long as no durable request is released. */
-  AdmissionWindow(LongSupplier clock, long initialBytes) {
+  private AdmissionWindow(LongSupplier clock, long initialBytes, boolean sharesByBytes) {
+    this.sharesByBytes = sharesByBytes;
     this.clock = clock;
     windowBytes = initialBytes;
     intervalStartNanos = clock.getAsLong();
     periodStartNanos = intervalStartNanos;
+  }
+
+  /**
+   * Creates a window that keeps its size for as long as no durable request is released. Its waiting
+   * connections get equal bytes, by self-clocked fair queueing, so a live source's small request
+   * passes the large ones of a backfill.
+   */
+  static AdmissionWindow createFairWindow(long sizeBytes) {
+    return new AdmissionWindow(System::nanoTime, sizeBytes, true);
   }
 
   /** Returns true if the request is admitted now, and otherwise queues it. */
@@ -79,6 +97,8 @@ final class AdmissionWindow {
       return true;
     }
     wasFull = true;
+    ticket.finishTag = sharesByBytes ? admittedTag + ticket.sizeBytes : 0;
+    ticket.arrivalNumber = ++arrivalCount;
     waiting.add(ticket);
     return false;
   }
@@ -125,6 +145,7 @@ final class AdmissionWindow {
       admitted = new ArrayList<>();
       while (!waiting.isEmpty() && admittedBytes < getLimitBytes()) {
         admitted.add(waiting.removeFirst());
+        admittedTag = admitted.getLast().finishTag;
         admit(admitted.getLast());
       }
       wasFull |= !waiting.isEmpty();

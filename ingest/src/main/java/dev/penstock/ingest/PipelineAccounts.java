@@ -37,7 +37,7 @@ final class PipelineAccounts {
               pipeline,
               new MemoryBudget(MEMORY_BUDGET_BYTES, usedBytes),
               new AdmissionWindow(System::nanoTime),
-              new AdmissionWindow(System::nanoTime, RECEIVE_WINDOW_BYTES));
+              AdmissionWindow.createFairWindow(RECEIVE_WINDOW_BYTES));
       accounts.remove(pipeline);
       accounts.put(pipeline, new WeakReference<>(account));
     }
