@@ -102,7 +102,8 @@ public final class TlsIdentity {
       KeyStore store = KeyStore.getInstance("PKCS12");
       store.load(null, password);
       store.setKeyEntry(name, key, password, new X509Certificate[] {certificate, authority});
-      KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+      // The PKIX key manager would decrypt the key with PBKDF2 in every handshake.
+      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
       keys.init(store, password);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(keys.getKeyManagers(), null, null);
