@@ -58,7 +58,7 @@ public record FlowSuffixes(Map<String, String> suffixesByInput, String emitterSu
   }
 
   /** Returns these suffixes for inputs whose nodes get the keys {@code newKeys}. */
-  FlowSuffixes replaceNodeKeys(Map<Long, Long> newKeys) {
+  public FlowSuffixes replaceNodeKeys(Map<Long, Long> newKeys) {
     Map<String, String> suffixes = new TreeMap<>();
     suffixesByInput.forEach((input, suffix) -> {
       int routeIndex = input.indexOf(':');

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,6 +127,13 @@ public final class Graph {
   /** Returns all nodes, sorted by id. */
   public List<GraphNode> getNodes() {
     return entries.values().stream().map(Entry::node).toList();
+  }
+
+  /** Returns the key of each repartitioned node by its {@link GraphNode#formerKeys}. Scans all nodes. */
+  public Map<Long, Long> mapFormerKeys() {
+    Map<Long, Long> keys = new HashMap<>();
+    entries.values().forEach(entry -> entry.node.formerKeys().forEach(key -> keys.put(key, entry.node.nodeKey())));
+    return keys;
   }
 
   public int getNodeCount() {

@@ -180,6 +180,9 @@ public final class ControlState {
   public List<NodeRecord> findNodes(String nodeId) {
     return nodeKeysById.get(nodeId).stream()
         .map(this::getNode)
+        // A rename leaves the instances of a former partition count under the old id.
+        .flatMap(node -> Stream.concat(node.definition().formerKeys().reversed().stream(), Stream.of(node.getKey())))
+        .distinct().flatMap(key -> Stream.ofNullable(nodes.get(key)))
         .filter(node -> !isDrained(node))
         .toList();
   }
