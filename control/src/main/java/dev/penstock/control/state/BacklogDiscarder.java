@@ -71,7 +71,7 @@ final class BacklogDiscarder {
   }
 
   /**
-   * Discards the backlog of each removed node upstream whose outputs no one needs, and adds its id
+   * Discards the backlog of each removed node upstream whose outputs and state no one needs, and adds its id
    * to {@code ownerIds}. The discarded records produce no dead letters, so only a discard of the
    * whole backlog does this.
    */
@@ -84,7 +84,7 @@ final class BacklogDiscarder {
     for (long key : ownerKeys) {
       NodeRecord owner = state.findNode(key);
       if (owner != null
-          && owner.removed()
+          && owner.removed() && owner.importingKey() == 0
           && !owner.isIngestor()
           && limits.isInScope(owner.definition().nodeId())
           && !BacklogEditor.getFlows(state, owner).stream()

@@ -44,6 +44,15 @@ final class RepartitionedRepairTest {
     assertThat(outcome).contains("from before revision 2 are in former partitions");
   }
 
+  @Test
+  void countsTheRecordsThatOnlyAConsumerDiscards() {
+    cluster.runCommand(cluster.scripted.createWholeDiscard("p.out", "p.in"));
+
+    cluster.scripted.setPaused("p.count", false);
+
+    cluster.assertField(1, "total", LongStream.of(1, 2, 5, 6));
+  }
+
   private static Operation createCounter(String nodeId, int increment, String properties) {
     return createNode(nodeId, "data-2", "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'total': {'initial': '0', 'update': 'state.total + %d'}}}, {'set': {'total': 'state.total'}}]%s".formatted(increment, properties));
   }
