@@ -129,10 +129,16 @@ public final class Graph {
     return entries.values().stream().map(Entry::node).toList();
   }
 
-  /** Returns the key of each repartitioned node by its {@link GraphNode#formerKeys}. Scans all nodes. */
+  /**
+   * Returns the key of each repartitioned node by its {@link GraphNode#formerKeys}. Scans all
+   * nodes.
+   */
   public Map<Long, Long> mapFormerKeys() {
     Map<Long, Long> keys = new HashMap<>();
-    entries.values().forEach(entry -> entry.node.formerKeys().forEach(key -> keys.put(key, entry.node.nodeKey())));
+    entries
+        .values()
+        .forEach(
+            entry -> entry.node.formerKeys().forEach(key -> keys.put(key, entry.node.nodeKey())));
     return keys;
   }
 

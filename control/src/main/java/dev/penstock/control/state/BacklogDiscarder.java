@@ -71,9 +71,9 @@ final class BacklogDiscarder {
   }
 
   /**
-   * Discards the backlog of each removed node upstream whose outputs and state no one needs, and adds its id
-   * to {@code ownerIds}. The discarded records produce no dead letters, so only a discard of the
-   * whole backlog does this.
+   * Discards the backlog of each removed node upstream whose outputs and state no one needs, and
+   * adds its id to {@code ownerIds}. The discarded records produce no dead letters, so only a
+   * discard of the whole backlog does this.
    */
   private void discardUnreadLogs(
       NodeRecord reader, AdminCommand.RepairLimits limits, Set<String> ownerIds) {
@@ -84,7 +84,8 @@ final class BacklogDiscarder {
     for (long key : ownerKeys) {
       NodeRecord owner = state.findNode(key);
       if (owner != null
-          && owner.removed() && owner.importingKey() == 0
+          && owner.removed()
+          && owner.importingKey() == 0
           && !owner.isIngestor()
           && limits.isInScope(owner.definition().nodeId())
           && !BacklogEditor.getFlows(state, owner).stream()

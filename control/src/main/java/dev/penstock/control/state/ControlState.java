@@ -181,8 +181,11 @@ public final class ControlState {
     return nodeKeysById.get(nodeId).stream()
         .map(this::getNode)
         // A rename leaves the instances of a former partition count under the old id.
-        .flatMap(node -> Stream.concat(node.definition().formerKeys().reversed().stream(), Stream.of(node.getKey())))
-        .distinct().flatMap(key -> Stream.ofNullable(nodes.get(key)))
+        .flatMap(node ->
+            Stream.concat(
+                node.definition().formerKeys().reversed().stream(), Stream.of(node.getKey())))
+        .distinct()
+        .flatMap(key -> Stream.ofNullable(nodes.get(key)))
         .filter(node -> !isDrained(node))
         .toList();
   }

@@ -50,8 +50,11 @@ final class RepairValidator {
     String prefix = "Cannot reprocess the backlog of " + reprocess.nodeId() + ": ";
     long formerRevision = findFormerBacklog(state, emitters, reprocess.beforeRevision());
     if (formerRevision != 0) {
-      return new Result.Failure(ControlException.Code.CONFLICT, prefix
-          + "its records from before revision %d are in former partitions, which keep their logic; let that part finish, or redirect or discard it, and then repeat the command".formatted(formerRevision));
+      return new Result.Failure(
+          ControlException.Code.CONFLICT,
+          prefix
+              + "its records from before revision %d are in former partitions, which keep their logic; let that part finish, or redirect or discard it, and then repeat the command"
+                  .formatted(formerRevision));
     }
     boolean hasSegment = false;
     for (NodeRecord emitter : emitters) {
@@ -79,14 +82,20 @@ final class RepairValidator {
   }
 
   /** Returns the revision at which a new partition count has ended a selected flow, or 0. */
-  private static long findFormerBacklog(ControlState state, List<NodeRecord> nodes, long beforeRevision) {
+  private static long findFormerBacklog(
+      ControlState state, List<NodeRecord> nodes, long beforeRevision) {
     Map<Long, Long> currentKeys = state.graph.mapFormerKeys();
     long revision = 0;
     for (NodeRecord node : nodes) {
       for (FlowRecord flow : BacklogEditor.getFlows(state, node)) {
         long streamKey = flow.id().ingestorKey();
-        FlowId currentId = new FlowId(currentKeys.getOrDefault(node.getKey(), node.getKey()), currentKeys.getOrDefault(streamKey, streamKey));
-        if (!currentId.equals(flow.id()) && state.flows.find(currentId) != null && !BacklogEditor.selectSegments(flow, beforeRevision).isEmpty()) {
+        FlowId currentId =
+            new FlowId(
+                currentKeys.getOrDefault(node.getKey(), node.getKey()),
+                currentKeys.getOrDefault(streamKey, streamKey));
+        if (!currentId.equals(flow.id())
+            && state.flows.find(currentId) != null
+            && !BacklogEditor.selectSegments(flow, beforeRevision).isEmpty()) {
           revision = Math.max(revision, flow.getLastRevision());
         }
       }

@@ -90,7 +90,7 @@ final class LetterReplay {
   private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
   private final StatedSuffixes statedSuffixes;
   private final Map<Long, String> keyFieldsByIngestor = new HashMap<>();
- private final Map<Long, Long> currentKeys = new HashMap<>();
+  private final Map<Long, Long> currentKeys = new HashMap<>();
 
   /**
    * Creates a replay. {@code scopeCheck} refuses the id of an emitter that it may not deliver to.
@@ -291,7 +291,10 @@ final class LetterReplay {
    * flows of all ingestors have the same logic.
    */
   private long findIngestorKey(Letter letter) {
-    long ownKey = currentKeys.computeIfAbsent(FlowNode.getNodeKey(letter.partitionId()), this::findCurrentKey); return ingestors.stream().anyMatch(ingestor -> ingestor.nodeKey() == ownKey)
+    long ownKey =
+        currentKeys.computeIfAbsent(
+            FlowNode.getNodeKey(letter.partitionId()), this::findCurrentKey);
+    return ingestors.stream().anyMatch(ingestor -> ingestor.nodeKey() == ownKey)
         ? ownKey
         : ingestors.stream()
             .filter(ingestor -> successors.isCreatedAfter(ingestor.nodeId(), letter.revision()))
@@ -303,9 +306,16 @@ final class LetterReplay {
   /** Returns the key that edits of {@code partitions} have given to an ingestor. */
   private long findCurrentKey(long key) {
     List<Long> keys = ingestors.stream().map(FlowNode::nodeKey).toList();
-    return keys.contains(key) ? key : ingestors.stream()
-        .filter(ingestor -> awaitResult(services.control().locateIngestor(ingestor.nodeId())).formerKeys().contains(key))
-        .findFirst().map(FlowNode::nodeKey).orElse(key);
+    return keys.contains(key)
+        ? key
+        : ingestors.stream()
+            .filter(ingestor ->
+                awaitResult(services.control().locateIngestor(ingestor.nodeId()))
+                    .formerKeys()
+                    .contains(key))
+            .findFirst()
+            .map(FlowNode::nodeKey)
+            .orElse(key);
   }
 
   /** Letters without a stored key get the value of the ingestor's key field, or a substitute. */

@@ -134,13 +134,21 @@ final class RepartitionTest extends ClusterFixture {
   void replaysDeadLettersOfFormerPartitions() throws IOException {
     pipeline = allocatePipelineName();
     String junction = "kind: junction, inputs: [in], steps: [{set: {total: %s}}]";
-    putIngestor(createChange(), 2).putNode(getId("divide"), junction.formatted("1 / (sequence - 1)"))
-        .putNode(getId("out"), formatEmitter("divide", getId("out"), "json")).commit();
+    putIngestor(createChange(), 2)
+        .putNode(getId("divide"), junction.formatted("1 / (sequence - 1)"))
+        .putNode(getId("out"), formatEmitter("divide", getId("out"), "json"))
+        .commit();
     Receipt receipt;
     try (PenstockClient client = new PenstockClient(ClientOptions.of(cluster.readFile()))) {
-      receipt = client.openProducer(getId("in"), ProducerOptions.DEFAULT).join().send(Map.of("key", "k", "sequence", 1, "padding", "")).join();
+      receipt =
+          client
+              .openProducer(getId("in"), ProducerOptions.DEFAULT)
+              .join()
+              .send(Map.of("key", "k", "sequence", 1, "padding", ""))
+              .join();
     }
-    Change change = putIngestor(createChange(), 3).putNode(getId("divide"), junction.formatted("sequence"));
+    Change change =
+        putIngestor(createChange(), 3).putNode(getId("divide"), junction.formatted("sequence"));
     change.commit();
     change.waitUntilRetired();
 

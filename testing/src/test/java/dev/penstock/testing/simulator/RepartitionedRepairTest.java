@@ -1,15 +1,15 @@
 package dev.penstock.testing.simulator;
 
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import dev.penstock.graph.Operation;
-import dev.penstock.control.api.AdminCommand;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.graph.Operation;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Pauses and repairs of a junction whose former instances still have a backlog. */
 final class RepartitionedRepairTest {
@@ -17,7 +17,10 @@ final class RepartitionedRepairTest {
 
   @BeforeEach
   void repartitionPausedJunction() {
-    cluster.applyChange(createIngestor("p.in", 2), createCounter("p.count", 1, ""), createEmitter("p.out", "data-3", "count", 1));
+    cluster.applyChange(
+        createIngestor("p.in", 2),
+        createCounter("p.count", 1, ""),
+        createEmitter("p.out", "data-3", "count", 1));
     cluster.appendRecords("p.in", 2);
     cluster.scripted.setPaused("p.count", true);
     cluster.appendRecords("p.in", 2);
@@ -27,7 +30,10 @@ final class RepartitionedRepairTest {
 
   @Test
   void resumesFormerInstancesUnderANewName() {
-    cluster.applyChange(Operation.delete("p.count"), createCounter("p.total", 1, ", 'renamedFrom': 'count'"), createEmitter("p.out", "data-3", "total", 1));
+    cluster.applyChange(
+        Operation.delete("p.count"),
+        createCounter("p.total", 1, ", 'renamedFrom': 'count'"),
+        createEmitter("p.out", "data-3", "total", 1));
 
     cluster.scripted.setPaused("p.total", false);
 
@@ -37,9 +43,14 @@ final class RepartitionedRepairTest {
   @Test
   void refusesAReprocessThatWouldOmitFormerPartitions() {
     cluster.applyChange(createCounter("p.count", 10, ""));
-    AdminCommand command = new AdminCommand.ReprocessBacklog("p.count", Long.MAX_VALUE, null, Map.of(), true, 0, true, "");
+    AdminCommand command = new AdminCommand.ReprocessBacklog("p.count", Long.MAX_VALUE);
 
-    String outcome = cluster.scripted.members.await(member -> member.control().runCommand("operator", command).handle((_, error) -> String.valueOf(error)));
+    String outcome =
+        cluster.scripted.members.await(member ->
+            member
+                .control()
+                .runCommand("operator", command)
+                .handle((_, error) -> String.valueOf(error)));
 
     assertThat(outcome).contains("from before revision 2 are in former partitions");
   }
@@ -54,6 +65,10 @@ final class RepartitionedRepairTest {
   }
 
   private static Operation createCounter(String nodeId, int increment, String properties) {
-    return createNode(nodeId, "data-2", "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'total': {'initial': '0', 'update': 'state.total + %d'}}}, {'set': {'total': 'state.total'}}]%s".formatted(increment, properties));
+    return createNode(
+        nodeId,
+        "data-2",
+        "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'total': {'initial': '0', 'update': 'state.total + %d'}}}, {'set': {'total': 'state.total'}}]%s"
+            .formatted(increment, properties));
   }
 }

@@ -76,6 +76,9 @@ final class SimulatedCluster {
    */
   final int maxPaddingLength;
 
+  /** Receives each slice item before its server applies it. */
+  BiConsumer<String, SliceItem> receivedSliceListener = (_, _) -> {};
+
   /** Receives each slice item after its server has applied it. */
   BiConsumer<String, SliceItem> sliceListener = (_, _) -> {};
 
@@ -255,6 +258,7 @@ final class SimulatedCluster {
     return new SliceConsumer() {
       @Override
       public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
+        upserts.forEach(item -> receivedSliceListener.accept(server, item));
         shard.execute(() -> {
           dataPlane.applySlice(upserts, removals);
           upserts.forEach(item -> sliceListener.accept(server, item));

@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,24 +174,34 @@ final class SpanningRequestTest {
     List<AppendResult> laterVerdict = new ArrayList<>();
     cluster.dataServers.forEach(
         name -> simulation.getServer(name).getDisk().setExtraLatency(Duration.ofMillis(20)));
-    // The barrier of a replacement also waits for its new logs, which take about 130 ms.
-    Duration prefetchTime = Duration.ofMillis(change.equals("replace") ? 100 : 0);
+    // A replacement's barrier waits for a copy of the receipts, which an earlier request would
+    // precede.
+    boolean isReplacement = change.equals("replace");
+    BiPredicate<String, SliceItem> isBarrier =
+        (server, item) ->
+            server.equals(getPrimary(0))
+                && item instanceof SliceItem.PendingChange pending
+                && !pending.isPrefetch();
+    cluster.receivedSliceListener =
+        (server, item) -> {
+          if (isReplacement && isBarrier.test(server, item)) {
+            sendRequest(0, createRequest(0, 1, EMPTY, 0), earlierVerdict);
+          }
+        };
     cluster.sliceListener =
         (server, item) -> {
-          boolean isPrefetch =
-              item instanceof SliceItem.PendingChange pending && pending.isPrefetch();
-          if (server.equals(getPrimary(0))
-              && (change.equals("replace") ? isPrefetch : item instanceof SliceItem.Preparation)) {
-            simulation.schedule(
-                prefetchTime, () -> sendRequest(0, createRequest(0, 1, EMPTY, 0), earlierVerdict));
-          } else if (server.equals(getPrimary(0)) && item instanceof SliceItem.PendingChange) {
+          if (!isReplacement
+              && server.equals(getPrimary(0))
+              && item instanceof SliceItem.Preparation) {
+            sendRequest(0, createRequest(0, 1, EMPTY, 0), earlierVerdict);
+          } else if (isBarrier.test(server, item)) {
             assertThat(earlierVerdict).isEmpty();
             sendRequest(0, createRequest(0, 2, EMPTY, 0), laterVerdict);
           }
         };
 
     submitChange(change);
-    simulation.runFor(prefetchTime.plusMillis(400));
+    simulation.runFor(Duration.ofMillis(400));
 
     assertThat(activeChanges)
         .extracting(ChangeView::state)
