@@ -10,6 +10,8 @@
 The pause still grows with the number of producers, because all receipts are copied between the two barriers.
 Two later runs took 0.9 and 1.2 s. Their profile is spread over sorting, encoding and storing the receipts, with no blocking call.
 
+**Second fix.** The receipts are [prefetched](repartitioning.md#receipts) before the barriers, and only later ones are copied in the pause.
+
 **Cost.** After a lost large page, the handover waits up to 0.5 s.
 
 **Test.** `HandoverIndexTest` checks the paging. `testing/known-bugs/run.py history-19` is an expected failure.

@@ -45,3 +45,13 @@ a new primary starts it again. These parts differ from 433bfb6:
 - A junction with several ingestors is partitioned by the greatest common divisor.
 
 A new key prevents a reprocessing of the backlog. So a junction gains logs only when an input's partitions change, and a revert of the edit that merged them keeps one.
+
+## The stall
+
+The goal is 100 ms, and [the first measurement](../docs/performance.md#repartitioning) is 3 to 4 s. I expected the lookups to dominate, but a run at 4,000 readings/s
+with 10,000 keys also waited 1.4 s at its first split. Its third to sixth changes waited 152 to 254 ms, on a machine whose load average was near 200.
+So much of the stall is probably code that runs for the first time. No profile of an idle machine exists yet. These steps are untried:
+
+- Add `repartition` to the workload `training`, so that the ahead-of-time cache has these classes.
+- Merge a producer's queued batches. Eight sites that send every 2 ms make 64,000 requests/s for 16 partitions, which slows the recovery.
+- Pace the scan while records wait. It shares one worker with the junctions' batches.
