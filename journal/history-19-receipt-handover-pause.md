@@ -11,6 +11,7 @@ The pause still grows with the number of producers, because all receipts are cop
 Two later runs took 0.9 and 1.2 s. Their profile is spread over sorting, encoding and storing the receipts, with no blocking call.
 
 **Second fix.** The receipts are [prefetched](repartitioning.md#receipts) before the barriers, and only later ones are copied in the pause.
+One run on an overloaded machine still added 0.87 s, above the bound of 0.25 s, so the bug stays open.
 
 **Cost.** After a lost large page, the handover waits up to 0.5 s.
 
