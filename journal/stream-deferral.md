@@ -29,6 +29,7 @@ In seed 21325 a redirect's barrier arrived before its slice, and the emitter sen
 
 - streams-1 was listed as a relay that cannot reorder its log. It need not: the emitter waits, once it is given the predecessor.
 - I ended a deferral without a restart if no row was skipped. `OrderedSender` then gave the deferred rows the order of the last old row (seed 45361). The lane now always restarts.
+- `isNext` ignored every reader after the first deferred one. A reader that has skipped to its end counts as deferred too, so an older segment overtook the one behind it.
 
 ## A drain behind another drain
 

@@ -36,10 +36,7 @@ final class ReaderOrder {
   boolean isNext(SegmentReader reader) {
     for (int i = 0; i < readers.size(); i++) {
       SegmentReader other = readers.get(i);
-      if (other.getOpenRevision() > reader.getOpenRevision() && isDeferred(other)) {
-        break;
-      }
-      if (other.getPendingRank() < reader.getPendingRank()) {
+      if (other.getPendingRank() < reader.getPendingRank() && !isDeferred(other)) {
         return false;
       }
     }

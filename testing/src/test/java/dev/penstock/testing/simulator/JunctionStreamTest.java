@@ -319,6 +319,26 @@ final class JunctionStreamTest {
   }
 
   @Test
+  void keepsTheOrderOfOlderSegmentsAroundAnExhaustedOneDuringADeferral() {
+    applyChange(
+        createFilter("early", "sorted", "int(time) < 50"),
+        createFilter("direct", "a", "false"),
+        createEmitter("early', 'direct", "json"));
+    cluster.setPaused("p.direct", true);
+    cluster.appendTimes("p.a", 1, 3, 5, 7, 9);
+    applyChange(createEmitter("early', 'direct", "csv"));
+    applyChange(createEmitter("early', 'direct", "json"));
+    cluster.appendTimes("p.a", 0, 2, 4, 6, 8);
+    cluster.setPaused("p.out", true);
+    applyChange(createEmitter("sorted", "json"));
+    cluster.appendTimes("p.a", 100);
+
+    cluster.setPaused("p.out", false);
+
+    assertThat(awaitOutputs()).hasSize(10).isSorted();
+  }
+
+  @Test
   void finishesASegmentWhileALaterOneWaitsAtASharedSink() {
     assertThat(StreamRun.runSeed(3451).outputCount()).isPositive();
   }
