@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.penstock.connectors.schemaregistry.IngestorPaths;
 import dev.penstock.connectors.schemaregistry.RegistryClient;
 import dev.penstock.connectors.schemaregistry.RegistrySettings;
 import dev.penstock.connectors.schemaregistry.SchemaCache;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -133,6 +133,7 @@ class RegistryDecodingTest {
           'boolean' | true | bool | true
           'string' | 'é\\'\\\\\\n' | string | 'é\\'\\\\\\n'
           'bytes' | '\\u00ff' | bytes | '/w=='
+          'string' | 'open' | bytes | 'b3Blbg=='
           ['null','int'] | null | int? | null
           ['null','int'] | {'int':3} | int? | 3
           {'type':'enum','name':'E','symbols':['A','B']} | 'B' | string | 'B'
@@ -237,6 +238,66 @@ class RegistryDecodingTest {
     assertThatThrownBy(() -> decodeRows(strict, null, second)).hasMessageContaining("'added'");
   }
 
+  /** In {@code type}, E is a record whose field energy has the alias wh. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          E | {'energy':2} | value_wh | `` | 2
+          E | {'energy':2} | read_energy | `` | 2
+          ['null',E] | {'Energy':{'energy':2}} | read_wh | `` | 2
+          E | {'energy':2} | total | 'column.total':'read.wh' | 2
+          {'type':'array','items':E} | [{'energy':2},{'energy':3}] | wh | 'recordsPath':'read' | 2 3
+          {'type':'array','items':E} | [{'energy':2},{'energy':3}] | read_wh | 'recordsPath':'read' | 2 3
+          {'type':'array','items':E} | [{'energy':2},{'energy':3}] | read_1_wh | 'ignoreElements':'read' | 3
+          {'type':'map','values':E} | {'l_1':{'energy':2},'l_2':{'energy':3}} | read_l_2_wh | `` | 3
+          """)
+  void resolvesAvroAliasesAtEveryDepth(
+      String type, String value, String field, String options, String expected) throws IOException {
+    String energyType =
+        "{'type':'record','name':'Energy','fields':[{'name':'energy','aliases':['wh'],'type':'int'}]}";
+    byte[] message =
+        encodeAvro(
+            "{'type':'record','name':'R','fields':[{'name':'value','aliases':['read'],'type':%s}]}"
+                .formatted(type.replace("E", energyType)),
+            "{'value':" + value + "}");
+    MessageDecoder decoder = createDecoder("avro", field + ":int?", ",'options':{" + options + "}");
+
+    assertThat(decodeRows(decoder, null, message))
+        .isEqualTo(expected.replaceAll("\\d", "{'" + field + "':$0}"));
+  }
+
+  @Test
+  void resolvesTheAliasesOfOneAvroTypeSeparatelyAtEachPath() throws IOException {
+    byte[] message =
+        encodeAvro(
+            "{'type':'record','name':'R','fields':[{'name':'energy','aliases':['wh'],'type':'int'},"
+                + "{'name':'previous','type':['null','R']}]}",
+            "{'energy':2,'previous':{'R':{'energy':1,'previous':null}}}");
+    MessageDecoder decoder =
+        createDecoder("avro", "wh:int? energy_unit:string? previous_energy:int?", "");
+
+    assertThat(decodeRows(decoder, null, message))
+        .isEqualTo("{'wh':2,'energy_unit':null,'previous_energy':1}");
+  }
+
+  @Test
+  void readsAvroBytesAsUtf8InAStringField() throws IOException {
+    String schema = "{'type':'record','name':'R','fields':[{'name':'v','type':'bytes'}]}";
+    MessageDecoder decoder = createDecoder("avro", "meter:string v:string", ",'keyField':'meter'");
+    byte[] key = encodeAvro("'bytes'", "'m1'");
+    byte[] message = encodeAvro(schema, "{'v':'open'}");
+
+    assertThat(decodeRows(decoder, key, message)).isEqualTo("{'meter':'m1','v':'open'}");
+    assertThatThrownBy(() -> decodeRows(decoder, key, encodeAvro(schema, "{'v':'ÿ'}")))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining("UTF-8");
+    assertThatThrownBy(() -> decodeRows(decoder, encodeAvro("'bytes'", "'ÿ'"), message))
+        .isInstanceOf(FormatException.class);
+  }
+
   @Test
   void resolvesTransitiveAvroReferences() {
     registerSubject("g.Unit", "{'type':'enum','name':'g.Unit','symbols':['WH','KWH']}");
@@ -296,7 +357,7 @@ class RegistryDecodingTest {
   void blamesNoMessageForAnAnswerThatIsNotAboutItsId(int status) {
     forcedStatus = status;
     SchemaCache cache =
-        new SchemaCache(readSettings(), new SecretResolver("", directory), Set.of());
+        new SchemaCache(readSettings(), new SecretResolver("", directory), IngestorPaths.NONE);
     cache.skipReplicationDelay();
     assertThatThrownBy(() -> cache.resolveTranscoder(frameHex(1, "00"), "avro"))
         .isInstanceOf(SchemaCache.UnavailableException.class)

@@ -2,6 +2,7 @@ package dev.penstock.connectors.kafka;
 
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.schemaregistry.IngestorPaths;
 import dev.penstock.connectors.schemaregistry.RegistryClient;
 import dev.penstock.connectors.schemaregistry.RegistrySettings;
 import dev.penstock.connectors.schemaregistry.SchemaCache;
@@ -9,11 +10,10 @@ import dev.penstock.connectors.session.ExternalSource;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.SourceConnection;
-import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * {@code source: {type: kafka, brokers: [...], topics: [...]}}. It loads no class of the client.
@@ -44,13 +44,11 @@ public record KafkaSource(
   }
 
   @Override
-  public @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) {
+  public @Nullable SchemaCache createSchemaCache(
+      JsonNode ingestor, Schema schema, SecretResolver secrets) {
     return registry == null
         ? null
-        : new SchemaCache(
-            registry,
-            secrets,
-            schema.fields().stream().map(Field::name).collect(Collectors.toSet()));
+        : new SchemaCache(registry, secrets, IngestorPaths.of(ingestor, schema));
   }
 
   @Override
@@ -69,7 +67,8 @@ public record KafkaSource(
 
   @Override
   public SessionThread.Body createReader(SourceConnection.Context context, SecretResolver secrets) {
-    return new KafkaReader(this, context, createSchemaCache(context.schema(), secrets));
+    return new KafkaReader(
+        this, context, createSchemaCache(context.ingestor(), context.schema(), secrets));
   }
 
   @Override

@@ -152,7 +152,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     ExternalSource parsed = readSource("", source);
     RepetitionFilter repetitions = new RepetitionFilter(schema, parsed.identity(), decoders);
     FramedDecoder decoder =
-        new FramedDecoder(decoders, parsed.createSchemaCache(schema, context.secrets()));
+        new FramedDecoder(decoders, parsed.createSchemaCache(ingestor, schema, context.secrets()));
     return (location, key, payload) ->
         repetitions.selectNewRows(
             decoder.decodeMessage(

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.schemaregistry;
 
+import dev.penstock.core.data.FieldType;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.JsonWriter;
 import java.io.EOFException;
@@ -11,11 +12,12 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -34,18 +36,21 @@ final class AvroTranscoder implements Transcoder {
     void copyValue(BinaryDecoder input, JsonWriter output) throws IOException;
   }
 
-  private final Set<String> ingestorFields;
-  private final IdentityHashMap<Schema, ValueCopier> copiersByRecord = new IdentityHashMap<>();
+  private interface ItemCopier {
+    void copyItem(long index, BinaryDecoder input, JsonWriter output) throws IOException;
+  }
+
+  private final IdentityHashMap<Schema, Map<IngestorPaths, ValueCopier>> copiersByRecord =
+      new IdentityHashMap<>();
   private final ValueCopier root;
 
-  /** A field that is not in {@code ingestorFields} takes the name of an alias that is. */
-  AvroTranscoder(RegisteredSchema schema, Set<String> ingestorFields) {
-    this.ingestorFields = ingestorFields;
+  /** A field that is not in {@code paths} takes the name of an alias that is. */
+  AvroTranscoder(RegisteredSchema schema, IngestorPaths paths) {
     // The registry has accepted the schema, perhaps with an older and less strict parser.
     Schema.Parser parser =
         new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     schema.references().values().stream().distinct().forEach(parser::parse);
-    root = createCopier(parser.parse(schema.text()));
+    root = createCopier(parser.parse(schema.text()), paths);
   }
 
   @Override
@@ -69,7 +74,7 @@ final class AvroTranscoder implements Transcoder {
     }
   }
 
-  private ValueCopier createCopier(Schema schema) {
+  private ValueCopier createCopier(Schema schema, IngestorPaths paths) {
     String logicalType = Objects.requireNonNullElse(schema.getProp("logicalType"), "");
     return switch (schema.getType()) {
       case NULL -> (_, output) -> output.writeNull();
@@ -77,37 +82,67 @@ final class AvroTranscoder implements Transcoder {
       case INT, LONG -> createIntegerCopier(logicalType);
       case FLOAT -> (input, output) -> output.writeDouble(input.readFloat());
       case DOUBLE -> (input, output) -> output.writeDouble(input.readDouble());
+      // Avro promotes string to bytes, and bytes to string, as UTF-8.
       case STRING ->
-          (input, output) -> {
-            byte[] utf8 = readBytes(input, input.readLong());
-            output.writeString(utf8, utf8.length);
-          };
+          paths.findFieldType() == FieldType.BYTES
+              ? createBytesCopier(schema, false)
+              : AvroTranscoder::copyString;
+      case BYTES ->
+          paths.findFieldType() == FieldType.STRING && !logicalType.equals("decimal")
+              ? AvroTranscoder::copyString
+              : createBytesCopier(schema, logicalType.equals("decimal"));
       case ENUM ->
           (input, output) -> output.writeString(schema.getEnumSymbols().get(input.readEnum()));
-      case BYTES, FIXED -> createBytesCopier(schema, logicalType.equals("decimal"));
+      case FIXED -> createBytesCopier(schema, logicalType.equals("decimal"));
       case UNION -> {
-        List<ValueCopier> branches = schema.getTypes().stream().map(this::createCopier).toList();
+        List<ValueCopier> branches =
+            schema.getTypes().stream().map(branch -> createCopier(branch, paths)).toList();
         yield (input, output) -> branches.get(input.readIndex()).copyValue(input, output);
       }
-      case ARRAY -> createCollectionCopier(createCopier(schema.getElementType()), '[', ']');
-      case MAP -> {
-        ValueCopier value = createCopier(schema.getValueType());
-        ValueCopier entry =
-            (input, output) -> {
-              String key = new String(readBytes(input, input.readLong()), StandardCharsets.UTF_8);
-              output.writeName(JsonWriter.encodeName(key));
-              value.copyValue(input, output);
-            };
-        yield createCollectionCopier(entry, '{', '}');
-      }
+      case ARRAY -> createArrayCopier(schema.getElementType(), paths);
+      case MAP -> createMapCopier(schema.getValueType(), paths);
       case RECORD -> {
-        ValueCopier known = copiersByRecord.get(schema);
-        yield known == null ? createRecordCopier(schema) : known;
+        ValueCopier known = copiersByRecord.getOrDefault(schema, Map.of()).get(paths);
+        yield known == null ? createRecordCopier(schema, paths) : known;
       }
     };
   }
 
-  private ValueCopier createRecordCopier(Schema schema) {
+  private ValueCopier createArrayCopier(Schema elementType, IngestorPaths paths) {
+    ValueCopier element =
+        createCopier(elementType, paths.isRecordsPath() ? paths : IngestorPaths.NONE);
+    Map<String, ValueCopier> copiersByIndex =
+        paths.isRecordsPath() ? Map.of() : createMemberCopiers(elementType, paths);
+    return createCollectionCopier(
+        copiersByIndex.isEmpty()
+            ? (_, input, output) -> element.copyValue(input, output)
+            : (index, input, output) ->
+                copiersByIndex.getOrDefault(Long.toString(index), element).copyValue(input, output),
+        '[',
+        ']');
+  }
+
+  private ValueCopier createMapCopier(Schema valueType, IngestorPaths paths) {
+    ValueCopier value = createCopier(valueType, IngestorPaths.NONE);
+    Map<String, ValueCopier> copiersByKey = createMemberCopiers(valueType, paths);
+    ItemCopier entry =
+        (_, input, output) -> {
+          String key = new String(readBytes(input, input.readLong()), StandardCharsets.UTF_8);
+          output.writeName(JsonWriter.encodeName(key));
+          copiersByKey.getOrDefault(key, value).copyValue(input, output);
+        };
+    return createCollectionCopier(entry, '{', '}');
+  }
+
+  private Map<String, ValueCopier> createMemberCopiers(Schema memberType, IngestorPaths paths) {
+    Map<String, ValueCopier> copiers = new HashMap<>();
+    for (String name : paths.listMemberNames()) {
+      copiers.put(name, createCopier(memberType, paths.selectMember(name)));
+    }
+    return copiers;
+  }
+
+  private ValueCopier createRecordCopier(Schema schema, IngestorPaths paths) {
     byte[][] names = new byte[schema.getFields().size()][];
     ValueCopier[] values = new ValueCopier[names.length];
     ValueCopier copier =
@@ -119,30 +154,46 @@ final class AvroTranscoder implements Transcoder {
           }
           output.endContainer('}');
         };
-    copiersByRecord.put(schema, copier); // Its fields may refer to it.
+    // Its fields may refer to it.
+    copiersByRecord.computeIfAbsent(schema, _ -> new HashMap<>()).put(paths, copier);
     for (Schema.Field field : schema.getFields()) {
-      names[field.pos()] = JsonWriter.encodeName(selectName(schema, field));
-      values[field.pos()] = createCopier(field.schema());
+      String name = selectName(schema, field, paths);
+      names[field.pos()] = JsonWriter.encodeName(name);
+      values[field.pos()] = createCopier(field.schema(), paths.selectMember(name));
     }
     return copier;
   }
 
-  private String selectName(Schema parent, Schema.Field field) {
-    return ingestorFields.contains(field.name())
-        ? field.name()
-        : field.aliases().stream()
-            .filter(alias -> ingestorFields.contains(alias) && parent.getField(alias) == null)
-            .findFirst()
-            .orElse(field.name());
+  private static String selectName(Schema parent, Schema.Field field, IngestorPaths parentPaths) {
+    return Stream.concat(
+            Stream.of(field.name()),
+            field.aliases().stream().filter(alias -> parent.getField(alias) == null))
+        .filter(name -> isRead(field.schema(), parentPaths.selectMember(name)))
+        .findFirst()
+        .orElse(field.name());
+  }
+
+  /** Returns whether the ingestor reads a value of {@code schema}, or a path inside it. */
+  private static boolean isRead(Schema schema, IngestorPaths paths) {
+    return switch (schema.getType()) {
+      case RECORD, ARRAY, MAP -> !paths.equals(IngestorPaths.NONE);
+      case UNION -> schema.getTypes().stream().anyMatch(branch -> isRead(branch, paths));
+      default -> paths.findFieldType() != null;
+    };
+  }
+
+  private static void copyString(BinaryDecoder input, JsonWriter output) throws IOException {
+    byte[] utf8 = readBytes(input, input.readLong());
+    output.writeString(utf8, utf8.length);
   }
 
   /** Arrays and maps have the same blocks. */
-  private static ValueCopier createCollectionCopier(ValueCopier item, char opening, char closing) {
+  private static ValueCopier createCollectionCopier(ItemCopier item, char opening, char closing) {
     return (input, output) -> {
       output.startContainer(opening);
       for (long count = input.readArrayStart(); count > 0; count = input.arrayNext()) {
         for (long index = 0; index < count; index++) {
-          item.copyValue(input, output);
+          item.copyItem(index, input, output);
         }
       }
       output.endContainer(closing);

@@ -4,7 +4,6 @@ import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +38,14 @@ public final class SchemaCache {
 
   private final RegistrySettings settings;
   private final SecretResolver secrets;
-  private final Set<String> ingestorFields;
+  private final IngestorPaths paths;
   private final Int2ObjectHashMap<Entry> entriesById = new Int2ObjectHashMap<>();
   private long delayStartNanos = System.nanoTime() - DELAY_INTERVAL_NANOS;
 
-  public SchemaCache(
-      RegistrySettings settings, SecretResolver secrets, Set<String> ingestorFields) {
+  public SchemaCache(RegistrySettings settings, SecretResolver secrets, IngestorPaths paths) {
     this.settings = settings;
     this.secrets = secrets;
-    this.ingestorFields = ingestorFields;
+    this.paths = paths;
   }
 
   /** Makes the next unknown id invalid at once, because its message is old. */
@@ -108,7 +106,7 @@ public final class SchemaCache {
 
   private Transcoder createTranscoder(RegisteredSchema schema) {
     return switch (schema.format()) {
-      case "avro" -> new AvroTranscoder(schema, ingestorFields);
+      case "avro" -> new AvroTranscoder(schema, paths);
       case "protobuf" -> new ProtobufTranscoder(schema);
       case "json" ->
           (message, output) ->

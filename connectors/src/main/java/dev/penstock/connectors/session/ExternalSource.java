@@ -10,6 +10,7 @@ import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** An ingestor's parsed {@code source}. Thread-safe; see {@link Connectors} for the contracts. */
 public interface ExternalSource {
@@ -47,7 +48,8 @@ public interface ExternalSource {
   SessionThread.Body createReader(SourceConnection.Context context, SecretResolver secrets);
 
   /** Returns null if the messages refer to no schema registry. */
-  default @Nullable SchemaCache createSchemaCache(Schema schema, SecretResolver secrets) {
+  default @Nullable SchemaCache createSchemaCache(
+      JsonNode ingestor, Schema schema, SecretResolver secrets) {
     return null;
   }
 
