@@ -25,3 +25,6 @@ more shared sinks, canaries and relays then found the two rows marked with *.
 | 20780 | The other path that a sink waited for led through a later sort, and not around this one |
 
 My wrong guess for 20593 was that `JunctionStream` skips a split when the slice lacks the junction's program. A print showed that the plan had no split.
+
+Once windows and sorts had several instances, a rewiring could change their number. A sort then drains, and a window has its other inputs in scope without a split. Both checkers
+expected that only from an edit of `partitions` (one `streams` seed in 11,600, and four `cluster` seeds in 1,100), and now accept it.

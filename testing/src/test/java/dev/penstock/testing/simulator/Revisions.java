@@ -153,9 +153,23 @@ final class Revisions {
     if (change.keepsWindows()) {
       return WindowEffect.KEEP;
     }
-    return change.hasRename() || change.hasRepartitioning()
+    return change.hasRename()
+            || change.hasRepartitioning()
+            || connectsIngestor(revision, windowIndex)
         ? WindowEffect.EITHER
         : WindowEffect.SPLIT;
+  }
+
+  /** Such a change can give the junction other instances, which puts its other inputs in scope. */
+  private boolean connectsIngestor(long revision, int nodeIndex) {
+    return countIngestors(revision, nodeIndex) > countIngestors(revision - 1, nodeIndex);
+  }
+
+  private long countIngestors(long revision, int nodeIndex) {
+    Map<Integer, NodeSpec> graph = getGraph(revision);
+    return graph.values().stream()
+        .filter(node -> node.isIngestor() && isUpstream(graph, node.index(), graph.get(nodeIndex)))
+        .count();
   }
 
   /** Returns whether a change may split the windows of a junction, for any of its ingestors. */

@@ -118,7 +118,8 @@ final class StreamRules {
   }
 
   /**
-   * Returns the partition counts of the ingestors and keyed relays before a node, by their index.
+   * Returns the partition counts of the streams before a node by their index, with 0 for a window
+   * or sort.
    */
   private Map<Integer, Integer> listUpstreamCounts(long revision, int nodeIndex) {
     StreamGraph graph = history.getGraph(revision);
@@ -126,7 +127,9 @@ final class StreamRules {
     return graph
         .findNodes(node ->
             consumer != null
-                && (node.isKeyedRelay() || node.kind() == StreamNode.Kind.INGESTOR)
+                && (node.isKeyedRelay()
+                    || node.hasHolder()
+                    || node.kind() == StreamNode.Kind.INGESTOR)
                 && graph.isUpstream(node.index(), consumer))
         .stream()
         .collect(Collectors.toMap(StreamNode::index, StreamNode::parameter));
