@@ -12,6 +12,8 @@ SCENARIOS = {
                          "hostile.hold=6s", "changes.count=0"],
     "paused-server": ["acceptance", "cluster.servers=8", "warmup=15s", "duration=15s", "changes.count=20",
                       "faults=[{at: 6s, action: pause, target: primary, duration: 3s}]"],
+    "overload": ["eighth", "warmup=20s", "duration=20s", "changes.count=0", "load.rate=50000", "load.sites=1000",
+                 "load.overloads=[{at: 5s, duration: 10s, factor: 400, pipeline: 0, pipelineCount: 10}]"],
     "changes": ["acceptance", "warmup=15s", "duration=15s", "changes.count=25", "faults=[]"],
 }
 

@@ -5,7 +5,6 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
-import dev.penstock.runtime.system.ThreadPriority;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class IngestService implements AutoCloseable {
   /** Few, because a small body can decode to a large batch, whose size is reserved afterwards. */
   private static final int WORKER_COUNT = 4;
-
-  /** On a small machine, the workers would otherwise leave the shard a fifth of a core. */
-  private static final int WORKER_NICE_VALUE = 5;
 
   private static final long PRODUCER_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
@@ -130,19 +125,13 @@ public final class IngestService implements AutoCloseable {
   }
 
   private static ExecutorService createWorkerThreads() {
-    ThreadFactory factory =
-        Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory();
     return new ThreadPoolExecutor(
         WORKER_COUNT,
         WORKER_COUNT,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        worker ->
-            factory.newThread(() -> {
-              ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, WORKER_NICE_VALUE);
-              worker.run();
-            }),
+        Thread.ofPlatform().name("penstock-ingest-worker-", 1).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }
