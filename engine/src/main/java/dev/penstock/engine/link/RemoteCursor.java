@@ -33,6 +33,7 @@ public final class RemoteCursor implements LogLink.Participant {
   private long sentByteCount;
   private boolean isQueued;
   private long delayNanos;
+  private Runnable onLogFull = () -> {};
 
   /**
    * The byte count of the opening mark, or of the last one for which {@link #deferAdvance} was
@@ -116,9 +117,11 @@ public final class RemoteCursor implements LogLink.Participant {
   /**
    * Tells the log that the task holds the records up to {@code readMark} for {@code newDelayNanos}
    * on purpose. Returns true, once for each such range, if they occupy so much of the log's limit
-   * that the task should deliver them now.
+   * that the task should deliver them now. {@code onLogFull} runs whenever the log reports that it
+   * is full while this cursor retains entries.
    */
-  public boolean deferAdvance(Mark readMark, long newDelayNanos) {
+  public boolean deferAdvance(Mark readMark, long newDelayNanos, Runnable onLogFull) {
+    this.onLogFull = onLogFull;
     if (delayNanos == 0 && mark == null) {
       // An adopted cursor starts at the barrier that the task has just read.
       releasedByteCount = readMark.byteCount();
@@ -186,6 +189,10 @@ public final class RemoteCursor implements LogLink.Participant {
 
   @Override
   public void onResponse(LogResponse response) {
+    if (response instanceof LogResponse.AdvanceRequested) {
+      onLogFull.run();
+      return;
+    }
     Mark reported = ((LogResponse.CursorStatus) response).mark();
     if (reported == null) {
       phase = Phase.FINISHED;

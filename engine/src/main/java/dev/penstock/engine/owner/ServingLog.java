@@ -34,6 +34,7 @@ public final class ServingLog {
   private final OrderService order;
   private final Publisher publisher;
   private final DeadLetterStore deadLetters;
+  private final DelayedCursors delayedCursors;
   private final UsageMeter usage;
   private final StateAccount stateAccount;
 
@@ -76,7 +77,13 @@ public final class ServingLog {
             localName,
             responses);
     deadLetters = new DeadLetterStore(loop, writer);
-    usage = new UsageMeter(loop, writer);
+    delayedCursors =
+        new DelayedCursors(
+            loop,
+            writer,
+            responses,
+            partitionId -> log.isOutOfSpace() || isBacklogFull(partitionId));
+    usage = new UsageMeter(loop, writer, delayedCursors);
     writer.finishRetiredCursors();
   }
 
@@ -259,7 +266,7 @@ public final class ServingLog {
       case LogRequest.FinishCursor finish -> cursors.finishCursor(server, finish);
       case LogRequest.WatchCursor watch -> cursors.watchCursor(server, watch);
       case LogRequest.RenewLeases renewal -> leases.renewLeases(server, renewal);
-      case LogRequest.DeclareDelay delay -> usage.setDelay(delay.key(), delay.delayNanos());
+      case LogRequest.DeclareDelay delay -> delayedCursors.declareDelay(server, delay);
       case LogRequest.ReportRows report -> order.applyReport(server, report);
       case LogRequest.EndRowReports end -> order.endSession(end.sessionId());
       // The data plane passes these to the partition or task.
@@ -295,6 +302,7 @@ public final class ServingLog {
     deadLetters.close();
     cursors.close();
     leases.close();
+    delayedCursors.close();
     usage.close();
     order.close();
     publisher.close();

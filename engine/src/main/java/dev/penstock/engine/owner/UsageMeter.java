@@ -6,11 +6,8 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Cost;
-import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +30,15 @@ final class UsageMeter {
   private final LogWriter writer;
 
   private final BacklogAges ages;
-  private final Map<CursorKey, Long> delayNanosByCursor = new HashMap<>();
+  private final DelayedCursors delayedCursors;
   private Sample older;
   private Sample newer;
   private long requestCount;
   private long entryCount;
   private long chargedBytes;
 
-  UsageMeter(EventLoop loop, LogWriter writer) {
-
+  UsageMeter(EventLoop loop, LogWriter writer, DelayedCursors delayedCursors) {
+    this.delayedCursors = delayedCursors;
     this.loop = loop;
     this.writer = writer;
     older = new Sample(loop.getMonotonicNanos(), 0);
@@ -51,14 +48,6 @@ final class UsageMeter {
 
   void close() {
     ages.close();
-  }
-
-  /** Excludes {@code delayNanos} from the age of the cursor's backlog. */
-  void setDelay(CursorKey key, long delayNanos) {
-    delayNanosByCursor
-        .keySet()
-        .removeIf(other -> writer.getState().getCursors().find(other) == null);
-    delayNanosByCursor.put(key, delayNanos);
   }
 
   void onRequest() {
@@ -146,7 +135,7 @@ final class UsageMeter {
                 0,
                 loop.getEpochNanos()
                     - ages.getNextRecordNanos(cursor)
-                    - delayNanosByCursor.getOrDefault(cursor.key(), 0L));
+                    - delayedCursors.getDelayNanos(cursor.key()));
     return new Inspector.Backlog(
         cursor.key(),
         recordCount,

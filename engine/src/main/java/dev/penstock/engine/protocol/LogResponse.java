@@ -36,6 +36,9 @@ public sealed interface LogResponse {
   /** A cursor's mark, or null if the cursor has finished. */
   record CursorStatus(long logId, CursorKey key, @Nullable Mark mark) implements LogResponse {}
 
+  /** The log is full, and the cursor retains entries under a {@link LogRequest.DeclareDelay}. */
+  record AdvanceRequested(long logId, CursorKey key) implements LogResponse {}
+
   /** The dead letters are durable, or were refused because a limit is reached. */
   record LettersAppended(long logId, long requestId, boolean accepted) implements LogResponse {}
 

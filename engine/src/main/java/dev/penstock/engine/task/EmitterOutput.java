@@ -232,7 +232,7 @@ final class EmitterOutput implements TaskOutput {
     Sink sink = sinks.get(destination);
     if (sink != null
         && sink.buffer != null
-        && (marks == null || cursors.deferAdvance(marks, sink.rollAfterNanos))) {
+        && (marks == null || cursors.deferAdvance(marks, sink.rollAfterNanos, sink::requestRoll))) {
       sink.requestRoll();
     }
   }

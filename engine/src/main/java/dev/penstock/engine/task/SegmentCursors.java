@@ -48,10 +48,10 @@ final class SegmentCursors {
   /**
    * Calls {@link RemoteCursor#deferAdvance} on each cursor, and returns whether any should advance.
    */
-  boolean deferAdvance(Mark[] readMarks, long delayNanos) {
+  boolean deferAdvance(Mark[] readMarks, long delayNanos, Runnable onLogFull) {
     boolean shouldAdvance = false;
     for (int i = 0; i < readMarks.length; i++) {
-      shouldAdvance |= cursors.get(i).deferAdvance(readMarks[i], delayNanos);
+      shouldAdvance |= cursors.get(i).deferAdvance(readMarks[i], delayNanos, onLogFull);
     }
     return shouldAdvance;
   }

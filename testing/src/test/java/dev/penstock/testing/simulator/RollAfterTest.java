@@ -24,8 +24,10 @@ final class RollAfterTest {
     cluster.appendRecords("p.in", 5);
     cluster.assertDeliveries(1, empty());
     assertThat(listBacklogs())
-        .hasSize(3)
-        .allMatch(backlog -> backlog.recordCount() == 20 && backlog.ageNanos() == 0);
+        .allMatch(backlog -> backlog.ageNanos() == 0)
+        .map(Inspector.Backlog::recordCount)
+        .as("10 records per key, with 1, 2 and 3 keys hashed to the partitions")
+        .containsExactly(10L, 20L, 30L);
 
     cluster.assertDeliveries(1, range(0, 10));
     assertThat(listBacklogs()).allMatch(backlog -> backlog.recordCount() == 0);
@@ -93,8 +95,7 @@ final class RollAfterTest {
   @Test
   void rollsBeforeOneHeldRecordFillsTheLog() {
     cluster.applyChange(
-        ScriptedCluster.createNode(
-            "p.in", "data-1", ScriptedCluster.INGESTOR + ", 'maxBacklog': '64KiB'"),
+        createLimitedIngestor("64KiB"),
         ScriptedCluster.createNode(
             "p.rare",
             "data-5",
@@ -110,6 +111,31 @@ final class RollAfterTest {
       cluster.simulation.runFor(Duration.ofMillis(50));
     }
     assertThat(cluster.scripted.getOutputs()).hasSize(1);
+  }
+
+  @Test
+  void rollsWhenALoweredMaxBacklogMakesTheLogFull() {
+    cluster.applyChange(createLimitedIngestor("64MiB"), createEmitter("in", 3600));
+    List<String> keys =
+        range(1, 1001).mapToObj(row -> Long.toHexString(row * 0x9E3779B97F4A7C15L)).toList();
+    for (int i = 0; i < 8; i++) {
+      cluster.scripted.appendRecords("p.in", keys);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.scripted.getOutputs()).isEmpty();
+
+    cluster.applyChange(createLimitedIngestor("64KiB"));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.scripted.getOutputs()).hasSize(8000);
+
+    cluster.scripted.appendRecords("p.in", List.of("k"));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(listBacklogs()).map(Inspector.Backlog::recordCount).containsExactly(1L);
+  }
+
+  private static Operation createLimitedIngestor(String maxBacklog) {
+    return ScriptedCluster.createNode(
+        "p.in", "data-1", ScriptedCluster.INGESTOR + ", 'maxBacklog': '%s'".formatted(maxBacklog));
   }
 
   private void startWithHeldRecords() {
