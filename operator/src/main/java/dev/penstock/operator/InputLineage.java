@@ -16,10 +16,10 @@ public interface InputLineage {
   }
 
   /**
-   * Returns whether the partition's ingestor, which the junction does not read directly, was no
-   * longer upstream of it at {@code timeNanos}.
+   * Returns when the partition's ingestor, which the junction does not read directly, ceased to be
+   * upstream of it, or {@link Long#MAX_VALUE}.
    */
-  default boolean isDisconnected(long partitionId, long timeNanos) {
-    return false;
+  default long getDisconnectionNanos(long partitionId) {
+    return Long.MAX_VALUE;
   }
 }

@@ -69,10 +69,8 @@ record SliceLineage(
   }
 
   @Override
-  public boolean isDisconnected(long partitionId, long timeNanos) {
-    return !disconnectionTimes.isEmpty()
-        && disconnectionTimes.getOrDefault(FlowNode.getNodeKey(partitionId), Long.MAX_VALUE)
-            < timeNanos;
+  public long getDisconnectionNanos(long partitionId) {
+    return disconnectionTimes.getOrDefault(FlowNode.getNodeKey(partitionId), Long.MAX_VALUE);
   }
 
   private long getParentKey(long key) {

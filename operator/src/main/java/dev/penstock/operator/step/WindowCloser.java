@@ -86,7 +86,7 @@ final class WindowCloser {
   private boolean hasEnded(KeyProgress.Source source) {
     long sourceId = Math.abs(source.partitionId);
     return source.isRekeyed
-        ? state.lineage().isDisconnected(sourceId, progressNanos)
+        ? state.lineage().getDisconnectionNanos(sourceId) <= progressNanos
         : state.hasEnded().test(sourceId) && !state.lineage().hasSuccessor(sourceId);
   }
 
@@ -284,7 +284,8 @@ final class WindowCloser {
     }
     for (KeyProgress.Source source : progress.sources) {
       if (source.watermarkNanos < window.endNanos && !hasEnded(source)) {
-        completionNanos = Math.max(completionNanos, source.lastNanos + idleNanos);
+        long endNanos = source.isRekeyed ? state.lineage().getDisconnectionNanos(Math.abs(source.partitionId)) : Long.MAX_VALUE;
+        completionNanos = Math.max(completionNanos, Math.min(endNanos, source.lastNanos + idleNanos));
       }
     }
     // An aggregate without a value may belong to an ingestor that has yet to send the key.

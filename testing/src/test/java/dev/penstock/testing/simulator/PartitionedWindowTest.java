@@ -197,6 +197,19 @@ final class PartitionedWindowTest {
         .containsExactly("2 false", "2 true", "2 false", "2 true");
   }
 
+  @Test
+  void windowBehindARelayDoesNotWaitForADeletedIngestor() {
+    String relay = "'kind': 'relay', 'key': 'key', 'inputs': ";
+    cluster.applyChange(List.of(createIngestor("a", 1, 2), createIngestor("b", 2, 2), createNode("p.relay", "data-3", relay + "['a', 'b']"),
+        createJunction("minutes", "'relay'", MINUTE), createEmitter()));
+    cluster.appendTimes("p.b", 1);
+    cluster.appendTimes("p.a", 2);
+    cluster.applyChange(List.of(Operation.delete("p.b"), createNode("p.relay", "data-3", relay + "['a']"), new Operation.KeepWindows()));
+    cluster.appendTimes("p.a", 60);
+
+    assertThat(awaitOutputs("recordCount")).containsExactly("2 false");
+  }
+
   private static Operation createIngestor(String name, int serverNumber, int partitionCount) {
     return createNode(
         "p." + name, "data-" + serverNumber, INGESTOR + ", 'partitions': " + partitionCount);
