@@ -1,5 +1,6 @@
 package dev.penstock.server.inspection;
 
+import dev.penstock.graph.FlowNode;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -40,7 +41,7 @@ public final class NodeStatus {
   }
 
   /**
-   * {@code ownerLookup} returns the status of the junction or relay that owns a log id, or null.
+   * {@code ownerLookup} returns the status of the junction or relay with a node key, or null.
    */
   public NodeStatus(
       NodePlacement node, ClusterSample sample, LongFunction<@Nullable NodeStatus> ownerLookup) {
@@ -52,7 +53,7 @@ public final class NodeStatus {
       }
     } else {
       node.inputLogs()
-          .forEach(log -> addLog(log.primary(), log.logId(), ownerLookup.apply(log.logId())));
+          .forEach(log -> addLog(log.primary(), log.logId(), ownerLookup.apply(FlowNode.getNodeKey(log.logId()))));
     }
   }
 
@@ -220,7 +221,7 @@ public final class NodeStatus {
         }
       }
       if (owner != null) {
-        addUpstreamCounts(owner, recordCountsByFlow);
+        addUpstreamCounts(owner, logId, recordCountsByFlow);
       }
       recordCountsByFlow.forEach(
           (flow, count) -> recordCountsByPartition.merge(flow.partitionId(), count, Math::max));
@@ -248,13 +249,17 @@ public final class NodeStatus {
   }
 
   /** A node that was added or removed behind the waiting records gets an unknown part of them. */
-  private void addUpstreamCounts(NodeStatus owner, Map<CursorKey, Long> recordCountsByFlow) {
+  private void addUpstreamCounts(NodeStatus owner, long logId, Map<CursorKey, Long> recordCountsByFlow) {
     hasAllLogs &= owner.hasAllLogs;
     owner.recordCountsByPartition.forEach((partitionId, count) -> {
+      long index = partitionId - FlowNode.getNodeKey(partitionId);
+      if (owner.node.nodeKey() + index % owner.node.instances().size() != logId) {
+        return;
+      }
       CursorKey flow = new CursorKey(node.nodeKey(), partitionId, 0);
       if (!recordCountsByFlow.containsKey(flow)) {
         // The records continue in the owner's own stream, if it has one.
-        flow = new CursorKey(node.nodeKey(), owner.node.nodeKey(), 0);
+        flow = new CursorKey(node.nodeKey(), logId, 0);
       }
       if (!node.removed() && recordCountsByFlow.containsKey(flow)) {
         recordCountsByFlow.merge(flow, count, Long::sum);

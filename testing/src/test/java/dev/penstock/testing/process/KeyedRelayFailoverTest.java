@@ -87,5 +87,8 @@ final class KeyedRelayFailoverTest extends ClusterFixture {
                 .map(letter -> letter.path("id").asString())
                 .distinct())
         .hasSize(MINUTE_COUNT + 2);
+    for (int feeder = 0; feeder < FEEDER_COUNT; feeder++) {
+      assertThat(cluster.getDocument("/v1/nodes/grid.byFeeder/tap?key=" + feeder).path("records").valueStream().map(record -> record.at("/data/feeder").asInt())).containsOnly(feeder);
+    }
   }
 }
