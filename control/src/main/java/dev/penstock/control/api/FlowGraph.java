@@ -36,6 +36,6 @@ public record FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs, Lis
 
   /** Returns the logs that the node {@code nodeKey} owns. */
   public List<SliceItem.Location> getLogs(long nodeKey) {
-    return logs.stream().filter(log -> FlowNode.getNodeKey(log.logId()) == nodeKey).distinct().toList();
+    return logs.stream().filter(log -> FlowNode.getNodeKey(log.logId()) == nodeKey).toList();
   }
 }

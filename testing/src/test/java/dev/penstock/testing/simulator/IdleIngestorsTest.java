@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.graph.Operation;
+import dev.penstock.log.LogConfig;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,10 @@ final class IdleIngestorsTest {
   @Test
   void emitsFrequentWindowsWithoutAHeartbeatOfEveryIngestorForEach() {
     Simulation simulation = new Simulation(1);
-    ScriptedCluster cluster =
-        new ScriptedCluster(new SimulatedCluster(simulation, 3, EngineLimits.DEFAULT));
+    SimulatedCluster members = new SimulatedCluster(simulation, 3, EngineLimits.DEFAULT);
+    // A write-ahead log of 64 KiB would spill a file for each ingestor after every round.
+    members.logConfig = LogConfig.createDefault();
+    ScriptedCluster cluster = new ScriptedCluster(members);
     List<Operation> operations = new ArrayList<>();
     List<String> inputs = new ArrayList<>();
     for (int i = 0; i < INGESTOR_COUNT; i++) {
