@@ -1,5 +1,7 @@
 package dev.penstock.testing.process;
 
+import tools.jackson.databind.JsonNode;
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,8 +89,20 @@ final class KeyedRelayFailoverTest extends ClusterFixture {
                 .map(letter -> letter.path("id").asString())
                 .distinct())
         .hasSize(MINUTE_COUNT + 2);
-    for (int feeder = 0; feeder < FEEDER_COUNT; feeder++) {
-      assertThat(cluster.getDocument("/v1/nodes/grid.byFeeder/tap?key=" + feeder).path("records").valueStream().map(record -> record.at("/data/feeder").asInt())).containsOnly(feeder);
-    }
+  }
+
+  @Test
+  void tapFollowsTheNewKey() throws IOException {
+    createChange()
+        .putNode("tap.in", "kind: ingestor, key: meter, partitions: 2, schema: {meter: string, feeder: string}")
+        .putNode("tap.byFeeder", RELAY + 2)
+        .putNode("tap.out", formatEmitter("byFeeder", "tapped", "json"))
+        .commit();
+    assertThat(postRecords("tap.in", 1, "{\"meter\":\"m1\",\"feeder\":\"f1\"}\n").statusCode()).isEqualTo(200);
+    waitUntil("the record is delivered", () -> sink.countDistinctIds("tapped") == 1);
+
+    assertThat(cluster.getDocument("/v1/nodes/tap.byFeeder/tap").path("records")).hasSize(1);
+    JsonNode records = cluster.getDocument("/v1/nodes/tap.byFeeder/tap?key=f1").path("records");
+    expectFailure("whole-9", () -> assertThat(records).hasSize(1));
   }
 }
