@@ -284,8 +284,12 @@ final class WindowCloser {
     }
     for (KeyProgress.Source source : progress.sources) {
       if (source.watermarkNanos < window.endNanos && !hasEnded(source)) {
-        long endNanos = source.isRekeyed ? state.lineage().getDisconnectionNanos(Math.abs(source.partitionId)) : Long.MAX_VALUE;
-        completionNanos = Math.max(completionNanos, Math.min(endNanos, source.lastNanos + idleNanos));
+        long endNanos =
+            source.isRekeyed
+                ? state.lineage().getDisconnectionNanos(Math.abs(source.partitionId))
+                : Long.MAX_VALUE;
+        completionNanos =
+            Math.max(completionNanos, Math.min(endNanos, source.lastNanos + idleNanos));
       }
     }
     // An aggregate without a value may belong to an ingestor that has yet to send the key.

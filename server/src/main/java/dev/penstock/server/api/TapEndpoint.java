@@ -73,11 +73,12 @@ final class TapEndpoint {
 
   private ObjectNode readSample(
       NodeFlows flows, long afterMicros, int limit, @Nullable KeySelector key) {
-    Map<Long, List<FlowNode>> nodesByIngestor = new HashMap<>();
+    Map<Long, List<FlowNode>> nodesByStream = new HashMap<>();
     Map<Long, SliceItem.Location> logsById = new HashMap<>();
     for (FlowGraph flow : flows.flows()) {
       List<FlowNode> nodes = selectNodes(flow);
-      nodesByIngestor.put(flow.getIngestor().nodeKey(), nodes);
+      // A row belongs to the stream of an ingestor, or of a window, a sort or a keyed relay.
+      flow.nodes().forEach(node -> nodesByStream.putIfAbsent(node.nodeKey(), nodes));
       for (FlowNode node : nodes) {
         List<SliceItem.Location> logs = flow.getLogs(node.nodeKey());
         (key == null ? logs : key.selectLogs(logs)).forEach(log -> logsById.put(log.logId(), log));
@@ -105,7 +106,7 @@ final class TapEndpoint {
                   key)) {
         Origin origin = input.records().origin();
         long ingestorKey = FlowNode.getNodeKey(origin.partitionId());
-        List<FlowNode> nodes = nodesByIngestor.getOrDefault(ingestorKey, List.of());
+        List<FlowNode> nodes = nodesByStream.getOrDefault(ingestorKey, List.of());
         nextMicros = Math.max(nextMicros, getMicros(origin));
         for (FlowNode owner : nodes) {
           if (owner.nodeKey() == FlowNode.getNodeKey(log.logId())

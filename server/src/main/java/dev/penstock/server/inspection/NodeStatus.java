@@ -1,11 +1,11 @@
 package dev.penstock.server.inspection;
 
-import dev.penstock.graph.FlowNode;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.server.response.Documents;
 import dev.penstock.slice.CursorKey;
@@ -40,9 +40,7 @@ public final class NodeStatus {
     this(node, sample, _ -> null);
   }
 
-  /**
-   * {@code ownerLookup} returns the status of the junction or relay with a node key, or null.
-   */
+  /** {@code ownerLookup} returns the status of the junction or relay with a node key, or null. */
   public NodeStatus(
       NodePlacement node, ClusterSample sample, LongFunction<@Nullable NodeStatus> ownerLookup) {
     this.node = node;
@@ -53,7 +51,9 @@ public final class NodeStatus {
       }
     } else {
       node.inputLogs()
-          .forEach(log -> addLog(log.primary(), log.logId(), ownerLookup.apply(FlowNode.getNodeKey(log.logId()))));
+          .forEach(log ->
+              addLog(
+                  log.primary(), log.logId(), ownerLookup.apply(FlowNode.getNodeKey(log.logId()))));
     }
   }
 
@@ -249,7 +249,8 @@ public final class NodeStatus {
   }
 
   /** A node that was added or removed behind the waiting records gets an unknown part of them. */
-  private void addUpstreamCounts(NodeStatus owner, long logId, Map<CursorKey, Long> recordCountsByFlow) {
+  private void addUpstreamCounts(
+      NodeStatus owner, long logId, Map<CursorKey, Long> recordCountsByFlow) {
     hasAllLogs &= owner.hasAllLogs;
     owner.recordCountsByPartition.forEach((partitionId, count) -> {
       long index = partitionId - FlowNode.getNodeKey(partitionId);

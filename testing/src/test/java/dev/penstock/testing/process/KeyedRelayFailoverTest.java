@@ -1,7 +1,5 @@
 package dev.penstock.testing.process;
 
-import tools.jackson.databind.JsonNode;
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,15 +92,18 @@ final class KeyedRelayFailoverTest extends ClusterFixture {
   @Test
   void tapFollowsTheNewKey() throws IOException {
     createChange()
-        .putNode("tap.in", "kind: ingestor, key: meter, partitions: 2, schema: {meter: string, feeder: string}")
+        .putNode(
+            "tap.in",
+            "kind: ingestor, key: meter, partitions: 2, schema: {meter: string, feeder: string}")
         .putNode("tap.byFeeder", RELAY + 2)
         .putNode("tap.out", formatEmitter("byFeeder", "tapped", "json"))
         .commit();
-    assertThat(postRecords("tap.in", 1, "{\"meter\":\"m1\",\"feeder\":\"f1\"}\n").statusCode()).isEqualTo(200);
+    assertThat(postRecords("tap.in", 1, "{\"meter\":\"m1\",\"feeder\":\"f1\"}\n").statusCode())
+        .isEqualTo(200);
     waitUntil("the record is delivered", () -> sink.countDistinctIds("tapped") == 1);
 
     assertThat(cluster.getDocument("/v1/nodes/tap.byFeeder/tap").path("records")).hasSize(1);
-    JsonNode records = cluster.getDocument("/v1/nodes/tap.byFeeder/tap?key=f1").path("records");
-    expectFailure("whole-9", () -> assertThat(records).hasSize(1));
+    assertThat(cluster.getDocument("/v1/nodes/tap.out/tap?key=f1").path("records")).hasSize(1);
+    assertThat(cluster.getDocument("/v1/nodes/tap.out/tap?key=m1").path("records")).isEmpty();
   }
 }

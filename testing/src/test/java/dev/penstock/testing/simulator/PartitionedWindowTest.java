@@ -200,11 +200,20 @@ final class PartitionedWindowTest {
   @Test
   void windowBehindARelayDoesNotWaitForADeletedIngestor() {
     String relay = "'kind': 'relay', 'key': 'key', 'inputs': ";
-    cluster.applyChange(List.of(createIngestor("a", 1, 2), createIngestor("b", 2, 2), createNode("p.relay", "data-3", relay + "['a', 'b']"),
-        createJunction("minutes", "'relay'", MINUTE), createEmitter()));
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 2),
+            createIngestor("b", 2, 2),
+            createNode("p.relay", "data-3", relay + "['a', 'b']"),
+            createJunction("minutes", "'relay'", MINUTE),
+            createEmitter()));
     cluster.appendTimes("p.b", 1);
     cluster.appendTimes("p.a", 2);
-    cluster.applyChange(List.of(Operation.delete("p.b"), createNode("p.relay", "data-3", relay + "['a']"), new Operation.KeepWindows()));
+    cluster.applyChange(
+        List.of(
+            Operation.delete("p.b"),
+            createNode("p.relay", "data-3", relay + "['a']"),
+            new Operation.KeepWindows()));
     cluster.appendTimes("p.a", 60);
 
     assertThat(awaitOutputs("recordCount")).containsExactly("2 false");
