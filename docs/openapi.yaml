@@ -781,6 +781,7 @@ components:
         node: {type: string}
         removed: {type: boolean}
         silenced: {type: boolean}
+        largeDrop: {type: boolean}
         newIngestors: {type: array, items: {type: string}}
         before: {type: integer}
         after: {type: integer}

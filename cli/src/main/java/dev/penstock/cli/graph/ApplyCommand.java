@@ -21,7 +21,7 @@ public final class ApplyCommand extends FileChangeCommand {
   @Option(
       names = "--force",
       description =
-          "Commit although keys move without their state, or the preview is incomplete, fails on records that pass today or silences a sink. Implies --allow-reorder.")
+          "Commit although keys move without their state, or the preview is incomplete, fails on records that pass today or drops most outputs of a sink. Implies --allow-reorder.")
   private boolean force;
 
   @Override

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param nodes each after its inputs, so the ingestor is the first
  * @param logs the ingestor's partitions by index, and then the logs that other nodes own
- * @param layouts the partitions that a replay reads, oldest layout first; only in {@link NodeFlows}
+ * @param layouts the partitions that a replay or preview reads, oldest layout first
  */
 public record FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs, List<Layout> layouts) {
   /**
@@ -24,10 +24,6 @@ public record FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs, Lis
 
   public FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs) {
     this(nodes, logs, List.of());
-  }
-
-  public FlowGraph withLayouts(List<Layout> newLayouts) {
-    return new FlowGraph(nodes, logs, newLayouts);
   }
 
   public FlowNode getIngestor() {

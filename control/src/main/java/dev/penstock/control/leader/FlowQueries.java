@@ -89,9 +89,6 @@ final class FlowQueries {
             inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
             state.getGraph().getFlows(nodeId).values().stream()
                 .map(flow -> locateLogs(sortUpstream(List.of(flow))))
-                .map(flow ->
-                    flow.withLayouts(
-                        RetainedParents.listLayouts(state, flow.getIngestor().nodeKey())))
                 .toList(),
             JunctionReprocessor.findHeldConsumers(state, newest),
             newest.definition().kind() == NodeKind.JUNCTION && !newest.definition().ownsLog()
@@ -295,7 +292,8 @@ final class FlowQueries {
             .filter(FlowNode::ownsLog)
             .flatMap(node -> state.getInstances(node.nodeKey()).stream())
             .map(Assignment::getLocation)
-            .toList());
+            .toList(),
+        RetainedParents.listLayouts(state, nodes.getFirst().nodeKey()));
   }
 
   /** Returns the nodes of {@code flows} and everything upstream, each after its inputs. */

@@ -18,7 +18,6 @@ import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;
-import dev.penstock.slice.SliceItem;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -158,17 +157,34 @@ public final class Preview {
     int nodeCount = Math.max(before.nodes().size(), after == null ? 0 : after.nodes().size());
     int recordCount =
         Math.clamp(MAX_EVALUATION_COUNT / nodeCount, MIN_RECORD_COUNT, MAX_RECORD_COUNT);
-    List<SliceItem.Location> partitions =
-        before.getLogs(before.getIngestor().nodeKey()).stream().limit(MAX_PARTITION_COUNT).toList();
     List<Records> sample = new ArrayList<>();
-    for (SliceItem.Location partition : partitions) {
+    for (FlowGraph.Layout layout : before.layouts().reversed()) {
+      int missingCount = recordCount - sample.stream().mapToInt(Records::getRowCount).sum();
+      if (missingCount >= MAX_PARTITION_COUNT) {
+        sample.addAll(0, readLayoutTail(layout, schema, missingCount));
+      }
+    }
+    return sample;
+  }
+
+  /** Partitions without records do not count towards {@link #MAX_PARTITION_COUNT}. */
+  private List<Records> readLayoutTail(FlowGraph.Layout layout, Schema schema, int recordCount)
+      throws TimeoutException {
+    int partitionCount = Math.min(layout.partitions().size(), MAX_PARTITION_COUNT);
+    int sampledCount = 0;
+    List<Records> sample = new ArrayList<>();
+    for (FlowGraph.Partition partition : layout.partitions()) {
       checkDeadline();
-      for (Junction.Output output :
-          new LogReader(services.inspector(), partition)
-              .readTail(recordCount / partitions.size(), _ -> true)) {
+      List<Junction.Output> tail =
+          new LogReader(services.inspector(), partition.log(), partition.replicas())
+              .readTail(recordCount / partitionCount, _ -> true);
+      for (Junction.Output output : tail) {
         if (output.records().batch().schema().findMismatch(schema) == null) {
           sample.add(output.records().withBatch(output.records().batch().project(schema)));
         }
+      }
+      if (!tail.isEmpty() && ++sampledCount == partitionCount) {
+        break;
       }
     }
     sample.sort(Comparator.comparingLong(records -> records.origin().ingestTimeNanos()));

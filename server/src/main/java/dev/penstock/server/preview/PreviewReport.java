@@ -33,6 +33,11 @@ final class PreviewReport {
 
   private static final long MAX_OUTCOME_BYTES = 48 << 20;
 
+  /** A smaller loss can be an accident of the sample. */
+  private static final int MIN_LARGE_DROP_COUNT = 20;
+
+  private static final double MAX_OUTPUT_DROP = 0.5;
+
   /** A row is compared as text in a map. */
   private static final int ROW_OVERHEAD_BYTES = 200;
 
@@ -104,6 +109,9 @@ final class PreviewReport {
     long addedCount;
     long droppedCount;
     long changedCount;
+
+    /** The part of {@code beforeCount} whose ingestors will still reach the emitter. */
+    long connectedBeforeCount;
   }
 
   private static final class ErrorCounts {
@@ -155,12 +163,12 @@ final class PreviewReport {
     emitterIds.addAll(after.outputs.keySet());
     for (String emitterId : emitterIds) {
       SinkCounts sink = sinks.computeIfAbsent(emitterId, _ -> new SinkCounts());
-      sink.flowCount += after.outputs.containsKey(emitterId) ? 1 : 0;
-      compareRows(
-          sink,
-          isVisible.test(emitterId),
-          before.formatRows(emitterId),
-          after.formatRows(emitterId));
+      Map<String, String> rowsBefore = before.formatRows(emitterId);
+      if (after.outputs.containsKey(emitterId)) {
+        sink.flowCount++;
+        sink.connectedBeforeCount += rowsBefore.size();
+      }
+      compareRows(sink, isVisible.test(emitterId), rowsBefore, after.formatRows(emitterId));
     }
     Set<String> failingIds = new HashSet<>();
     before.failures.forEach((nodeId, failures) -> {
@@ -190,11 +198,16 @@ final class PreviewReport {
               && sink.afterCount == 0
               && flowCount != null
               && flowCount == sink.flowCount;
+      long lostCount = sink.connectedBeforeCount - sink.afterCount;
+      boolean isLargeDrop =
+          lostCount >= MIN_LARGE_DROP_COUNT
+              && lostCount > MAX_OUTPUT_DROP * sink.connectedBeforeCount;
       ObjectNode entry = sinkList.addObject();
       entry
           .put("node", nodeId)
           .put("removed", flowCount == null)
           .put("silenced", isSilenced)
+          .put("largeDrop", isLargeDrop)
           .put("before", sink.beforeCount)
           .put("after", sink.afterCount)
           .put("added", sink.addedCount)
@@ -208,6 +221,10 @@ final class PreviewReport {
                 + " would receive none of the "
                 + sink.beforeCount
                 + " recent record(s) that it receives today");
+      } else if (isLargeDrop) {
+        refusals.add(
+            "%s would lose %d of the %d recent record(s) that it receives today"
+                .formatted(nodeId, lostCount, sink.connectedBeforeCount));
       }
     });
     ArrayNode errorList = document.putArray("errors");

@@ -657,6 +657,36 @@ class RepairTest {
   }
 
   @Test
+  void previewsTheRecordsOfFormerPartitions() throws IOException {
+    Pipeline pipeline = createPipeline("former");
+    pipeline.applyGraph(PASS, "former");
+    pipeline.sendValues(0, 9);
+    for (int partitionCount : List.of(3, 4)) {
+      pipeline.ingestorProperties = "partitions: " + partitionCount;
+      pipeline.applyGraph(PASS, "former");
+    }
+
+    String file = pipeline.writeGraph("{filter: value < 0}", "former");
+
+    assertThat(pipeline.runCommand("apply", "--yes", "-f", file, PREVIEW_TIMEOUT).err())
+        .contains("former.out would receive none of the 10");
+  }
+
+  @Test
+  void refusesAChangeThatDropsMostOutputs() throws IOException {
+    Pipeline pipeline = createPipeline("most");
+    pipeline.applyGraph(PASS, "most");
+    pipeline.sendValues(0, 99);
+
+    String file = pipeline.writeGraph("{filter: value >= 51}", "most");
+    assertThat(pipeline.runCommand("apply", "--yes", "-f", file, PREVIEW_TIMEOUT).err())
+        .contains("most.out would lose 51 of the 100");
+    file = pipeline.writeGraph("{filter: value >= 50}", "most");
+    assertThat(pipeline.runJson("apply", "--yes", "-f", file, PREVIEW_TIMEOUT).path("diff"))
+        .hasSize(1);
+  }
+
+  @Test
   void previewsANewEmitterWithoutRefusingExistingFailures() throws IOException {
     Pipeline pipeline = createPipeline("branch");
     String steps = "{filter: 1 / value >= 0}";
