@@ -12,4 +12,10 @@ public interface TableResolver {
    * @throws IOException if the table is unknown or cannot be read now
    */
   byte[] readTable(String hash) throws IOException;
+
+  /**
+   * Keeps a table stored for long enough that a change which is being planned can commit. A parsed
+   * copy in memory does not show that it is still stored. It may block.
+   */
+  default void retainTable(String hash) throws IOException {}
 }

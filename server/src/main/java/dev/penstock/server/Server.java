@@ -31,6 +31,7 @@ import dev.penstock.server.api.ApiServer;
 import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.DataDirectory;
 import dev.penstock.server.config.ServerConfig;
+import dev.penstock.server.table.DeferredTableResolver;
 import dev.penstock.server.table.TableService;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
@@ -74,7 +75,7 @@ public final class Server {
   private final DataDirectory dataDirectory;
   private final ServerLoops loops;
   private final JunctionCompiler compiler =
-      new JunctionCompiler(hash -> getTables().readTable(hash));
+      new JunctionCompiler(new DeferredTableResolver(this::getTables));
   private volatile @Nullable TableService tables;
   private final ConnectorRegistry connectors;
   private volatile @Nullable ControlAgent agent;
@@ -400,6 +401,7 @@ public final class Server {
     loops.supervisor.execute(
         () -> Objects.requireNonNull(agent).setGatewayCost(service::getGatewayNanos));
     loops.supervisor.execute(this::registerWhenCaughtUp);
+    getTables().startCollection(getControl()::listUsedTables);
   }
 
   /** A control server counts as up only once it can stand in for another one. */

@@ -1,13 +1,16 @@
 package dev.penstock.bench.reference;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -206,10 +209,19 @@ final class ReferenceJunction {
             .toList();
     List<String> header = lines.getFirst();
     int keyIndex = header.indexOf(argument.path("keyColumn").asString());
-    Map<String, List<String>> cellsByKey =
-        lines.stream()
-            .skip(1)
-            .collect(Collectors.toMap(cells -> cells.get(keyIndex), cells -> cells));
+    int validFromIndex = header.indexOf(argument.path("validFrom").asString(""));
+    Map<String, NavigableMap<Long, List<String>>> periodsByKey = new HashMap<>();
+    for (List<String> cells : lines.subList(1, lines.size())) {
+      String since = validFromIndex < 0 ? "" : cells.get(validFromIndex);
+      periodsByKey
+          .computeIfAbsent(cells.get(keyIndex), _ -> new TreeMap<>())
+          .put(
+              since.isEmpty()
+                  ? Long.MIN_VALUE
+                  : Instant.EPOCH.until(Instant.parse(since)).toNanos(),
+              cells);
+    }
+    Expression asOf = argument.has("asOf") ? compileExpression(argument.path("asOf")) : _ -> 0L;
     Expression lookupKey = compileExpression(argument.path("key"));
     Step result = next;
     for (Map.Entry<String, JsonNode> field : argument.path("fields").properties()) {
@@ -220,8 +232,13 @@ final class ReferenceJunction {
       Step successor = result;
       result =
           (@Nullable Object[] row, long key) -> {
-            List<String> cells = cellsByKey.get(String.valueOf(lookupKey.evaluate(row)));
-            row[slot] = cells == null ? null : parser.apply(cells.get(cellIndex));
+            NavigableMap<Long, List<String>> periods =
+                periodsByKey.get(String.valueOf(lookupKey.evaluate(row)));
+            Map.Entry<Long, List<String>> period =
+                asOf.evaluate(row) instanceof Long timeNanos && periods != null
+                    ? periods.floorEntry(timeNanos)
+                    : null;
+            row[slot] = period == null ? null : parser.apply(period.getValue().get(cellIndex));
             successor.applyTo(row, key);
           };
     }

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OfflineCommandsTest {
   private static final String GRAPH =
@@ -142,6 +144,14 @@ final class OfflineCommandsTest {
             .start();
 
     assertThat(bash.getInputStream()).hasContent("--controllers");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"feeder-totals", "feeder-loss"})
+  void passesTheCasesOfAnExample(String name) {
+    assertThat(runCommand("test", "-f", "../examples/" + name + "/graph.yaml"))
+        .as(output::toString)
+        .isZero();
   }
 
   private int runCases(String cases) throws IOException {

@@ -222,6 +222,11 @@ public final class AgentClient implements ControlClient {
   }
 
   @Override
+  public CompletableFuture<List<String>> listUsedTables() {
+    return sendCall(new Call.ListUsedTables(), Result.UsedTables.class, Result.UsedTables::hashes);
+  }
+
+  @Override
   public @Nullable Token authenticate(String secret) {
     return directory.authenticate(secret);
   }

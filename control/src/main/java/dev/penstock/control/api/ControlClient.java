@@ -92,6 +92,11 @@ public interface ControlClient {
 
   CompletableFuture<List<Token>> listTokens();
 
+  /**
+   * Returns the hashes of the lookup tables of all retained revisions and backlogs. Linearizable.
+   */
+  CompletableFuture<List<String>> listUsedTables();
+
   /** Returns the token that has {@code secret}, or null. Local, so it needs no control majority. */
   @Nullable Token authenticate(String secret);
 

@@ -15,6 +15,7 @@ import dev.penstock.control.state.IdPeriodReader;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ReprocessOrderCheck;
 import dev.penstock.control.state.RevisionMixCheck;
+import dev.penstock.control.state.TableReferences;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -127,6 +128,13 @@ final class CallHandler {
           callback.accept(
               new Result.AuditRecords(state.getAccess().getAuditRecords(Math.max(0, limit))));
       case Call.ListTokens _ -> callback.accept(queries.listTokens());
+      case Call.ListUsedTables _ ->
+          context.runOnWorker(
+              context.environment.previewWorker(),
+              new TableReferences(state)::listHashes,
+              hashes -> callback.accept(new Result.UsedTables(hashes)),
+              failure ->
+                  callback.accept(createUnavailable("Cannot list the used tables: " + failure)));
       case Call.RunCommand command -> runCommand(command, callback);
       case Call.HandOver _ -> handOver(sender, callback);
     }

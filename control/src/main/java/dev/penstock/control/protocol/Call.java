@@ -55,6 +55,8 @@ public sealed interface Call {
 
   record ListTokens() implements Call {}
 
+  record ListUsedTables() implements Call {}
+
   /** Asks the leader to move the sender's primaries elsewhere. */
   record HandOver() implements Call {}
 }

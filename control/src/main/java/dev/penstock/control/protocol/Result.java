@@ -48,4 +48,6 @@ public sealed interface Result {
   record AuditRecords(List<AuditRecord> records) implements Result {}
 
   record Tokens(List<Token> tokens) implements Result {}
+
+  record UsedTables(List<String> hashes) implements Result {}
 }

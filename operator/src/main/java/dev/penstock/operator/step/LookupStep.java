@@ -16,24 +16,38 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Sets fields from the matching row of a table. */
+/**
+ * Sets fields from the matching row of a table. With {@code asOf}, a key can have a row for each
+ * period.
+ */
 record LookupStep(
     String property,
     Schema outputSchema,
     Expression key,
+    @Nullable Expression asOf,
     TableCache.Handle handle,
     int[] indexes,
     String onMissing)
     implements Step {
-  private static final int MAX_LISTED_COLUMN_COUNT = 40;
 
   static @Nullable Step parseStep(
       Property property, Compilation compilation, LookupTables tables, boolean isPlanned) {
-    compilation.checkNames(property, "table", "key", "keyColumn", "fields", "onMissing", "options");
+    compilation.checkNames(
+        property,
+        "table",
+        "key",
+        "keyColumn",
+        "asOf",
+        "validFrom",
+        "fields",
+        "onMissing",
+        "options");
     Expression key = compilation.compileExpression(property.getChild("key"), null);
+    Expression asOf = parseAsOf(property, compilation);
     Property policy = property.getChild("onMissing");
     String onMissing = policy.isPresent() ? policy.getText() : "keep";
     if (!List.of("keep", "drop", "fail").contains(onMissing)) {
@@ -66,12 +80,15 @@ record LookupStep(
       throw fields.getChild(keyColumn).createError("'" + keyColumn + "' is the key column");
     }
     columns.addFirst(new Field(keyColumn, key.getType(), false));
+    Property validFrom = property.getChild("validFrom");
+    int validFromIndex = validFrom.isPresent() ? addValidFromColumn(validFrom, columns) : -1;
     DecodeOptions options = parseOptions(property.getChild("options"));
     Function<DecodeOptions.Rules, TableCache.Handle> finder =
         rules ->
             tables.findTable(
                 property.getChild("table"),
                 new Schema(columns),
+                validFromIndex,
                 options.withRules(rules),
                 compilation.getPipeline());
     TableCache.Handle handle;
@@ -94,15 +111,41 @@ record LookupStep(
     // Stored revisions may have such a field, which is null in all their outputs.
     if (isPlanned && !table.file().unmatchedFields().isEmpty()) {
       String name = table.file().unmatchedFields().getFirst();
+
       throw (name.equals(keyColumn) ? property.getChild("table") : fields.getChild(name))
-          .createError(
-              "The table has no column '%s'; its columns are %s"
-                  .formatted(
-                      name,
-                      table.file().columnNames().stream().limit(MAX_LISTED_COLUMN_COUNT).toList()));
+          .createError(LookupTables.describeMissingColumn(table.file(), name));
+    }
+    if (isPlanned) {
+      tables.retainTable(property.getChild("table"));
     }
     return new LookupStep(
-        property.path(), compilation.getSchema(), key, handle, indexes, onMissing);
+        property.path(), compilation.getSchema(), key, asOf, handle, indexes, onMissing);
+  }
+
+  private static @Nullable Expression parseAsOf(Property step, Compilation compilation) {
+    Property asOf = step.getChild("asOf");
+    if (asOf.isPresent() != step.getChild("validFrom").isPresent()) {
+      compilation.addProblem(
+          step.getChild(asOf.isPresent() ? "validFrom" : "asOf"),
+          "Missing property: a lookup by time needs both 'asOf', the record's time, and 'validFrom', the table's column");
+    }
+    return asOf.isPresent() ? compilation.compileExpression(asOf, FieldType.TIMESTAMP) : null;
+  }
+
+  /** Appends the column that {@code property} names unless it is present, and returns its index. */
+  private static int addValidFromColumn(Property property, List<Field> columns) {
+    String name = property.getText();
+    int index = new Schema(columns).indexOf(name);
+    if (index < 0) {
+      columns.add(new Field(name, FieldType.TIMESTAMP, true));
+      return columns.size() - 1;
+    }
+    if (columns.get(index).type() != FieldType.TIMESTAMP) {
+      throw property.createError(
+          "Expected a timestamp column, but '%s' has type %s"
+              .formatted(name, columns.get(index).getTypeName()));
+    }
+    return index;
   }
 
   private static DecodeOptions parseOptions(Property property) {
@@ -127,17 +170,28 @@ record LookupStep(
     int rowCount = input.getRowCount();
     Column keys = attempt.evaluateExpression(key, input, property).toColumn(rowCount);
     BytesColumn probes = KeyIndex.encodeKeys(keys, rowCount);
+    Vector times = asOf == null ? null : attempt.evaluateExpression(asOf, input, property);
     int[] rows = new int[rowCount];
     int[] matches = new int[rowCount];
     int count = 0;
     boolean keepsMissing = onMissing.equals("keep");
     for (int row = 0; row < rowCount; row++) {
       int match = keys.isNull(row) ? -1 : table.index().findRow(probes, row);
+      if (match >= 0 && times != null) {
+        match =
+            times.isNull(row)
+                ? -1
+                : Objects.requireNonNull(table.validity()).findValidRow(match, times.getLong(row));
+      }
       if (match >= 0 || keepsMissing) {
         rows[count] = row;
         matches[count++] = match;
       } else if (onMissing.equals("fail")) {
-        attempt.failRow(input, row, property, "the table has no row for the key");
+        attempt.failRow(
+            input,
+            row,
+            property,
+            "the table has no row for the key" + (times == null ? "" : " at the time 'asOf'"));
       }
     }
     List<Column> columns = new ArrayList<>();

@@ -60,8 +60,12 @@ final class TableFiles {
     return false;
   }
 
+  boolean hasTable(String hash) throws IOException {
+    return Files.exists(resolveFile(hash));
+  }
+
   byte[] readRange(String hash, int offset, int length) throws IOException {
-    if (!Files.exists(resolveFile(hash))) {
+    if (!hasTable(hash)) {
       throw new IOException("not found");
     }
     try (RandomAccessFile file = new RandomAccessFile(resolveFile(hash).toFile(), "r")) {
@@ -93,6 +97,10 @@ final class TableFiles {
                 file.write(file.getSize(), ByteBuffer.wrap(chunk));
               }));
     }
+  }
+
+  synchronized void deleteTable(String hash) throws IOException {
+    Files.deleteIfExists(resolveFile(hash));
   }
 
   void syncDirectory() throws IOException {

@@ -1,5 +1,6 @@
 package dev.penstock.server.table;
 
+import com.google.common.base.Ticker;
 import com.google.common.hash.Hasher;
 import com.google.common.primitives.Bytes;
 import dev.penstock.operator.TableHashes;
@@ -18,10 +19,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,11 +43,25 @@ public final class TableService implements TableResolver {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(10);
 
+  private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(30);
+
+  /** A plan stores an older table again, because another server may be about to delete it. */
+  private static final Duration RENEWAL_AGE = Duration.ofHours(2);
+
+  /** Repairs do not copy an older table. Servers would otherwise restore each other's deletions. */
+  private static final Duration MAX_REPAIRED_AGE = Duration.ofHours(12);
+
+  private static final Duration MAX_AGE = Duration.ofHours(24);
+
   private final String localName;
   private final List<String> controlServers;
   private final TableFiles files;
+  private final TableAges ages;
   private final TableRequests requests;
   private final Set<Download> startedDownloads = ConcurrentHashMap.newKeySet();
+
+  /** The unused tables above {@link #MAX_REPAIRED_AGE}. */
+  private final Set<String> expiringHashes = ConcurrentHashMap.newKeySet();
 
   private record Download(String server, String hash) {}
 
@@ -51,7 +69,14 @@ public final class TableService implements TableResolver {
 
   public TableService(EventLoop loop, Network network, List<String> controlServers, Path directory)
       throws IOException {
+    this(loop, network, controlServers, directory, Ticker.systemTicker());
+  }
+
+  TableService(
+      EventLoop loop, Network network, List<String> controlServers, Path directory, Ticker ticker)
+      throws IOException {
     this.controlServers = controlServers;
+    ages = new TableAges(ticker);
     localName = network.getLocalName();
     files = new TableFiles(directory);
     requests = new TableRequests(loop, network, this::handleRequest);
@@ -60,6 +85,7 @@ public final class TableService implements TableResolver {
   /** Returns the hash of {@code content} once a majority of control servers has synced it. */
   public String storeTable(byte[] content) throws IOException {
     String hash = TableHashes.computeHash(content);
+    markUsed(hash);
     files.writeTable(hash, content);
     BlockingQueue<Outcome> outcomes =
         askControlServers(server ->
@@ -99,6 +125,53 @@ public final class TableService implements TableResolver {
     }
     throw new IOException(
         "No control server has the table; upload it with 'penstock table upload': " + errors);
+  }
+
+  @Override
+  public void retainTable(String hash) throws IOException {
+    if (!files.hasTable(hash) || ages.isOlderThan(hash, RENEWAL_AGE)) {
+      storeTable(readTable(hash));
+    }
+  }
+
+  /** Keeps deleting the tables that {@code usedHashes} has not listed for {@link #MAX_AGE}. */
+  public void startCollection(Supplier<CompletableFuture<List<String>>> usedHashes) {
+    Thread.ofVirtual()
+        .name("table-collection")
+        .start(() -> {
+          try {
+            while (true) {
+              Thread.sleep(COLLECTION_INTERVAL);
+              deleteUnusedTables(usedHashes);
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
+  }
+
+  void deleteUnusedTables(Supplier<CompletableFuture<List<String>>> usedHashes) {
+    try {
+      List<String> storedHashes = files.listHashes();
+      Set<String> used = storedHashes.isEmpty() ? Set.of() : Set.copyOf(usedHashes.get().join());
+      for (String hash : storedHashes) {
+        if (used.contains(hash)) {
+          markUsed(hash);
+        } else if (ages.deleteIfOlder(hash, MAX_AGE, files)) {
+          expiringHashes.remove(hash);
+          LOG.info("Deleted a table that no retained revision uses: hash={}", hash);
+        } else if (ages.isOlderThan(hash, MAX_REPAIRED_AGE)) {
+          expiringHashes.add(hash);
+        }
+      }
+    } catch (IOException | CompletionException e) {
+      LOG.warn("Deleting the unused tables failed: {}", e.toString());
+    }
+  }
+
+  private void markUsed(String hash) {
+    ages.resetAge(hash);
+    expiringHashes.remove(hash);
   }
 
   /**
@@ -200,8 +273,12 @@ public final class TableService implements TableResolver {
         yield files.readRange(read.hash(), read.offset(), Math.min(read.length(), CHUNK_BYTES));
       }
       case TableMessage.ListHashes _ ->
-          String.join("\n", files.listHashes()).getBytes(StandardCharsets.UTF_8);
+          files.listHashes().stream()
+              .filter(hash -> !expiringHashes.contains(hash))
+              .collect(Collectors.joining("\n"))
+              .getBytes(StandardCharsets.UTF_8);
       case TableMessage.Replicate(long _, String hash) -> {
+        markUsed(hash);
         if (files.verifyTable(hash)) {
           // An earlier process may have died between the rename and this sync.
           files.syncDirectory();

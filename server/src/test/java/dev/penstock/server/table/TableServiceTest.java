@@ -3,6 +3,7 @@ package dev.penstock.server.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.system.NettyEventLoop;
 import java.io.File;
@@ -14,8 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +36,15 @@ class TableServiceTest {
   private final Set<String> stoppedServers = ConcurrentHashMap.newKeySet();
   private final byte[] content = "meter,feeder\n".repeat(200_000).getBytes(StandardCharsets.UTF_8);
   private volatile Consumer<Object> messageListener = _ -> {};
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final Ticker ticker =
+      new Ticker() {
+        @Override
+        public long read() {
+          return nowNanos.get();
+        }
+      };
+
   @TempDir private Path directory;
 
   @BeforeEach
@@ -41,7 +54,7 @@ class TableServiceTest {
           name,
           loop.call(() ->
               new TableService(
-                  loop, new LocalNetwork(name), CONTROL_SERVERS, directory.resolve(name))));
+                  loop, new LocalNetwork(name), CONTROL_SERVERS, directory.resolve(name), ticker)));
     }
   }
 
@@ -138,6 +151,68 @@ class TableServiceTest {
         .hasMessageContaining("c2: not found");
     assertThatThrownBy(() -> services.get("d1").readTable("../d2"))
         .hasMessageContaining("Invalid table hash");
+  }
+
+  @Test
+  void deletesOnlyTablesThatWereUnusedForADay() throws IOException {
+    String usedHash = storeEverywhere(new byte[] {'a'});
+    String unusedHash = storeEverywhere(new byte[] {'b'});
+    runCollections(23, usedHash);
+    assertThat(listHolders(unusedHash)).containsExactly("c1", "c2", "c3", "d1");
+
+    runCollections(2, usedHash);
+    assertThat(listHolders(unusedHash)).isEmpty();
+    assertThat(listHolders(usedHash)).containsExactly("c1", "c2", "c3", "d1");
+    assertThatThrownBy(() -> services.get("c1").retainTable(unusedHash))
+        .hasMessageContaining("upload it");
+  }
+
+  @Test
+  void planKeepsATableThatIsAboutToExpireOnAMajority() throws IOException {
+    String hash = storeEverywhere(new byte[] {'a'});
+    runCollections(24);
+    stoppedServers.add("c3");
+    services.get("c1").retainTable(hash);
+    services.get("c2").deleteUnusedTables(() -> CompletableFuture.completedFuture(List.of()));
+    runCollections(2);
+    assertThat(listHolders(hash)).contains("c1", "c2");
+  }
+
+  @Test
+  void deletesNothingWithoutAnAnswerOfTheLeader() throws IOException {
+    String hash = storeEverywhere(new byte[] {'a'});
+    nowNanos.addAndGet(TimeUnit.DAYS.toNanos(2));
+    services.get("c1").deleteUnusedTables(() -> CompletableFuture.failedFuture(new IOException()));
+    assertThat(listHolders(hash)).contains("c1");
+  }
+
+  private String storeEverywhere(byte[] table) throws IOException {
+    stoppedServers.add("c3");
+    String hash = services.get("d1").storeTable(table);
+    stoppedServers.clear();
+    services.get("c3").repairTables(false, true);
+    services.get("c3").deleteUnusedTables(() -> CompletableFuture.completedFuture(List.of()));
+    return hash;
+  }
+
+  /** Repairs after each server's collection, when the others still have what it has deleted. */
+  private void runCollections(int hourCount, String... usedHashes) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      nowNanos.addAndGet(TimeUnit.HOURS.toNanos(1));
+      services.forEach((name, service) -> {
+        service.deleteUnusedTables(() -> CompletableFuture.completedFuture(List.of(usedHashes)));
+        if (CONTROL_SERVERS.contains(name)) {
+          service.repairTables(false, true);
+        }
+      });
+    }
+  }
+
+  private List<String> listHolders(String hash) {
+    return services.keySet().stream()
+        .filter(name -> Files.exists(directory.resolve(name).resolve(hash)))
+        .sorted()
+        .toList();
   }
 
   private final class LocalNetwork implements Network {
