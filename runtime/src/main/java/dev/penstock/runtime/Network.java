@@ -54,6 +54,14 @@ public interface Network {
     return 0;
   }
 
+  /** Returns whether a message to {@code server} on {@link Lane#LIVE} needs no handshake. */
+  default boolean isConnected(String server) {
+    return true;
+  }
+
+  /** Connects {@link Lane#LIVE} to {@code server} ahead of its first message. */
+  default void openSession(String server) {}
+
   /** The sending side of one protocol. The caller bounds what it has in flight. */
   interface Endpoint<M> {
     /** Queues {@code message}. Messages queued in one loop iteration share a socket write. */

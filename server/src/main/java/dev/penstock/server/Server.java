@@ -447,6 +447,9 @@ public final class Server {
     if (address != null && !config.controlServers().containsKey(server.name())) {
       loops.setAddress(server.name(), HostPort.parse(address));
     }
+    if (server.data() && config.hasRole(ServerConfig.DATA_ROLE)) {
+      loops.addDataPeer(server.name());
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.penstock.runtime.mesh.LivenessProbe;
 import dev.penstock.runtime.mesh.MeshListener;
 import dev.penstock.runtime.mesh.MeshNetwork;
 import dev.penstock.runtime.mesh.Plane;
+import dev.penstock.runtime.mesh.SessionOpener;
 import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.CyclicLoopGroup;
 import dev.penstock.runtime.system.NettyEventLoop;
@@ -62,6 +63,7 @@ final class ServerLoops {
           "shard", HAS_IO_THREADS ? SECOND_CYCLE_SCALE : SOURCE_CYCLE_SCALE, this::reportAndHalt);
   final MeshNetwork controlNetwork;
   final MeshNetwork dataNetwork;
+  private final SessionOpener sessionOpener;
 
   /** The threads of the native sources' sockets. */
   final EventLoopGroup sourceThreads;
@@ -78,6 +80,7 @@ final class ServerLoops {
   ServerLoops(TlsIdentity identity, HostPort peerAddress) throws IOException {
     controlNetwork = new MeshNetwork(supervisor, Plane.CONTROL, identity, peerAddress);
     dataNetwork = new MeshNetwork(shard, Plane.DATA, identity, peerAddress);
+    sessionOpener = new SessionOpener(dataNetwork);
     if (!HAS_IO_THREADS) {
       sourceThreads = shard.getNettyLoop();
       sinkThreads = shard.getNettyLoop();
@@ -102,6 +105,11 @@ final class ServerLoops {
   void setAddress(String server, HostPort address) {
     controlNetwork.setAddress(server, address);
     shard.execute(() -> dataNetwork.setAddress(server, address));
+  }
+
+  /** Keeps a data plane session with {@code server}. Call it after {@link #setAddress}. */
+  void addDataPeer(String server) {
+    shard.execute(() -> sessionOpener.addServer(server));
   }
 
   /** Opens the port of both meshes. Start-up work on the shard is over by then. */

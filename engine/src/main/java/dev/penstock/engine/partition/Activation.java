@@ -61,6 +61,7 @@ public final class Activation {
 
   private final EventLoop loop;
   private final String localName;
+  private final Network network;
   private final Network.Endpoint<ActivationMessage> peers;
   private final Map<Long, Partition> partitions;
   private final Consumer<Report> reports;
@@ -78,6 +79,7 @@ public final class Activation {
       EventLoop loop, Network network, Map<Long, Partition> partitions, Consumer<Report> reports) {
     this.loop = loop;
     this.localName = network.getLocalName();
+    this.network = network;
     this.peers = network.openEndpoint(ActivationMessage.class, this::onMessage);
     this.partitions = partitions;
     this.reports = reports;
@@ -411,6 +413,10 @@ public final class Activation {
                   location -> findPrimary(location).equals(localName),
                   localName));
     }
+    if (!needsReply) {
+      // The leader's answer takes one round trip, which is less than a handshake.
+      servers.removeIf(server -> !network.isConnected(server));
+    }
     ActivationMessage message = createDurable(change, progress, needsReply);
     servers.forEach(server -> send(server, message));
   }
@@ -487,7 +493,6 @@ public final class Activation {
     });
   }
 
-  /** Replication keeps this lane connected, so a closed gate does not wait for a TLS handshake. */
   private void send(String server, ActivationMessage message) {
     peers.send(server, Network.Lane.LIVE, message);
   }

@@ -24,6 +24,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,6 +39,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -56,6 +59,11 @@ public final class MeshNetwork implements Network {
       new AdaptiveRecvByteBufAllocator(2048, 8192, 256 << 10);
   private static final int TCP_USER_TIMEOUT_MILLIS = 5_000;
   private static final Logger LOG = LoggerFactory.getLogger(MeshNetwork.class);
+
+  /** Runs the key exchanges and signatures of the data plane, each of which takes milliseconds. */
+  private static final Executor HANDSHAKE_EXECUTOR =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("tls-handshake").daemon().factory());
 
   /** Decodes a message and returns the task that delivers it. */
   private interface Decoder {
@@ -153,6 +161,18 @@ public final class MeshNetwork implements Network {
    */
   public void enableCompression() {
     isCompressing = true;
+  }
+
+  @Override
+  public boolean isConnected(String server) {
+    return server.equals(getLocalName()) || getPeer(server).isConnected();
+  }
+
+  @Override
+  public void openSession(String server) {
+    if (!isConnected(server)) {
+      getPeer(server).getOrOpenSession().openLane(Lane.LIVE);
+    }
   }
 
   /** Sets where {@code server} accepts connections. */
@@ -297,8 +317,7 @@ public final class MeshNetwork implements Network {
     }
   }
 
-  private static void initializeChannel(
-      Channel channel, SslContext context, Connection connection) {
+  private void initializeChannel(Channel channel, SslContext context, Connection connection) {
     channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setRecvByteBufAllocator(RECEIVE_ALLOCATOR);
@@ -306,7 +325,10 @@ public final class MeshNetwork implements Network {
       // Ends a lane that is stuck while another one keeps the session alive.
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
     }
-    SslHandler tls = context.newHandler(channel.alloc());
+    SslHandler tls =
+        context.newHandler(
+            channel.alloc(),
+            plane == Plane.CONTROL ? ImmediateExecutor.INSTANCE : HANDSHAKE_EXECUTOR);
     tls.setCloseNotifyFlushTimeoutMillis(1);
     tls.setHandshakeTimeoutMillis(0); // The connection has its own timeout.
     channel.pipeline().addLast(tls, connection);

@@ -1,6 +1,7 @@
 package dev.penstock.runtime.mesh;
 
 import dev.penstock.core.Backoff;
+import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +55,10 @@ final class Peer {
     return getOrOpenSession();
   }
 
+  boolean isConnected() {
+    return session != null && session.isConnected(Lane.LIVE);
+  }
+
   long getRetransmissionCount() {
     return session == null ? 0 : session.getRetransmissionCount();
   }
@@ -62,6 +67,11 @@ final class Peer {
     if (session != null) {
       session.onProofOfLiveness();
     }
+  }
+
+  /** Forgets a session that no protocol has seen, because it has carried no message. */
+  void onUnusedSessionReset() {
+    session = null;
   }
 
   void onSessionReset(ResetCause cause, boolean established) {

@@ -72,6 +72,9 @@ final class Session {
   private boolean overflowed;
   private boolean closed;
 
+  /** Whether a message has been sent or received. */
+  private boolean isUsed;
+
   Session(MeshNetwork mesh, Peer peer, long backoffNanos, boolean recentlyConnected) {
     this.mesh = mesh;
     this.peer = peer;
@@ -109,11 +112,7 @@ final class Session {
       return;
     }
     onMessage(lane);
-    Outbox outbox = outboxes.get(lane);
-    if (outbox == null) {
-      outbox = getOutbox(lane);
-      dialLanes();
-    }
+    Outbox outbox = openLane(lane);
     long payloadBytes = 0;
     for (int index = 0; index < parts.size(); index++) {
       payloadBytes += parts.get(index).length;
@@ -132,6 +131,20 @@ final class Session {
     }
     outbox.addFrame(protocolId, parts, (int) payloadBytes);
     scheduleFlush();
+  }
+
+  Outbox openLane(Lane lane) {
+    Outbox outbox = outboxes.get(lane);
+    if (outbox == null) {
+      outbox = getOutbox(lane);
+      dialLanes();
+    }
+    return outbox;
+  }
+
+  boolean isConnected(Lane lane) {
+    Outbox outbox = outboxes.get(lane);
+    return outbox != null && outbox.isConnected();
   }
 
   /** Dials each lane that is in use and has no connection. */
@@ -172,6 +185,10 @@ final class Session {
 
   /** Takes note of a message, sent or received, that is no heartbeat. */
   void onMessage(Lane lane) {
+    if (!isUsed) {
+      isUsed = true;
+      silentTicks = 0;
+    }
     if (controlEndCount == 1 && lane != Lane.LIVE) {
       return;
     }
@@ -223,7 +240,7 @@ final class Session {
     long intervalNanos =
         HEARTBEAT_INTERVAL_NANOS * (idleTicks > 2 * IDLE_TICKS ? getIdleFactor() : 1);
     long timeoutTicks = peerSessionId == 0 ? connectTimeoutTicks : getSilenceTicks();
-    if (++silentTicks == timeoutTicks - PROOF_TICKS && isTcpConnected) {
+    if (++silentTicks == timeoutTicks - PROOF_TICKS && isTcpConnected && isUsed) {
       mesh.silenceListener.accept(peer.name);
     }
     if (silentTicks > timeoutTicks) {
@@ -239,7 +256,11 @@ final class Session {
       mesh.sessions.remove(this);
       connections.forEach(Connection::close);
       outboxes.values().forEach(Outbox::discardFrames);
-      peer.onSessionReset(cause, peerSessionId != 0);
+      if (isUsed) {
+        peer.onSessionReset(cause, peerSessionId != 0);
+      } else {
+        peer.onUnusedSessionReset();
+      }
     }
   }
 

@@ -99,6 +99,25 @@ class MeshNetworkTest {
     return new Node(authority.issueIdentity(name, "localhost"));
   }
 
+  @Test
+  void opensSessionsAheadAndReportsNoResetOfAnUnusedOne() throws Exception {
+    Node first = startNode("a");
+    Node second = startNode("b");
+    first.setAddress("b", second);
+    first.shard.execute(() -> new SessionOpener(first.dataNetwork).addServer("b"));
+    while (!first.shard.call(() -> first.dataNetwork.isConnected("b"))) {
+      Thread.sleep(10);
+    }
+    assertThat(second.shard.call(() -> second.dataNetwork.isConnected("a"))).isTrue();
+
+    second.shard.execute(() -> second.dataNetwork.setSuspended(true));
+    while (first.shard.call(() -> first.dataNetwork.isConnected("b"))) {
+      Thread.sleep(10);
+    }
+
+    assertThat(first.events).isEmpty();
+  }
+
   /** Starts "a" and "b" with a session that "a" has opened. */
   private void startConnectedPair() throws Exception {
     Node first = startNode("a");
