@@ -50,3 +50,31 @@ tests:
         exp_alerts:
           - exp_labels: {job: penstock, server: data-1, cause: disk, severity: warning}
             exp_annotations: {summary: data-1 has a slow disk and holds no primaries; see penstock status}
+  - name: a drop after a change, a drop without a change, and less traffic after a change
+    interval: 1m
+    input_series:
+      - series: 'penstock_node_input_records_total{job="penstock", instance="a", node="p.changed"}'
+        values: 0+1000x30 30700+700x10
+      - series: 'penstock_node_source_records_total{job="penstock", instance="a", node="p.changed"}'
+        values: 0+1000x41
+      - series: 'penstock_node_revision{job="penstock", instance="a", node="p.changed"}'
+        values: 1+0x30 2+0x10
+      - series: 'penstock_node_input_records_total{job="penstock", instance="a", node="p.unchanged"}'
+        values: 0+1000x30 30700+700x10
+      - series: 'penstock_node_source_records_total{job="penstock", instance="a", node="p.unchanged"}'
+        values: 0+1000x41
+      - series: 'penstock_node_revision{job="penstock", instance="a", node="p.unchanged"}'
+        values: 1+0x41
+      - series: 'penstock_node_input_records_total{job="penstock", instance="a", node="p.quiet"}'
+        values: 0+1000x30 30200+200x10
+      - series: 'penstock_node_source_records_total{job="penstock", instance="a", node="p.quiet"}'
+        values: 0+1000x30 30200+200x10
+      - series: 'penstock_node_revision{job="penstock", instance="a", node="p.quiet"}'
+        values: 1+0x30 2+0x10
+    alert_rule_test:
+      - alertname: PenstockOutputDropped
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {job: penstock, node: p.changed, severity: critical}
+            exp_annotations:
+              summary: p.changed has lost over 20% of its share of the records since a change; check penstock history

@@ -35,6 +35,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has read records for 2 minutes without an output; check penstock history"
+      - alert: PenstockOutputDropped
+        expr: >-
+          sum by (job, node) (increase(penstock_node_input_records_total[2m]))
+          / (sum by (job, node) (increase(penstock_node_source_records_total[2m])) >= 100)
+          < 0.8 * (sum by (job, node) (increase(penstock_node_input_records_total[10m] offset 15m)) >= 500)
+          / (sum by (job, node) (increase(penstock_node_source_records_total[10m] offset 15m)) > 0)
+          and max by (job, node) (penstock_node_revision) > max by (job, node) (penstock_node_revision offset 15m)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has lost over 20% of its share of the records since a change; check penstock history"
       - alert: PenstockDeadLetters
         expr: >-
           sum by (job, node) (

@@ -674,6 +674,7 @@ components:
         keepWindows: {type: boolean}
         redirectBacklog: {type: boolean}
         allowReorder: {type: boolean}
+        guard: {type: object, required: [duration], properties: {duration: {type: string}, maxOutputDrop: {type: number, minimum: 0, maximum: 1, default: 0.2}}}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
     Operation:
       type: object
@@ -712,8 +713,21 @@ components:
         scope: {$ref: "#/components/schemas/Scope"}
         diff: {type: array, items: {$ref: "#/components/schemas/NodeDiff"}}
         maxPauseMillis: {type: number}
+        guard: {$ref: "#/components/schemas/Guard"}
         waitingMillis: {type: number}
         gateTimes: {type: array, items: {$ref: "#/components/schemas/GateTimes"}}
+    Guard:
+      type: object
+      required: [state, duration, maxOutputDrop, records, emitters]
+      properties:
+        state: {enum: [watching, passed, reverted, failed]}
+        duration: {type: string}
+        maxOutputDrop: {type: number}
+        reason: {type: string}
+        endsAt: {type: string, format: date-time}
+        revertRevision: {type: integer}
+        records: {type: integer}
+        emitters: {type: array, items: {type: object, properties: {node: {type: string}, expectedOutputs: {type: integer}, outputs: {type: integer}}}}
     Discard:
       type: object
       properties:

@@ -1,5 +1,6 @@
 package dev.penstock.control;
 
+import dev.penstock.control.api.Job;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
 import dev.penstock.control.agent.HealthMonitor;
@@ -113,6 +114,7 @@ public final class ControlAgent {
   private LongConsumer historyListener = _ -> {};
   private int featureLevel;
   private IntConsumer featureLevelListener = _ -> {};
+private volatile Consumer<Job> jobListener = _ -> {};
 
   /**
    * Creates the agent and opens its endpoints.
@@ -259,7 +261,10 @@ public final class ControlAgent {
     scheduleLazyStatus();
   }
 
-  /** Returns the thread-safe client. */
+  /** Passes each job that the leader sends to {@code listener}, which must not block. Thread-safe. */
+public void setJobListener(Consumer<Job> listener) { jobListener = listener; }
+
+/** Returns the thread-safe client. */
   public ControlClient getClient() {
     return client;
   }
@@ -331,7 +336,8 @@ public final class ControlAgent {
           scheduleUrgentStatus();
         }
       }
-      case AgentMessage.KeepAlive _ -> {}
+      case AgentMessage.RunJob(Job job) -> jobListener.accept(job);
+case AgentMessage.KeepAlive _ -> {}
       case AgentMessage.Ping ping -> {
         if (!hasDirectory) {
           probingPeers.add(sender);

@@ -15,13 +15,14 @@ import tools.jackson.databind.JsonNode;
  * @param format an emitter's format, or empty if the definition has none
  * @param tags an emitter's {@code tags}
  * @param relayKey a relay's {@code key}, if it has one
+ * @param writesDeadLetters whether an emitter has {@code onReject: deadLetter}
  */
 public record NodeLogic(
     List<String> stepTypes,
     @Nullable HoldingStep holdingStep,
     String format,
     List<String> tags,
-    @Nullable String relayKey) {
+    @Nullable String relayKey, boolean writesDeadLetters) {
   /** The keys are compared by identity, and an entry lives as long as its node version. */
   private static final LoadingCache<String, NodeLogic> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
@@ -93,7 +94,6 @@ public record NodeLogic(
         logic.path("format").asString(""),
         logic.path("tags").valueStream().map(JsonNode::asString).toList(),
         logic.path("kind").asString("").equals("relay")
-            ? logic.path("key").stringValue(null)
-            : null);
+            ? logic.path("key").stringValue(null) : null, logic.path("onReject").asString("").equals("deadLetter"));
   }
 }

@@ -66,6 +66,17 @@ public final class Operations {
     return operations;
   }
 
+  /** Returns the operations that undo {@code diffs}, with {@code currentIds} as for a restoration. */
+  public static List<Operation> createRevert(List<PlanSummary.NodeDiff> diffs, Map<String, String> currentIds) {
+    Map<String, String> before = new HashMap<>();
+    Map<String, String> after = new HashMap<>();
+    for (PlanSummary.NodeDiff node : diffs) {
+      before.compute(node.node(), (_, _) -> node.beforeJson());
+      after.compute(node.node(), (_, _) -> node.afterJson());
+    }
+    return createRestoration(after, before, currentIds);
+  }
+
   /** Returns the {@code operations} property of a change request. */
   public static ArrayNode renderOperations(List<Operation> operations) {
     ArrayNode array = GraphJson.MAPPER.createArrayNode();

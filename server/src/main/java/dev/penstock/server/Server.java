@@ -1,5 +1,6 @@
 package dev.penstock.server;
 
+import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -402,6 +403,8 @@ public final class Server {
         () -> Objects.requireNonNull(agent).setGatewayCost(service::getGatewayNanos));
     loops.supervisor.execute(this::registerWhenCaughtUp);
     getTables().startCollection(getControl()::listUsedTables);
+    Objects.requireNonNull(agent).setJobListener(new JobDispatcher(new ClusterServices(getControl(), inspector, compiler, connectors), loops.supervisor));
+loops.supervisor.execute(this::registerWhenCaughtUp);
   }
 
   /** A control server counts as up only once it can stand in for another one. */

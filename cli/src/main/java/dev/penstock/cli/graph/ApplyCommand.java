@@ -1,5 +1,6 @@
 package dev.penstock.cli.graph;
 
+import org.jspecify.annotations.Nullable;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +25,9 @@ public final class ApplyCommand extends FileChangeCommand {
       description =
           "Commit although keys move without their state, or the preview is incomplete, fails on records that pass today or drops most outputs of a sink. Implies --allow-reorder.")
   private boolean force;
+
+@ArgGroup(exclusive = false)
+private @Nullable GuardOptions guard;
 
   @Override
   int handlePlan(ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan)
@@ -50,9 +55,10 @@ public final class ApplyCommand extends FileChangeCommand {
               + StateEffectPrinter.formatKeyMove(plan.path("keyMoves").path(0))
               + ". Select the keys inside one junction, or pass --force to commit anyway");
     }
-    commitPlan(api, terminal, request, plan, options);
-    return 0;
-  }
+    return commitPlan(api, terminal, request, plan, options); }
+
+@Override
+@Nullable GuardOptions getGuardOptions() { return guard; }
 
   @Override
   boolean isForced() {

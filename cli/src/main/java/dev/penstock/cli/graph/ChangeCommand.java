@@ -1,5 +1,6 @@
 package dev.penstock.cli.graph;
 
+import java.util.Optional;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.api.ApiException;
@@ -42,7 +43,10 @@ abstract class ChangeCommand extends ApiCommand {
     return false;
   }
 
-  /** Returns the plan of a request that has {@code operations}, and adds its id and flags. */
+  /** Returns null unless the command has {@code --watch}. */
+@Nullable GuardOptions getGuardOptions() { return null; }
+
+/** Returns the plan of a request that has {@code operations}, and adds its id and flags. */
   final JsonNode planChange(ApiClient api, ObjectNode request) throws IOException {
     if (request.path("operations").isEmpty()) {
       ObjectNode unchanged = GraphJson.MAPPER.createObjectNode().put("state", "unchanged");
@@ -62,7 +66,8 @@ abstract class ChangeCommand extends ApiCommand {
     if (keepWindows) {
       request.put("keepWindows", true);
     }
-    ObjectNode plan = api.post("/v1/changes?dryRun=true", request).asObject();
+    Optional.ofNullable(getGuardOptions()).ifPresent(guard -> guard.addToRequest(request));
+ObjectNode plan = api.post("/v1/changes?dryRun=true", request).asObject();
     if (previewTimeoutSeconds != 0 && !plan.path("scope").path("gates").isEmpty()) {
       plan.set("preview", requestPreview(api, request));
     }
@@ -101,14 +106,12 @@ abstract class ChangeCommand extends ApiCommand {
         && String.valueOf(e.getMessage()).contains("allowReorder=true (--force)");
   }
 
-  /** Shows {@code plan}, asks, and commits it. Every retry has the same id. */
-  final void commitPlan(
+  /** Shows {@code plan}, asks, and commits it. Every retry has the same id. Returns the exit code. */
+ final int commitPlan(
       ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan, CommitOptions options)
       throws IOException {
     if (plan.path("diff").isEmpty()) {
-      printPlan(terminal, plan);
-      return;
-    }
+      printPlan(terminal, plan); return 0; }
     if (!isJson()) {
       printPlan(terminal, plan);
     } else if (!options.confirmation.isConfirmed()) {
@@ -132,9 +135,7 @@ abstract class ChangeCommand extends ApiCommand {
               + request.path("id").asString(),
           e);
     }
-    if (isJson()) {
-      terminal.printJson(change);
-    } else {
+    if (!isJson()) {
       boolean isActive = !change.path("state").asString().equals("committed");
       terminal.printLine(
           "Revision "
@@ -143,5 +144,19 @@ abstract class ChangeCommand extends ApiCommand {
                   ? " is active."
                   : " is committed, and becomes active when its partitions are available."));
     }
+    GuardOptions guard = getGuardOptions();
+    if (guard != null) {
+      change = guard.waitForOutcome(api, terminal, change);
+    }
+    String guardState = change.at("/guard/state").asString("");
+    if (isJson()) {
+      terminal.printJson(change);
+    } else if (change.path("guard").has("reason")) {
+      terminal.printLine(GuardOptions.formatGuard(change.path("guard")));
+      if (guardState.equals("reverted")) {
+        terminal.printLine("To repair its outputs: penstock replay EMITTER --from-revision %s --before-revision %s".formatted(change.path("revision"), change.at("/guard/revertRevision")));
+      }
+    }
+    return guardState.equals("reverted") || guardState.equals("failed") ? 1 : 0;
   }
 }

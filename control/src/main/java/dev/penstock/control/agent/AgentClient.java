@@ -1,5 +1,6 @@
 package dev.penstock.control.agent;
 
+import dev.penstock.control.api.JobClient;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
@@ -242,6 +243,11 @@ public final class AgentClient implements ControlClient {
   }
 
   @Override
+  public JobClient getJobs() {
+    return new AgentJobClient(this);
+  }
+
+  @Override
   public boolean isReady() {
     return readiness.getAsBoolean();
   }
@@ -276,8 +282,7 @@ public final class AgentClient implements ControlClient {
     return finished.thenRun(() -> {});
   }
 
-  private <R extends Result, T> CompletableFuture<T> sendCall(
-      Call call, Class<R> resultType, Function<R, T> getValue) {
+  <R extends Result, T> CompletableFuture<T> sendCall(Call call, Class<R> resultType, Function<R, T> getValue) {
     return sendCall(() -> call, resultType, getValue);
   }
 

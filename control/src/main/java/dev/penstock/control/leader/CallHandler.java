@@ -40,6 +40,7 @@ final class CallHandler {
   private final EmitterHolds holds;
   private final ServerHealth health;
   private final Reconciler reconciler;
+private final GuardMonitor guards;
   private final Set<OpenCall> openCalls = new LinkedHashSet<>();
 
   CallHandler(
@@ -48,7 +49,8 @@ final class CallHandler {
       ChangeCoordinator changes,
       EmitterHolds holds,
       ServerHealth health,
-      Reconciler reconciler) {
+      Reconciler reconciler, GuardMonitor guards) {
+this.guards = guards;
     this.context = context;
     this.state = context.state;
     this.queries = queries;
@@ -62,7 +64,7 @@ final class CallHandler {
   void handleRequest(String sender, ControllerMessage.Request request) {
     OpenCall open = new OpenCall(sender, request.requestId());
     openCalls.add(open);
-    Consumer<Result> callback = result -> sendResult(open, result);
+    Consumer<Result> callback = result -> sendResult(open, guards.addCounts(result));
     if (openCalls.size() > MAX_OPEN_CALL_COUNT) {
       callback.accept(createUnavailable("Too many control calls: limit=" + MAX_OPEN_CALL_COUNT));
     } else if (!needsConfirmation(request.call())) {
@@ -136,7 +138,12 @@ final class CallHandler {
               failure ->
                   callback.accept(createUnavailable("Cannot list the used tables: " + failure)));
       case Call.RunCommand command -> runCommand(command, callback);
-      case Call.HandOver _ -> handOver(sender, callback);
+      case Call.PlanRevert(long revision) -> guards.planRevert(revision, flowQueries, callback);
+case Call.ReportSample report -> {
+ guards.handleSample(report.sample());
+ callback.accept(new Result.Done());
+}
+case Call.HandOver _ -> handOver(sender, callback);
     }
   }
 

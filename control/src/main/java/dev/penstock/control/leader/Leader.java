@@ -38,7 +38,8 @@ final class Leader {
   private final ChangeCoordinator changes;
   private final EmitterHolds holds;
   private final BarrierHolds barrierHolds;
-  private final CallHandler calls;
+  private final GuardMonitor guards;
+private final CallHandler calls;
 
   Leader(LeaderContext context, HolderAges holderAges) {
     this.context = context;
@@ -63,14 +64,15 @@ final class Leader {
         new Reconciler(context, health, statuses, costs, placer, moves, sessions::hasNewerServer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     holds = new EmitterHolds(context, slices);
+JobServers jobServers = new JobServers(context, health);
+guards = new GuardMonitor(context, jobServers, changes);
     calls =
         new CallHandler(
             context,
             new Queries(context.state, health, statuses, progress, renderer),
             changes,
             holds,
-            health,
-            reconciler);
+            health, reconciler, guards);
   }
 
   void start() {
@@ -82,6 +84,7 @@ final class Leader {
     slices.indexState();
     detector.start();
     parents.scheduleCheck();
+guards.checkPeriodically();
     context.schedule(TICK_NANOS, this::runTick);
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.control.protocol;
 
+import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.slice.SliceItem;
@@ -68,4 +69,6 @@ public sealed interface AgentMessage {
 
   /** Repeats the ping's time, and counts the sender's retransmissions in this session. */
   record Pong(@Nullable Long sentNanos, long retransmissionCount) implements AgentMessage {}
+
+  record RunJob(Job job) implements AgentMessage {}
 }

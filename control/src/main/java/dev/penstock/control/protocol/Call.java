@@ -1,5 +1,6 @@
 package dev.penstock.control.protocol;
 
+import dev.penstock.control.api.GuardSample;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ControlClient;
@@ -59,4 +60,8 @@ public sealed interface Call {
 
   /** Asks the leader to move the sender's primaries elsewhere. */
   record HandOver() implements Call {}
+
+  record PlanRevert(long revision) implements Call {}
+
+  record ReportSample(GuardSample sample) implements Call {}
 }

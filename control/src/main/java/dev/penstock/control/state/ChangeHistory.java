@@ -1,5 +1,7 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.Guard;
+import java.util.TreeSet;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
@@ -44,7 +46,8 @@ public final class ChangeHistory {
   private final Map<String, Long> revisionsById = new HashMap<>();
   private final LinkedHashMap<String, ChangeRecord> refusedById = new LinkedHashMap<>();
   private final NavigableMap<Long, List<Report.GatePassed>> gateTimes = new TreeMap<>();
-  private long committedSize;
+  private final Set<Long> watchedRevisions = new TreeSet<>();
+private long committedSize;
   private long refusedSize;
 
   ChangeHistory(UpdateRecorder recorder) {
@@ -253,16 +256,43 @@ public final class ChangeHistory {
     }
   }
 
+  /** Returns the changes whose guard is watching, oldest first. */
+  public List<ChangeRecord> listWatchedChanges() {
+    return watchedRevisions.stream().map(committed::get).toList();
+  }
+
+  public @Nullable ChangeRecord findWatchedChange(long revision) {
+    return watchedRevisions.contains(revision) ? committed.get(revision) : null;
+  }
+
+  void setGuard(long revision, Guard guard) {
+    recorder.recordUpdate(() -> new TableUpdate.SetGuard(revision, guard));
+    ChangeRecord change = Objects.requireNonNull(committed.get(revision));
+    ChangeView view = change.view().withGuard(guard);
+    committed.put(revision, new ChangeRecord(change.contentHash(), view, change.endedIdPeriods()));
+    indexGuard(view);
+  }
+
+  private void indexGuard(ChangeView change) {
+    if (change.guard() != null && change.guard().state() == Guard.State.WATCHING) {
+      watchedRevisions.add(change.revision());
+    } else {
+      watchedRevisions.remove(change.revision());
+    }
+  }
+
   private void addCommitted(ChangeRecord change) {
     committed.put(change.view().revision(), change);
     revisionsById.put(change.view().id(), change.view().revision());
     committedSize += change.estimateSize();
+indexGuard(change.view());
     while (committed.size() > MAX_CHANGE_COUNT
         || (committedSize > MAX_COMMITTED_SIZE && committed.size() > MIN_COMMITTED_COUNT)) {
       ChangeRecord oldest = committed.pollFirstEntry().getValue();
       committedSize -= oldest.estimateSize();
       revisionsById.remove(oldest.view().id());
       gateTimes.remove(oldest.view().revision());
+watchedRevisions.remove(oldest.view().revision());
       expiredIds.add(oldest.view().id());
     }
   }

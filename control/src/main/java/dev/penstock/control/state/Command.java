@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.GraphDelta;
@@ -89,4 +90,7 @@ public sealed interface Command {
   record Administer(
       long commandId, String author, long epochNanos, AdminCommand command, boolean keepsReceipts)
       implements Command {}
+
+  /** Replaces the guard of a change, unless it has ended. */
+  record UpdateGuard(long revision, Guard guard) implements Command {}
 }

@@ -64,7 +64,8 @@ final class RevisionEditor {
     if (suffixes.findConflict() != null && commit.change().endedIdPeriods() != null) {
       return;
     }
-    state.history.add(commit.change());
+    Guards.endAffectedGuards(state.history, view);
+state.history.add(commit.change());
     state.editGraph(planned);
     commit.assignments().stream()
         .filter(assignment -> state.assignments.find(assignment.id()) == null)

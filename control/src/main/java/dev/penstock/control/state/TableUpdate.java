@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
@@ -106,4 +107,6 @@ public sealed interface TableUpdate {
       implements TableUpdate {}
 
   record SetRemovedSource(RemovedSource source, boolean present) implements TableUpdate {}
+
+  record SetGuard(long revision, Guard guard) implements TableUpdate {}
 }

@@ -146,8 +146,7 @@ final class StreamConverter {
             epochNanos,
             0,
             List.of(),
-            0,
-            false);
+            0, false, null);
     applyUpdate(new TableUpdate.AddChange(new ChangeRecord("", view)));
     BarrierFactory barriers = new BarrierFactory(state, revision, edit, List.of());
     applyUpdate(

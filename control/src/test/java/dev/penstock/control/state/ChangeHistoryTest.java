@@ -71,8 +71,7 @@ class ChangeHistoryTest {
                   0,
                   0,
                   List.of(),
-                  0,
-                  false)));
+                  0, false, null)));
     }
   }
 }

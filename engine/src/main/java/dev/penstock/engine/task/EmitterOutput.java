@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.KeyFields;
@@ -217,6 +218,7 @@ final class EmitterOutput implements TaskOutput {
 
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
+counters.addStep(step);
     Records records = step.getInputRecords();
     Runnable onSent = reprocessingFailures.writeFailures(program, step, onDone);
     if (records != null) {
@@ -262,7 +264,7 @@ final class EmitterOutput implements TaskOutput {
     long sizeBytes = sink.measureDelivery(records);
     sink.addInFlightBytes(sizeBytes);
     lease.addDelivery(sink, sizeBytes);
-    long partitionId = records.origin().partitionId();
+    Origin origin = records.origin();
     Runnable onFinished =
         () -> {
           if (!lease.isCancelled()) {
@@ -279,7 +281,7 @@ final class EmitterOutput implements TaskOutput {
             repair.isReprocessed(records.origin()),
             lease,
             rejected ->
-                loop.execute(() -> onDelivered(partitionId, rowCount, rejected, onFinished))));
+                loop.execute(() -> onDelivered(origin, rowCount, rejected, onFinished))));
     if (sink.buffer != null) {
       sink.buffer.onSent(sizeBytes, records.origin().ingestTimeNanos(), sink.rollAfterNanos);
     }
@@ -348,18 +350,16 @@ final class EmitterOutput implements TaskOutput {
         isCorrection);
   }
 
-  private void onDelivered(
-      long partitionId, int rowCount, List<RecordFailure> rejected, Runnable onFinished) {
+  private void onDelivered(Origin origin, int rowCount, List<RecordFailure> rejected, Runnable onFinished) {
     if (isClosed) {
       return;
     }
-    counters.outputCount += rowCount - rejected.size();
-    counters.failureCount += rejected.size();
+    counters.addDelivery(origin.revision(), rowCount - rejected.size(), rejected.size());
     if (rejected.isEmpty()) {
       onFinished.run();
     } else {
       // Deliveries finish out of order, so their positions cannot identify duplicates.
-      deadLetters.write(new LogRequest.LetterGroup(partitionId, -1, rejected), onFinished);
+      deadLetters.write(new LogRequest.LetterGroup(origin.partitionId(), -1, rejected), onFinished);
     }
   }
 }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class LogOutput implements TaskOutput {
   private final TaskContext context;
   private final ServingLog log;
+private final Counters counters;
   private final LogWriter writer;
   private final LogState state;
   private final WriteWindow.Usage usage;
@@ -64,6 +65,7 @@ final class LogOutput implements TaskOutput {
       Scheduler.Share share) {
     this.context = context;
     this.log = log;
+this.counters = counters;
     this.wakeLanes = wakeLanes;
     writer = log.getWriter();
     state = writer.getState();
@@ -229,6 +231,7 @@ final class LogOutput implements TaskOutput {
 
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
+counters.addStep(step);
     runner.runAfterTasks(
         step.getHeader().origin().partitionId(), () -> writer.runAfterCommit(onDone));
     return true;

@@ -45,6 +45,7 @@ final class Task {
   private final TaskOutput output;
   private final @Nullable IncomingMove move;
   private SliceItem.Task item;
+private long revision;
 
   Task(
       TaskContext context,
@@ -79,7 +80,7 @@ final class Task {
     Set<LaneKey> removedKeys = new LinkedHashSet<>(lanes.keySet());
     for (SliceItem.Flow flow : flows) {
       Set<@Nullable String> destinations = new LinkedHashSet<>();
-      flow.segments().forEach(segment -> destinations.add(segment.destination()));
+      for (SliceItem.Segment segment : flow.segments()) { destinations.add(segment.destination()); revision = Math.max(revision, segment.openRevision()); }
       for (long index = instanceIndex;
           index < flow.partitionCount();
           index += item.instanceCount()) {
@@ -127,7 +128,7 @@ final class Task {
             .filter(lane -> item.repair().paused() || lane.isPaused())
             .map(Lane::getProgress)
             .toList(),
-        counters.getBaseline());
+        counters.getBaseline(), counters.listRevisionStarts(), revision, counters.sourceCount);
   }
 
   void startDrain() {

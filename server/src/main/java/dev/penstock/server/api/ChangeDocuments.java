@@ -33,7 +33,8 @@ final class ChangeDocuments {
     Documents.putTime(document, "submittedAt", change.submittedNanos());
     Documents.putTime(document, "committedAt", change.committedNanos());
     Documents.putTime(document, "activeAt", change.activeNanos());
-    PlanSummary plan = change.plan();
+    GuardDocuments.putGuard(document, change);
+PlanSummary plan = change.plan();
     ArrayNode discards = document.putArray("discards");
     ArrayNode windows = document.putArray("windows");
     ArrayNode keyMoves = document.putArray("keyMoves");

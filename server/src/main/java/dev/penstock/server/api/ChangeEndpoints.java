@@ -96,8 +96,7 @@ final class ChangeEndpoints {
             "resetState",
             "keepWindows",
             "redirectBacklog",
-            "allowReorder",
-            "operations");
+            "allowReorder", "guard", "operations");
     String id =
         dryRun && !body.has("id")
             ? UUID.randomUUID().toString()
@@ -145,7 +144,7 @@ final class ChangeEndpoints {
         operations,
         call.token().scopes(),
         !body.getFlag("allowReorder"),
-        body.has("redirectBacklog") && !body.getFlag("redirectBacklog"));
+        body.has("redirectBacklog") && !body.getFlag("redirectBacklog"), GuardDocuments.readGuard(body, call.token().scopes()));
   }
 
   private static List<String> readDependencies(RequestObject body) {

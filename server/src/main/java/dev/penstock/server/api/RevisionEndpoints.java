@@ -102,8 +102,7 @@ final class RevisionEndpoints {
     long revision = call.getPathNumber("revision");
     PlanSummary plan = Objects.requireNonNull(getChange(revision).plan());
     GraphView current = awaitResult(control.getGraph(null));
-    Map<String, String> before = new HashMap<>();
-    Map<String, String> after = new HashMap<>();
+    List<PlanSummary.NodeDiff> undone = new ArrayList<>();
     List<String> editedIds = new ArrayList<>();
     List<String> absentIds = new ArrayList<>();
     Map<String, String> newIds = plan.invertRenames();
@@ -123,8 +122,7 @@ final class RevisionEndpoints {
       if (!Objects.equals(definition, node.afterJson())) {
         editedIds.add(node.node());
       }
-      before.compute(node.node(), (_, _) -> node.beforeJson());
-      after.compute(node.node(), (_, _) -> node.afterJson());
+      undone.add(node);
     }
     editedIds.addAll(findRenamedIds(absentIds, revision));
     if (!editedIds.isEmpty()) {
@@ -139,7 +137,7 @@ final class RevisionEndpoints {
         current,
         revision,
         plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
-        Operations.createRestoration(after, before, newIds));
+        Operations.createRevert(undone, newIds));
   }
 
   /** Returns those of {@code nodeIds} that a change after {@code revision} has renamed. */

@@ -1,5 +1,8 @@
 package dev.penstock.testing.simulator;
 
+import dev.penstock.control.api.Job;
+import dev.penstock.server.guard.GuardService;
+import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
@@ -325,13 +328,19 @@ final class SimulatedCluster {
     }
     agent[0].setTokenStore(
         storedTokens.get(process.getName()), tokens -> storedTokens.put(process.getName(), tokens));
+    Inspector inspector = new InspectorClient(shard, network, dataPlane);
+    GuardService guards = new GuardService(new ClusterServices(agent[0].getClient(), inspector, COMPILER, sinks), process, process);
+    agent[0].setJobListener(job -> {
+      if (job instanceof Job.WatchChange watch) {
+        guards.requestSample(watch);
+      }
+    });
     agent[0].start();
     members.put(
         process.getName(),
         new Member(
             process,
-            agent[0].getClient(),
-            new InspectorClient(shard, network, dataPlane),
+            agent[0].getClient(), inspector,
             dataPlane));
   }
 }

@@ -1,0 +1,15 @@
+package dev.penstock.control.api;
+
+import java.util.List;
+/** Background work that the leader gives to a data server, again and again until it has ended. */
+public sealed interface Job {
+  /**
+   * Asks for one {@link GuardSample}.
+   *
+   * @param graphRevision the current revision
+   * @param removedNodeIds the nodes that the change has deleted, whose outputs do not count
+   * @param requestNanos the leader's epoch time
+   * @param isLast whether the guard's duration is over
+   */
+  record WatchChange(long revision, long graphRevision, double maxOutputDrop, List<String> removedNodeIds, long requestNanos, boolean isLast) implements Job {}
+}
