@@ -1,6 +1,5 @@
 package dev.penstock.control;
 
-import dev.penstock.control.api.Job;
 import dev.penstock.control.agent.AgentClient;
 import dev.penstock.control.agent.CallDispatcher;
 import dev.penstock.control.agent.HealthMonitor;
@@ -12,6 +11,7 @@ import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.ServerDirectory;
 import dev.penstock.control.agent.UnansweredHellos;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.leader.Controller;
 import dev.penstock.control.leader.Environment;
@@ -114,7 +114,7 @@ public final class ControlAgent {
   private LongConsumer historyListener = _ -> {};
   private int featureLevel;
   private IntConsumer featureLevelListener = _ -> {};
-private volatile Consumer<Job> jobListener = _ -> {};
+  private volatile Consumer<Job> jobListener = _ -> {};
 
   /**
    * Creates the agent and opens its endpoints.
@@ -261,10 +261,14 @@ private volatile Consumer<Job> jobListener = _ -> {};
     scheduleLazyStatus();
   }
 
-  /** Passes each job that the leader sends to {@code listener}, which must not block. Thread-safe. */
-public void setJobListener(Consumer<Job> listener) { jobListener = listener; }
+  /**
+   * Passes each job that the leader sends to {@code listener}, which must not block. Thread-safe.
+   */
+  public void setJobListener(Consumer<Job> listener) {
+    jobListener = listener;
+  }
 
-/** Returns the thread-safe client. */
+  /** Returns the thread-safe client. */
   public ControlClient getClient() {
     return client;
   }
@@ -337,7 +341,7 @@ public void setJobListener(Consumer<Job> listener) { jobListener = listener; }
         }
       }
       case AgentMessage.RunJob(Job job) -> jobListener.accept(job);
-case AgentMessage.KeepAlive _ -> {}
+      case AgentMessage.KeepAlive _ -> {}
       case AgentMessage.Ping ping -> {
         if (!hasDirectory) {
           probingPeers.add(sender);

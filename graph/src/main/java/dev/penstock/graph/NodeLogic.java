@@ -22,7 +22,8 @@ public record NodeLogic(
     @Nullable HoldingStep holdingStep,
     String format,
     List<String> tags,
-    @Nullable String relayKey, boolean writesDeadLetters) {
+    @Nullable String relayKey,
+    boolean writesDeadLetters) {
   /** The keys are compared by identity, and an entry lives as long as its node version. */
   private static final LoadingCache<String, NodeLogic> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
@@ -94,6 +95,8 @@ public record NodeLogic(
         logic.path("format").asString(""),
         logic.path("tags").valueStream().map(JsonNode::asString).toList(),
         logic.path("kind").asString("").equals("relay")
-            ? logic.path("key").stringValue(null) : null, logic.path("onReject").asString("").equals("deadLetter"));
+            ? logic.path("key").stringValue(null)
+            : null,
+        logic.path("onReject").asString("").equals("deadLetter"));
   }
 }

@@ -66,8 +66,11 @@ public final class Operations {
     return operations;
   }
 
-  /** Returns the operations that undo {@code diffs}, with {@code currentIds} as for a restoration. */
-  public static List<Operation> createRevert(List<PlanSummary.NodeDiff> diffs, Map<String, String> currentIds) {
+  /**
+   * Returns the operations that undo {@code diffs}, with {@code currentIds} as for a restoration.
+   */
+  public static List<Operation> createRevert(
+      List<PlanSummary.NodeDiff> diffs, Map<String, String> currentIds) {
     Map<String, String> before = new HashMap<>();
     Map<String, String> after = new HashMap<>();
     for (PlanSummary.NodeDiff node : diffs) {

@@ -1,14 +1,14 @@
 package dev.penstock.server;
 
-import java.util.concurrent.ThreadFactory;
-
 import dev.penstock.control.api.Job;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.system.ThreadPriority;
 import dev.penstock.server.guard.GuardService;
 import dev.penstock.server.inspection.ClusterServices;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+
 /** Passes the leader's jobs to the services that run them on threads of low priority. */
 final class JobDispatcher implements Consumer<Job> {
   private static final int NICE_VALUE = 5;
@@ -16,7 +16,8 @@ final class JobDispatcher implements Consumer<Job> {
   private final GuardService guards;
 
   JobDispatcher(ClusterServices services, EventLoop loop) {
-    guards = new GuardService(services, loop, Executors.newSingleThreadExecutor(createThreads("guard")));
+    guards =
+        new GuardService(services, loop, Executors.newSingleThreadExecutor(createThreads("guard")));
   }
 
   @Override
@@ -27,9 +28,13 @@ final class JobDispatcher implements Consumer<Job> {
   }
 
   private static ThreadFactory createThreads(String name) {
-    return task -> Thread.ofPlatform().name(name).daemon().unstarted(() -> {
-      ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, NICE_VALUE);
-      task.run();
-    });
+    return task ->
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .unstarted(() -> {
+              ThreadPriority.setNiceValue(ThreadPriority.CURRENT_THREAD_ID, NICE_VALUE);
+              task.run();
+            });
   }
 }

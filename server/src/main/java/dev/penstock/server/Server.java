@@ -1,6 +1,5 @@
 package dev.penstock.server;
 
-import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.budget.ConnectorBudget;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -32,6 +31,7 @@ import dev.penstock.server.api.ApiServer;
 import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.DataDirectory;
 import dev.penstock.server.config.ServerConfig;
+import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.table.DeferredTableResolver;
 import dev.penstock.server.table.TableService;
 import dev.penstock.slice.Report;
@@ -403,8 +403,11 @@ public final class Server {
         () -> Objects.requireNonNull(agent).setGatewayCost(service::getGatewayNanos));
     loops.supervisor.execute(this::registerWhenCaughtUp);
     getTables().startCollection(getControl()::listUsedTables);
-    Objects.requireNonNull(agent).setJobListener(new JobDispatcher(new ClusterServices(getControl(), inspector, compiler, connectors), loops.supervisor));
-loops.supervisor.execute(this::registerWhenCaughtUp);
+    Objects.requireNonNull(agent)
+        .setJobListener(
+            new JobDispatcher(
+                new ClusterServices(getControl(), inspector, compiler, connectors),
+                loops.supervisor));
   }
 
   /** A control server counts as up only once it can stand in for another one. */

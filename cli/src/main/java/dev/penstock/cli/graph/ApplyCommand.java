@@ -1,6 +1,5 @@
 package dev.penstock.cli.graph;
 
-import org.jspecify.annotations.Nullable;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +26,8 @@ public final class ApplyCommand extends FileChangeCommand {
           "Commit although keys move without their state, or the preview is incomplete, fails on records that pass today or drops most outputs of a sink. Implies --allow-reorder.")
   private boolean force;
 
-@ArgGroup(exclusive = false)
-private @Nullable GuardOptions guard;
+  @ArgGroup(exclusive = false)
+  private @Nullable GuardOptions guard;
 
   @Override
   int handlePlan(ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan)
@@ -55,10 +55,13 @@ private @Nullable GuardOptions guard;
               + StateEffectPrinter.formatKeyMove(plan.path("keyMoves").path(0))
               + ". Select the keys inside one junction, or pass --force to commit anyway");
     }
-    return commitPlan(api, terminal, request, plan, options); }
+    return commitPlan(api, terminal, request, plan, options);
+  }
 
-@Override
-@Nullable GuardOptions getGuardOptions() { return guard; }
+  @Override
+  @Nullable GuardOptions getGuardOptions() {
+    return guard;
+  }
 
   @Override
   boolean isForced() {

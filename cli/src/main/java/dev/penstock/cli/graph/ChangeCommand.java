@@ -1,12 +1,12 @@
 package dev.penstock.cli.graph;
 
-import java.util.Optional;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.api.ApiException;
 import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.graph.GraphJson;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -44,9 +44,11 @@ abstract class ChangeCommand extends ApiCommand {
   }
 
   /** Returns null unless the command has {@code --watch}. */
-@Nullable GuardOptions getGuardOptions() { return null; }
+  @Nullable GuardOptions getGuardOptions() {
+    return null;
+  }
 
-/** Returns the plan of a request that has {@code operations}, and adds its id and flags. */
+  /** Returns the plan of a request that has {@code operations}, and adds its id and flags. */
   final JsonNode planChange(ApiClient api, ObjectNode request) throws IOException {
     if (request.path("operations").isEmpty()) {
       ObjectNode unchanged = GraphJson.MAPPER.createObjectNode().put("state", "unchanged");
@@ -67,7 +69,7 @@ abstract class ChangeCommand extends ApiCommand {
       request.put("keepWindows", true);
     }
     Optional.ofNullable(getGuardOptions()).ifPresent(guard -> guard.addToRequest(request));
-ObjectNode plan = api.post("/v1/changes?dryRun=true", request).asObject();
+    ObjectNode plan = api.post("/v1/changes?dryRun=true", request).asObject();
     if (previewTimeoutSeconds != 0 && !plan.path("scope").path("gates").isEmpty()) {
       plan.set("preview", requestPreview(api, request));
     }
@@ -106,12 +108,16 @@ ObjectNode plan = api.post("/v1/changes?dryRun=true", request).asObject();
         && String.valueOf(e.getMessage()).contains("allowReorder=true (--force)");
   }
 
-  /** Shows {@code plan}, asks, and commits it. Every retry has the same id. Returns the exit code. */
- final int commitPlan(
+  /**
+   * Shows {@code plan}, asks, and commits it. Every retry has the same id. Returns the exit code.
+   */
+  final int commitPlan(
       ApiClient api, Terminal terminal, ObjectNode request, JsonNode plan, CommitOptions options)
       throws IOException {
     if (plan.path("diff").isEmpty()) {
-      printPlan(terminal, plan); return 0; }
+      printPlan(terminal, plan);
+      return 0;
+    }
     if (!isJson()) {
       printPlan(terminal, plan);
     } else if (!options.confirmation.isConfirmed()) {
@@ -154,7 +160,9 @@ ObjectNode plan = api.post("/v1/changes?dryRun=true", request).asObject();
     } else if (change.path("guard").has("reason")) {
       terminal.printLine(GuardOptions.formatGuard(change.path("guard")));
       if (guardState.equals("reverted")) {
-        terminal.printLine("To repair its outputs: penstock replay EMITTER --from-revision %s --before-revision %s".formatted(change.path("revision"), change.at("/guard/revertRevision")));
+        terminal.printLine(
+            "To repair its outputs: penstock replay EMITTER --from-revision %s --before-revision %s"
+                .formatted(change.path("revision"), change.at("/guard/revertRevision")));
       }
     }
     return guardState.equals("reverted") || guardState.equals("failed") ? 1 : 0;

@@ -1,24 +1,31 @@
 package dev.penstock.cli.graph;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import com.google.common.util.concurrent.Uninterruptibles;
-import picocli.CommandLine.Option;
 
 /** The options that give a change a guard, as a picocli group. */
 final class GuardOptions {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  @Option(names = "--watch", required = true, paramLabel = "DURATION",
-      description = "Let the cluster revert the change if outputs fall or new failures appear within this time, such as 10m.")
+  @Option(
+      names = "--watch",
+      required = true,
+      paramLabel = "DURATION",
+      description =
+          "Let the cluster revert the change if outputs fall or new failures appear within this time, such as 10m.")
   private String duration = "";
 
-  @Option(names = "--max-output-drop", paramLabel = "SHARE", description = "The share of its outputs that an emitter may lose. Default: 0.2.")
+  @Option(
+      names = "--max-output-drop",
+      paramLabel = "SHARE",
+      description = "The share of its outputs that an emitter may lose. Default: 0.2.")
   private @Nullable Double maxOutputDrop;
 
   @Option(names = "--detach", description = "Return without waiting for the guard's outcome.")
@@ -28,8 +35,12 @@ final class GuardOptions {
   static String formatGuard(JsonNode guard) {
     String reason = guard.path("reason").asString("");
     return switch (guard.path("state").asString()) {
-      case "watching" -> "The guard watches the change for %s, and has compared %s record(s).".formatted(guard.path("duration").asString(), guard.path("records"));
-      case "reverted" -> "The guard reverted the change in revision %s: %s.".formatted(guard.path("revertRevision"), reason);
+      case "watching" ->
+          "The guard watches the change for %s, and has compared %s record(s)."
+              .formatted(guard.path("duration").asString(), guard.path("records"));
+      case "reverted" ->
+          "The guard reverted the change in revision %s: %s."
+              .formatted(guard.path("revertRevision"), reason);
       case String state -> "The guard %s: %s.".formatted(state, reason);
     };
   }
@@ -40,7 +51,9 @@ final class GuardOptions {
 
   /** Returns the change once its guard has ended, or at once with {@code --detach}. */
   JsonNode waitForOutcome(ApiClient api, Terminal terminal, JsonNode committed) throws IOException {
-    terminal.printError("The cluster watches revision %s for %s, also if this command ends. See: penstock history %1$s".formatted(committed.path("revision"), duration));
+    terminal.printError(
+        "The cluster watches revision %s for %s, also if this command ends. See: penstock history %1$s"
+            .formatted(committed.path("revision"), duration));
     JsonNode change = committed;
     while (!detach && change.at("/guard/state").asString().equals("watching")) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);

@@ -115,7 +115,11 @@ public final class HistoryCommand extends ApiCommand {
                             .truncatedTo(ChronoUnit.SECONDS)
                             .toString()
                         : "-",
-                    change.path("author").asString(), change.path("state").asString() + (change.has("guard") ? ", guard " + change.at("/guard/state").asString() : ""),
+                    change.path("author").asString(),
+                    change.path("state").asString()
+                        + (change.has("guard")
+                            ? ", guard " + change.at("/guard/state").asString()
+                            : ""),
                     Integer.toString(change.path("diff").size()),
                     Integer.toString(change.path("scope").path("gates").size()),
                     formatPause(change),
@@ -131,10 +135,10 @@ public final class HistoryCommand extends ApiCommand {
       return;
     }
     if (change.has("guard")) {
-terminal.printLine(GuardOptions.formatGuard(change.path("guard")));
-terminal.printLine("");
-}
-ChangePrinter.printPlan(change, terminal::printLine);
+      terminal.printLine(GuardOptions.formatGuard(change.path("guard")));
+      terminal.printLine("");
+    }
+    ChangePrinter.printPlan(change, terminal::printLine);
     if (!change.path("gateTimes").isEmpty()) {
       terminal.printLine("");
       terminal.printTable(

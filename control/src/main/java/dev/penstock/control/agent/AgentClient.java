@@ -1,6 +1,5 @@
 package dev.penstock.control.agent;
 
-import dev.penstock.control.api.JobClient;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
@@ -14,6 +13,7 @@ import dev.penstock.control.api.GraphView;
 import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.control.api.IdPeriod;
 import dev.penstock.control.api.IngestorLocation;
+import dev.penstock.control.api.JobClient;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
@@ -282,7 +282,8 @@ public final class AgentClient implements ControlClient {
     return finished.thenRun(() -> {});
   }
 
-  <R extends Result, T> CompletableFuture<T> sendCall(Call call, Class<R> resultType, Function<R, T> getValue) {
+  <R extends Result, T> CompletableFuture<T> sendCall(
+      Call call, Class<R> resultType, Function<R, T> getValue) {
     return sendCall(() -> call, resultType, getValue);
   }
 

@@ -29,10 +29,34 @@ public record ChangeRequest(
     List<Operation> operations,
     List<String> scopes,
     boolean requiresOrder,
-    boolean keepsBacklog, @Nullable Guard guard) {
+    boolean keepsBacklog,
+    @Nullable Guard guard) {
   /** Creates a request without a guard. */
-  public ChangeRequest(String id, String author, String message, @Nullable Long baseRevision, List<String> dependsOn, @Nullable String planHash, boolean dryRun, List<Operation> operations, List<String> scopes, boolean requiresOrder, boolean keepsBacklog) {
-    this(id, author, message, baseRevision, dependsOn, planHash, dryRun, operations, scopes, requiresOrder, keepsBacklog, null);
+  public ChangeRequest(
+      String id,
+      String author,
+      String message,
+      @Nullable Long baseRevision,
+      List<String> dependsOn,
+      @Nullable String planHash,
+      boolean dryRun,
+      List<Operation> operations,
+      List<String> scopes,
+      boolean requiresOrder,
+      boolean keepsBacklog) {
+    this(
+        id,
+        author,
+        message,
+        baseRevision,
+        dependsOn,
+        planHash,
+        dryRun,
+        operations,
+        scopes,
+        requiresOrder,
+        keepsBacklog,
+        null);
   }
 
   /** Creates a request of an author without scopes. */

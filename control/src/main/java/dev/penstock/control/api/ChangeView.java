@@ -29,7 +29,8 @@ public record ChangeView(
     long activeNanos,
     List<Report.GatePassed> gateTimes,
     long maxPauseNanos,
-    boolean redirectsAlias, @Nullable Guard guard) {
+    boolean redirectsAlias,
+    @Nullable Guard guard) {
   /** The states, in the order in which a change passes them. */
   public enum State {
     PLANNED,
@@ -65,10 +66,26 @@ public record ChangeView(
         committedNanos,
         newActiveNanos,
         newGateTimes,
-        newMaxPauseNanos, redirectsAlias, guard);
+        newMaxPauseNanos,
+        redirectsAlias,
+        guard);
   }
 
-public ChangeView withGuard(Guard newGuard) {
- return new ChangeView(id, state, revision, author, message, plan, refusal, submittedNanos, committedNanos, activeNanos, gateTimes, maxPauseNanos, redirectsAlias, newGuard);
-}
+  public ChangeView withGuard(Guard newGuard) {
+    return new ChangeView(
+        id,
+        state,
+        revision,
+        author,
+        message,
+        plan,
+        refusal,
+        submittedNanos,
+        committedNanos,
+        activeNanos,
+        gateTimes,
+        maxPauseNanos,
+        redirectsAlias,
+        newGuard);
+  }
 }

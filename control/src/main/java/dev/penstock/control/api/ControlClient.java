@@ -96,6 +96,7 @@ public interface ControlClient {
    * Returns the hashes of the lookup tables of all retained revisions and backlogs. Linearizable.
    */
   CompletableFuture<List<String>> listUsedTables();
+
   JobClient getJobs();
 
   /** Returns the token that has {@code secret}, or null. Local, so it needs no control majority. */

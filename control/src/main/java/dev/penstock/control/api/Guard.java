@@ -2,6 +2,7 @@ package dev.penstock.control.api;
 
 import dev.penstock.core.Durations;
 import java.util.List;
+
 /**
  * The guard of one change.
  *
@@ -11,7 +12,14 @@ import java.util.List;
  * @param reason empty while it watches
  * @param revertRevision 0 unless the state is {@code REVERTED}
  */
-public record Guard(String duration, double maxOutputDrop, List<String> scopes, State state, String reason, long revertRevision, Counts counts) {
+public record Guard(
+    String duration,
+    double maxOutputDrop,
+    List<String> scopes,
+    State state,
+    String reason,
+    long revertRevision,
+    Counts counts) {
   /** The author of every revert. */
   public static final String AUTHOR = "guard";
 
@@ -49,6 +57,7 @@ public record Guard(String duration, double maxOutputDrop, List<String> scopes, 
   }
 
   public Guard withOutcome(State newState, String newReason, long newRevertRevision) {
-    return new Guard(duration, maxOutputDrop, scopes, newState, newReason, newRevertRevision, counts);
+    return new Guard(
+        duration, maxOutputDrop, scopes, newState, newReason, newRevertRevision, counts);
   }
 }

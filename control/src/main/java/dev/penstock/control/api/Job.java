@@ -1,6 +1,7 @@
 package dev.penstock.control.api;
 
 import java.util.List;
+
 /** Background work that the leader gives to a data server, again and again until it has ended. */
 public sealed interface Job {
   /**
@@ -11,5 +12,12 @@ public sealed interface Job {
    * @param requestNanos the leader's epoch time
    * @param isLast whether the guard's duration is over
    */
-  record WatchChange(long revision, long graphRevision, double maxOutputDrop, List<String> removedNodeIds, long requestNanos, boolean isLast) implements Job {}
+  record WatchChange(
+      long revision,
+      long graphRevision,
+      double maxOutputDrop,
+      List<String> removedNodeIds,
+      long requestNanos,
+      boolean isLast)
+      implements Job {}
 }

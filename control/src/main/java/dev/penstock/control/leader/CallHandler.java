@@ -40,7 +40,7 @@ final class CallHandler {
   private final EmitterHolds holds;
   private final ServerHealth health;
   private final Reconciler reconciler;
-private final GuardMonitor guards;
+  private final GuardMonitor guards;
   private final Set<OpenCall> openCalls = new LinkedHashSet<>();
 
   CallHandler(
@@ -49,8 +49,9 @@ private final GuardMonitor guards;
       ChangeCoordinator changes,
       EmitterHolds holds,
       ServerHealth health,
-      Reconciler reconciler, GuardMonitor guards) {
-this.guards = guards;
+      Reconciler reconciler,
+      GuardMonitor guards) {
+    this.guards = guards;
     this.context = context;
     this.state = context.state;
     this.queries = queries;
@@ -139,11 +140,11 @@ this.guards = guards;
                   callback.accept(createUnavailable("Cannot list the used tables: " + failure)));
       case Call.RunCommand command -> runCommand(command, callback);
       case Call.PlanRevert(long revision) -> guards.planRevert(revision, flowQueries, callback);
-case Call.ReportSample report -> {
- guards.handleSample(report.sample());
- callback.accept(new Result.Done());
-}
-case Call.HandOver _ -> handOver(sender, callback);
+      case Call.ReportSample report -> {
+        guards.handleSample(report.sample());
+        callback.accept(new Result.Done());
+      }
+      case Call.HandOver _ -> handOver(sender, callback);
     }
   }
 

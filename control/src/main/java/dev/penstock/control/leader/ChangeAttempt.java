@@ -82,6 +82,7 @@ final class ChangeAttempt {
         0,
         List.of(),
         0,
-        plan != null && SinkAliasCheck.redirectsAlias(request, plan.baseGraph(), plan.delta()), refusal == null ? request.guard() : null);
+        plan != null && SinkAliasCheck.redirectsAlias(request, plan.baseGraph(), plan.delta()),
+        refusal == null ? request.guard() : null);
   }
 }

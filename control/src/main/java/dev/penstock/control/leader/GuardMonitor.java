@@ -6,8 +6,10 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.GuardSample;
 import dev.penstock.control.api.Job;
+import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.ChangeHistory;
 import dev.penstock.control.state.ChangeRecord;
+import dev.penstock.control.state.Command;
 import dev.penstock.control.state.Guards;
 import dev.penstock.graph.PlanSummary;
 import java.util.List;
@@ -17,12 +19,10 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import dev.penstock.control.protocol.Result;
-import dev.penstock.control.state.Command;
 
 /**
- * Asks a data server for samples of each guarded change, and then reverts the change or lets it pass. Only the
- * outcome is committed, so a new leader just asks again.
+ * Asks a data server for samples of each guarded change, and then reverts the change or lets it
+ * pass. Only the outcome is committed, so a new leader just asks again.
  */
 final class GuardMonitor {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -56,7 +56,9 @@ final class GuardMonitor {
     watchesByRevision.keySet().removeIf(revision -> history.findWatchedChange(revision) == null);
     for (ChangeRecord change : history.listWatchedChanges()) {
       if (change.view().state() == ChangeView.State.ACTIVE) {
-        advanceWatch(change.view(), watchesByRevision.computeIfAbsent(change.view().revision(), _ -> new Watch()));
+        advanceWatch(
+            change.view(),
+            watchesByRevision.computeIfAbsent(change.view().revision(), _ -> new Watch()));
       }
     }
     context.schedule(SAMPLE_INTERVAL_NANOS, this::checkPeriodically);
@@ -65,14 +67,19 @@ final class GuardMonitor {
   /** Returns {@code result} with the latest counts of the guards that are watching. */
   Result addCounts(Result result) {
     return !watchesByRevision.isEmpty() && result instanceof Result.Changes(List<ChangeView> views)
-        ? new Result.Changes(views.stream().map(this::addCounts).toList()) : result;
+        ? new Result.Changes(views.stream().map(this::addCounts).toList())
+        : result;
   }
 
   private ChangeView addCounts(ChangeView change) {
     Watch watch = watchesByRevision.get(change.revision());
     Guard guard = change.guard();
-    return watch == null || guard == null || guard.state() != Guard.State.WATCHING || change.committedNanos() == 0
-        ? change : change.withGuard(guard.withCounts(watch.counts));
+    return watch == null
+            || guard == null
+            || guard.state() != Guard.State.WATCHING
+            || change.committedNanos() == 0
+        ? change
+        : change.withGuard(guard.withCounts(watch.counts));
   }
 
   void planRevert(long revision, FlowQueries flows, Consumer<Result> callback) {
@@ -82,15 +89,20 @@ final class GuardMonitor {
       callback.accept(Queries.createNotFound("No guard watches revision=" + revision));
       return;
     }
-    flows.planFlows(Guards.createRevert(change.view(), "").operations(), result -> {
-      if (result instanceof Result.Candidate(CandidateFlows revert) && !revert.problems().isEmpty()) {
-        String reason = "The change cannot be reverted at revision %d: %s".formatted(revert.revision(), revert.problems().getFirst().formatLine());
-        endGuard(change.view(), watch, Guard.State.FAILED, reason);
-        callback.accept(new Result.Failure(ControlException.Code.INVALID, reason));
-      } else {
-        callback.accept(result);
-      }
-    });
+    flows.planFlows(
+        Guards.createRevert(change.view(), "").operations(),
+        result -> {
+          if (result instanceof Result.Candidate(CandidateFlows revert)
+              && !revert.problems().isEmpty()) {
+            String reason =
+                "The change cannot be reverted at revision %d: %s"
+                    .formatted(revert.revision(), revert.problems().getFirst().formatLine());
+            endGuard(change.view(), watch, Guard.State.FAILED, reason);
+            callback.accept(new Result.Failure(ControlException.Code.INVALID, reason));
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 
   void handleSample(GuardSample sample) {
@@ -105,9 +117,14 @@ final class GuardMonitor {
     if (sample.violation() != null) {
       revertChange(change.view(), watch, sample.violation());
     } else if (sample.checkedNanos() >= getEndNanos(change.view())) {
-      endGuard(change.view(), watch, Guard.State.PASSED, watch.counts.recordCount() == 0
-          ? "No record arrived in the change's scope"
-          : "No output fell beyond the limit and no new failure appeared in %d record(s)".formatted(watch.counts.recordCount()));
+      endGuard(
+          change.view(),
+          watch,
+          Guard.State.PASSED,
+          watch.counts.recordCount() == 0
+              ? "No record arrived in the change's scope"
+              : "No output fell beyond the limit and no new failure appeared in %d record(s)"
+                  .formatted(watch.counts.recordCount()));
     }
   }
 
@@ -122,33 +139,61 @@ final class GuardMonitor {
     if (watch.violation != null) {
       revertChange(change, watch, watch.violation);
     } else if (watch.overdueNanos > LAST_SAMPLE_TIMEOUT_NANOS) {
-      endGuard(change, watch, Guard.State.FAILED, "Not all records could be compared: " + watch.error);
+      endGuard(
+          change, watch, Guard.State.FAILED, "Not all records could be compared: " + watch.error);
     } else if (watch.server != null) {
       PlanSummary plan = Objects.requireNonNull(change.plan());
-      List<String> removedIds = plan.diff().stream().filter(node -> node.action() == PlanSummary.Action.REMOVE).map(PlanSummary.NodeDiff::node).toList();
-      servers.sendJob(watch.server, new Job.WatchChange(change.revision(), history.getRevision(), getGuard(change).maxOutputDrop(), removedIds, nowNanos, isOver));
+      List<String> removedIds =
+          plan.diff().stream()
+              .filter(node -> node.action() == PlanSummary.Action.REMOVE)
+              .map(PlanSummary.NodeDiff::node)
+              .toList();
+      servers.sendJob(
+          watch.server,
+          new Job.WatchChange(
+              change.revision(),
+              history.getRevision(),
+              getGuard(change).maxOutputDrop(),
+              removedIds,
+              nowNanos,
+              isOver));
     }
   }
 
   /** The revert's commit ends the guard. Without an outcome, the next check submits it again. */
   private void revertChange(ChangeView change, Watch watch, String violation) {
     watch.isProposing = true;
-    context.propose(new Command.UpdateGuard(change.revision(), getGuard(change).withCounts(watch.counts)), () -> {
-      if (history.findWatchedChange(change.revision()) != null) {
-        changes.submitChange(Guards.createRevert(change, violation), result -> {
-          watch.isProposing = false;
-          ChangeView.Refusal refusal = result instanceof Result.Changes(List<ChangeView> views) ? views.getFirst().refusal() : null;
-          if (refusal != null) {
-            endGuard(change, watch, Guard.State.FAILED, violation + ", but the revert was refused: " + refusal.detail());
+    context.propose(
+        new Command.UpdateGuard(change.revision(), getGuard(change).withCounts(watch.counts)),
+        () -> {
+          if (history.findWatchedChange(change.revision()) != null) {
+            changes.submitChange(
+                Guards.createRevert(change, violation),
+                result -> {
+                  watch.isProposing = false;
+                  ChangeView.Refusal refusal =
+                      result instanceof Result.Changes(List<ChangeView> views)
+                          ? views.getFirst().refusal()
+                          : null;
+                  if (refusal != null) {
+                    endGuard(
+                        change,
+                        watch,
+                        Guard.State.FAILED,
+                        violation + ", but the revert was refused: " + refusal.detail());
+                  }
+                });
           }
         });
-      }
-    });
   }
 
   private void endGuard(ChangeView change, Watch watch, Guard.State state, String reason) {
     watch.isProposing = true;
-    context.propose(new Command.UpdateGuard(change.revision(), getGuard(change).withCounts(watch.counts).withOutcome(state, reason, 0)), () -> watch.isProposing = false);
+    context.propose(
+        new Command.UpdateGuard(
+            change.revision(),
+            getGuard(change).withCounts(watch.counts).withOutcome(state, reason, 0)),
+        () -> watch.isProposing = false);
   }
 
   private static long getEndNanos(ChangeView change) {

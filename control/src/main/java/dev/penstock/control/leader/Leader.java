@@ -39,7 +39,7 @@ final class Leader {
   private final EmitterHolds holds;
   private final BarrierHolds barrierHolds;
   private final GuardMonitor guards;
-private final CallHandler calls;
+  private final CallHandler calls;
 
   Leader(LeaderContext context, HolderAges holderAges) {
     this.context = context;
@@ -64,15 +64,17 @@ private final CallHandler calls;
         new Reconciler(context, health, statuses, costs, placer, moves, sessions::hasNewerServer);
     changes = new ChangeCoordinator(context, health, placer, progress, slices);
     holds = new EmitterHolds(context, slices);
-JobServers jobServers = new JobServers(context, health);
-guards = new GuardMonitor(context, jobServers, changes);
+    JobServers jobServers = new JobServers(context, health);
+    guards = new GuardMonitor(context, jobServers, changes);
     calls =
         new CallHandler(
             context,
             new Queries(context.state, health, statuses, progress, renderer),
             changes,
             holds,
-            health, reconciler, guards);
+            health,
+            reconciler,
+            guards);
   }
 
   void start() {
@@ -84,7 +86,7 @@ guards = new GuardMonitor(context, jobServers, changes);
     slices.indexState();
     detector.start();
     parents.scheduleCheck();
-guards.checkPeriodically();
+    guards.checkPeriodically();
     context.schedule(TICK_NANOS, this::runTick);
   }
 

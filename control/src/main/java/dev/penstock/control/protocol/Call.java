@@ -1,9 +1,9 @@
 package dev.penstock.control.protocol;
 
-import dev.penstock.control.api.GuardSample;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.GuardSample;
 import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;

@@ -1,8 +1,7 @@
 package dev.penstock.control.state;
 
-import dev.penstock.control.api.Guard;
-import java.util.TreeSet;
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.Guard;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
@@ -18,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ public final class ChangeHistory {
   private final LinkedHashMap<String, ChangeRecord> refusedById = new LinkedHashMap<>();
   private final NavigableMap<Long, List<Report.GatePassed>> gateTimes = new TreeMap<>();
   private final Set<Long> watchedRevisions = new TreeSet<>();
-private long committedSize;
+  private long committedSize;
   private long refusedSize;
 
   ChangeHistory(UpdateRecorder recorder) {
@@ -285,14 +285,14 @@ private long committedSize;
     committed.put(change.view().revision(), change);
     revisionsById.put(change.view().id(), change.view().revision());
     committedSize += change.estimateSize();
-indexGuard(change.view());
+    indexGuard(change.view());
     while (committed.size() > MAX_CHANGE_COUNT
         || (committedSize > MAX_COMMITTED_SIZE && committed.size() > MIN_COMMITTED_COUNT)) {
       ChangeRecord oldest = committed.pollFirstEntry().getValue();
       committedSize -= oldest.estimateSize();
       revisionsById.remove(oldest.view().id());
       gateTimes.remove(oldest.view().revision());
-watchedRevisions.remove(oldest.view().revision());
+      watchedRevisions.remove(oldest.view().revision());
       expiredIds.add(oldest.view().id());
     }
   }

@@ -1,7 +1,7 @@
 package dev.penstock.control.state;
 
-import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.Report;

@@ -47,8 +47,9 @@ public final class CommandApplier {
       case Command.ReleaseState(List<Long> keys) -> keys.forEach(applier.revisions::releaseState);
       case Command.ReleaseReceipts(List<Long> keys) ->
           keys.forEach(applier.revisions::releaseReceipts);
-      case Command.UpdateGuard(long revision, var guard) -> Guards.updateGuard(state.history, revision, guard);
-case Command.RecordLoss loss -> applier.recordLoss(loss);
+      case Command.UpdateGuard(long revision, var guard) ->
+          Guards.updateGuard(state.history, revision, guard);
+      case Command.RecordLoss loss -> applier.recordLoss(loss);
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);

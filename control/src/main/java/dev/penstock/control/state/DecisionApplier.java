@@ -81,8 +81,9 @@ public final class DecisionApplier {
       case TableUpdate.AddChange(var change) -> state.history.add(change);
       case TableUpdate.MarkActive(long revision, long epochNanos) ->
           state.history.markActive(revision, epochNanos);
-      case TableUpdate.SetGuard(long revision, var guard) -> state.history.setGuard(revision, guard);
-case TableUpdate.AddGateTime(var gate) -> state.history.addGateTime(gate);
+      case TableUpdate.SetGuard(long revision, var guard) ->
+          state.history.setGuard(revision, guard);
+      case TableUpdate.AddGateTime(var gate) -> state.history.addGateTime(gate);
       case TableUpdate.SetToken(String secretHash, var token) ->
           state.access.setToken(secretHash, token);
       case TableUpdate.AddAuditRecord(long commandId, var auditRecord) ->

@@ -10,21 +10,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+
 /** The revert that a guard submits, and the effect of commands on guards. */
 public final class Guards {
   private Guards() {}
 
-  /** Returns the revert of {@code change}. It is refused if a later change has edited one of its nodes. */
+  /**
+   * Returns the revert of {@code change}. It is refused if a later change has edited one of its
+   * nodes.
+   */
   public static ChangeRequest createRevert(ChangeView change, String reason) {
     PlanSummary plan = Objects.requireNonNull(change.plan());
-    List<Operation> operations = new ArrayList<>(Operations.createRevert(plan.diff(), plan.invertRenames()));
+    List<Operation> operations =
+        new ArrayList<>(Operations.createRevert(plan.diff(), plan.invertRenames()));
     // Only the change itself can have created state that the earlier definitions cannot keep.
     operations.add(new Operation.AllowStateReset());
     if (change.redirectsAlias()) {
       operations.add(new Operation.RedirectBacklog());
     }
-    return new ChangeRequest(getRevertId(change), Guard.AUTHOR, getMessagePrefix(change) + reason, change.revision(), listEditedIds(change), null, false, operations,
-        Objects.requireNonNull(change.guard()).scopes(), true, !change.redirectsAlias());
+    return new ChangeRequest(
+        getRevertId(change),
+        Guard.AUTHOR,
+        getMessagePrefix(change) + reason,
+        change.revision(),
+        listEditedIds(change),
+        null,
+        false,
+        operations,
+        Objects.requireNonNull(change.guard()).scopes(),
+        true,
+        !change.redirectsAlias());
   }
 
   static void updateGuard(ChangeHistory history, long revision, Guard guard) {
@@ -40,13 +55,18 @@ public final class Guards {
       Guard guard = Objects.requireNonNull(change.guard());
       if (later.id().equals(getRevertId(change))) {
         String reason = later.message().replace(getMessagePrefix(change), "");
-        history.setGuard(change.revision(), guard.withOutcome(Guard.State.REVERTED, reason, later.revision()));
+        history.setGuard(
+            change.revision(), guard.withOutcome(Guard.State.REVERTED, reason, later.revision()));
       } else {
         listEditedIds(later).stream()
             .filter(Set.copyOf(listEditedIds(change))::contains)
             .findFirst()
-            .map(nodeId -> "Revision %d has edited %s, so a revert would undo a later change".formatted(later.revision(), nodeId))
-            .ifPresent(reason -> history.setGuard(change.revision(), guard.withOutcome(Guard.State.FAILED, reason, 0)));
+            .map(nodeId ->
+                "Revision %d has edited %s, so a revert would undo a later change"
+                    .formatted(later.revision(), nodeId))
+            .ifPresent(reason ->
+                history.setGuard(
+                    change.revision(), guard.withOutcome(Guard.State.FAILED, reason, 0)));
       }
     }
   }
@@ -61,6 +81,8 @@ public final class Guards {
   }
 
   private static List<String> listEditedIds(ChangeView change) {
-    return Objects.requireNonNull(change.plan()).diff().stream().map(PlanSummary.NodeDiff::node).toList();
+    return Objects.requireNonNull(change.plan()).diff().stream()
+        .map(PlanSummary.NodeDiff::node)
+        .toList();
   }
 }

@@ -65,7 +65,7 @@ final class RevisionEditor {
       return;
     }
     Guards.endAffectedGuards(state.history, view);
-state.history.add(commit.change());
+    state.history.add(commit.change());
     state.editGraph(planned);
     commit.assignments().stream()
         .filter(assignment -> state.assignments.find(assignment.id()) == null)

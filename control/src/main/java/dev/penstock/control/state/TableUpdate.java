@@ -1,7 +1,7 @@
 package dev.penstock.control.state;
 
-import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;

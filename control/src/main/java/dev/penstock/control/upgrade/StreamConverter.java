@@ -146,7 +146,9 @@ final class StreamConverter {
             epochNanos,
             0,
             List.of(),
-            0, false, null);
+            0,
+            false,
+            null);
     applyUpdate(new TableUpdate.AddChange(new ChangeRecord("", view)));
     BarrierFactory barriers = new BarrierFactory(state, revision, edit, List.of());
     applyUpdate(

@@ -71,7 +71,9 @@ class ChangeHistoryTest {
                   0,
                   0,
                   List.of(),
-                  0, false, null)));
+                  0,
+                  false,
+                  null)));
     }
   }
 }

@@ -116,7 +116,8 @@ public interface Inspector {
    * @param heldLanes the lanes that a pause or a hold has stopped
    * @param revisionStarts the latest ones, oldest first; empty unless a sink has rejected a record
    * @param revision that of the latest change with the node in scope
-   * @param sourceCount the records of its streams that an emitter or log owner has passed, whether or not they reached it
+   * @param sourceCount the records of its streams that an emitter or log owner has passed, whether
+   *     or not they reached it
    */
   record TaskStatus(
       long taskId,
@@ -133,7 +134,10 @@ public interface Inspector {
       long reorderedCount,
       @Nullable String warning,
       List<LaneProgress> heldLanes,
-      @Nullable Baseline baseline, List<RevisionStart> revisionStarts, long revision, long sourceCount) {
+      @Nullable Baseline baseline,
+      List<RevisionStart> revisionStarts,
+      long revision,
+      long sourceCount) {
 
     /** Creates the status of a task without a failing sink. */
     public TaskStatus(
@@ -159,7 +163,12 @@ public interface Inspector {
           Map.of(),
           0,
           0,
-          null, List.of(), null, List.of(), 0, 0);
+          null,
+          List.of(),
+          null,
+          List.of(),
+          0,
+          0);
     }
   }
 
@@ -292,6 +301,9 @@ public interface Inspector {
   /** The records that the sink rejected as invalid, and why the delivery failed, if it did. */
   record DeliveryResult(List<RecordFailure> rejected, @Nullable String error) {}
 
-  /** The records that an emitter's sink had accepted and rejected before the first of {@code revision}. */
+  /**
+   * The records that an emitter's sink had accepted and rejected before the first of {@code
+   * revision}.
+   */
   record RevisionStart(long revision, long outputCount, long failureCount) {}
 }

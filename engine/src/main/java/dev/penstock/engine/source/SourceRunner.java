@@ -113,7 +113,11 @@ final class SourceRunner {
         duplicateCount + (connection == null ? 0 : connection.getDuplicateCount()),
         0,
         connection == null ? null : connection.getWarning(),
-        List.of(), null, List.of(), 0, 0);
+        List.of(),
+        null,
+        List.of(),
+        0,
+        0);
   }
 
   void close() {

@@ -1,19 +1,19 @@
 package dev.penstock.engine.task;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.operator.Junction;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A task's record counts in its current generation. */
 final class Counters {
-private static final int MAX_REVISION_START_COUNT = 8;
+  private static final int MAX_REVISION_START_COUNT = 8;
 
   long inputCount;
   long outputCount;
   long failureCount;
   long inputCountSinceOutput;
-long sourceCount;
+  long sourceCount;
 
   /** The records that a sort has passed on after a newer one of their key. */
   long reorderedCount;
@@ -22,7 +22,7 @@ long sourceCount;
   long deliveryCount;
 
   private final List<Inspector.RevisionStart> revisionStarts = new ArrayList<>();
-private long revision;
+  private long revision;
   private long inputCountBeforeRevision;
   private long outputCountBeforeRevision;
   private Inspector.Baseline baseline = new Inspector.Baseline(0, 0, 0);
@@ -55,22 +55,24 @@ private long revision;
     }
   }
 
-/** Counts the answer of an emitter's sink. */
-void addDelivery(long deliveredRevision, int acceptedCount, int rejectedCount) {
-  if (deliveredRevision > revision) {
-    revision = deliveredRevision;
-    revisionStarts.add(new Inspector.RevisionStart(revision, outputCount, failureCount));
-    if (revisionStarts.size() > MAX_REVISION_START_COUNT) {
-      revisionStarts.removeFirst();
+  /** Counts the answer of an emitter's sink. */
+  void addDelivery(long deliveredRevision, int acceptedCount, int rejectedCount) {
+    if (deliveredRevision > revision) {
+      revision = deliveredRevision;
+      revisionStarts.add(new Inspector.RevisionStart(revision, outputCount, failureCount));
+      if (revisionStarts.size() > MAX_REVISION_START_COUNT) {
+        revisionStarts.removeFirst();
+      }
     }
+    outputCount += acceptedCount;
+    failureCount += rejectedCount;
   }
-  outputCount += acceptedCount;
-  failureCount += rejectedCount;
-}
 
-List<Inspector.RevisionStart> listRevisionStarts() {
-  return failureCount == 0 ? List.of() : List.copyOf(revisionStarts);
-}
+  List<Inspector.RevisionStart> listRevisionStarts() {
+    return failureCount == 0 ? List.of() : List.copyOf(revisionStarts);
+  }
 
-void addStep(Step step) { sourceCount += step.isPartial() ? 0 : step.getEntry().getRecordCount(); }
+  void addStep(Step step) {
+    sourceCount += step.isPartial() ? 0 : step.getEntry().getRecordCount();
+  }
 }

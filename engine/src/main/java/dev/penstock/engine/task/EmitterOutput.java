@@ -1,9 +1,9 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.core.data.Origin;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.KeyFields;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.Mark;
@@ -218,7 +218,7 @@ final class EmitterOutput implements TaskOutput {
 
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
-counters.addStep(step);
+    counters.addStep(step);
     Records records = step.getInputRecords();
     Runnable onSent = reprocessingFailures.writeFailures(program, step, onDone);
     if (records != null) {
@@ -280,8 +280,7 @@ counters.addStep(step);
             program.getNode().keyFields(),
             repair.isReprocessed(records.origin()),
             lease,
-            rejected ->
-                loop.execute(() -> onDelivered(origin, rowCount, rejected, onFinished))));
+            rejected -> loop.execute(() -> onDelivered(origin, rowCount, rejected, onFinished))));
     if (sink.buffer != null) {
       sink.buffer.onSent(sizeBytes, records.origin().ingestTimeNanos(), sink.rollAfterNanos);
     }
@@ -350,7 +349,8 @@ counters.addStep(step);
         isCorrection);
   }
 
-  private void onDelivered(Origin origin, int rowCount, List<RecordFailure> rejected, Runnable onFinished) {
+  private void onDelivered(
+      Origin origin, int rowCount, List<RecordFailure> rejected, Runnable onFinished) {
     if (isClosed) {
       return;
     }

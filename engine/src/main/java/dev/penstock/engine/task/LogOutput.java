@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class LogOutput implements TaskOutput {
   private final TaskContext context;
   private final ServingLog log;
-private final Counters counters;
+  private final Counters counters;
   private final LogWriter writer;
   private final LogState state;
   private final WriteWindow.Usage usage;
@@ -65,7 +65,7 @@ private final Counters counters;
       Scheduler.Share share) {
     this.context = context;
     this.log = log;
-this.counters = counters;
+    this.counters = counters;
     this.wakeLanes = wakeLanes;
     writer = log.getWriter();
     state = writer.getState();
@@ -231,7 +231,7 @@ this.counters = counters;
 
   @Override
   public boolean processRecords(Program program, Step step, Runnable onDone) {
-counters.addStep(step);
+    counters.addStep(step);
     runner.runAfterTasks(
         step.getHeader().origin().partitionId(), () -> writer.runAfterCommit(onDone));
     return true;

@@ -45,7 +45,7 @@ final class Task {
   private final TaskOutput output;
   private final @Nullable IncomingMove move;
   private SliceItem.Task item;
-private long revision;
+  private long revision;
 
   Task(
       TaskContext context,
@@ -80,7 +80,10 @@ private long revision;
     Set<LaneKey> removedKeys = new LinkedHashSet<>(lanes.keySet());
     for (SliceItem.Flow flow : flows) {
       Set<@Nullable String> destinations = new LinkedHashSet<>();
-      for (SliceItem.Segment segment : flow.segments()) { destinations.add(segment.destination()); revision = Math.max(revision, segment.openRevision()); }
+      for (SliceItem.Segment segment : flow.segments()) {
+        destinations.add(segment.destination());
+        revision = Math.max(revision, segment.openRevision());
+      }
       for (long index = instanceIndex;
           index < flow.partitionCount();
           index += item.instanceCount()) {
@@ -128,7 +131,10 @@ private long revision;
             .filter(lane -> item.repair().paused() || lane.isPaused())
             .map(Lane::getProgress)
             .toList(),
-        counters.getBaseline(), counters.listRevisionStarts(), revision, counters.sourceCount);
+        counters.getBaseline(),
+        counters.listRevisionStarts(),
+        revision,
+        counters.sourceCount);
   }
 
   void startDrain() {

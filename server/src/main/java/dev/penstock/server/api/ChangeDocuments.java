@@ -34,7 +34,7 @@ final class ChangeDocuments {
     Documents.putTime(document, "committedAt", change.committedNanos());
     Documents.putTime(document, "activeAt", change.activeNanos());
     GuardDocuments.putGuard(document, change);
-PlanSummary plan = change.plan();
+    PlanSummary plan = change.plan();
     ArrayNode discards = document.putArray("discards");
     ArrayNode windows = document.putArray("windows");
     ArrayNode keyMoves = document.putArray("keyMoves");

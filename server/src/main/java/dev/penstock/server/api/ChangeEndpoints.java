@@ -96,7 +96,9 @@ final class ChangeEndpoints {
             "resetState",
             "keepWindows",
             "redirectBacklog",
-            "allowReorder", "guard", "operations");
+            "allowReorder",
+            "guard",
+            "operations");
     String id =
         dryRun && !body.has("id")
             ? UUID.randomUUID().toString()
@@ -144,7 +146,8 @@ final class ChangeEndpoints {
         operations,
         call.token().scopes(),
         !body.getFlag("allowReorder"),
-        body.has("redirectBacklog") && !body.getFlag("redirectBacklog"), GuardDocuments.readGuard(body, call.token().scopes()));
+        body.has("redirectBacklog") && !body.getFlag("redirectBacklog"),
+        GuardDocuments.readGuard(body, call.token().scopes()));
   }
 
   private static List<String> readDependencies(RequestObject body) {

@@ -167,9 +167,17 @@ final class MetricsEndpoint {
         "Records that a node has read.",
         Inspector.TaskStatus::inputCount,
         Double::sum);
-    tasks.append("penstock_node_source_records_total", "Records of its streams that an emitter or log owner has passed, whether or not they reached it.", Inspector.TaskStatus::sourceCount, Double::sum);
-tasks.append("penstock_node_revision", "The latest revision that had a node in scope.", Inspector.TaskStatus::revision, Math::max);
-tasks.append(
+    tasks.append(
+        "penstock_node_source_records_total",
+        "Records of its streams that an emitter or log owner has passed, whether or not they reached it.",
+        Inspector.TaskStatus::sourceCount,
+        Double::sum);
+    tasks.append(
+        "penstock_node_revision",
+        "The latest revision that had a node in scope.",
+        Inspector.TaskStatus::revision,
+        Math::max);
+    tasks.append(
         "penstock_node_output_records_total",
         "Records that a node has output.",
         Inspector.TaskStatus::outputCount,

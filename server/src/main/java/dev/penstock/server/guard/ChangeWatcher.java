@@ -1,5 +1,6 @@
 package dev.penstock.server.guard;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.FlowGraph;
@@ -23,11 +24,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import com.google.common.base.Throwables;
 
 /**
- * Samples the records in the scope of one guarded change, and evaluates them both with the current graph and with the one
- * that a revert would give. Both see the same records, so no pattern of traffic looks like a drop. Confined to its executor.
+ * Samples the records in the scope of one guarded change, and evaluates them both with the current
+ * graph and with the one that a revert would give. Both see the same records, so no pattern of
+ * traffic looks like a drop. Confined to its executor.
  */
 final class ChangeWatcher implements AutoCloseable {
   /** Bounds records times nodes in one sample. */
@@ -38,7 +39,10 @@ final class ChangeWatcher implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = 256;
   private static final int MAX_CHECKED_SINK_COUNT = 16;
 
-  /** A drop must last this many samples, so that the first of several sources' bursts does not decide. */
+  /**
+   * A drop must last this many samples, so that the first of several sources' bursts does not
+   * decide.
+   */
   private static final int CONFIRMING_SAMPLE_COUNT = 5;
 
   /** Runs an evaluation within the server's limits. */
@@ -78,14 +82,28 @@ final class ChangeWatcher implements AutoCloseable {
   /** Compares further records. The result never fails, and must precede the next call. */
   CompletableFuture<GuardSample> takeSample(Job.WatchChange job) {
     sampleCount++;
-    return (needsPlan || job.graphRevision() > revert.revision() ? services.control().getJobs().planRevert(revision) : CompletableFuture.completedFuture(revert))
+    return (needsPlan || job.graphRevision() > revert.revision()
+            ? services.control().getJobs().planRevert(revision)
+            : CompletableFuture.completedFuture(revert))
         .thenComposeAsync(this::readSample, executor)
         .thenApplyAsync(sample -> compareSample(job, sample), executor)
-        .thenComposeAsync(result -> result.violation() == null ? checkRejections(job, result) : CompletableFuture.completedFuture(result), executor)
-        .exceptionallyAsync(failure -> {
-          needsPlan = true;
-          return new GuardSample(revision, 0, counts, null, String.valueOf(Throwables.getRootCause(failure).getMessage()));
-        }, executor);
+        .thenComposeAsync(
+            result ->
+                result.violation() == null
+                    ? checkRejections(job, result)
+                    : CompletableFuture.completedFuture(result),
+            executor)
+        .exceptionallyAsync(
+            failure -> {
+              needsPlan = true;
+              return new GuardSample(
+                  revision,
+                  0,
+                  counts,
+                  null,
+                  String.valueOf(Throwables.getRootCause(failure).getMessage()));
+            },
+            executor);
   }
 
   @Override
@@ -107,7 +125,11 @@ final class ChangeWatcher implements AutoCloseable {
     }
     int nodeCount = streamFlows(plan).mapToInt(flow -> flow.nodes().size()).max().orElse(1);
     return sampler.readSample(
-        selectTurn(streamFlows(plan).flatMap(flow -> flow.getLogs(flow.getIngestor().nodeKey()).stream()).toList(), MAX_PARTITION_COUNT),
+        selectTurn(
+            streamFlows(plan)
+                .flatMap(flow -> flow.getLogs(flow.getIngestor().nodeKey()).stream())
+                .toList(),
+            MAX_PARTITION_COUNT),
         Math.clamp(MAX_EVALUATION_COUNT / nodeCount, MIN_RECORD_COUNT, MAX_RECORD_COUNT));
   }
 
@@ -115,7 +137,9 @@ final class ChangeWatcher implements AutoCloseable {
     close();
     for (CandidateFlows.Ingestor ingestor : revert.ingestors()) {
       if (ingestor.before() != null) {
-        comparisonsByIngestorKey.put(ingestor.before().getIngestor().nodeKey(), new FlowComparison(revision, ingestor, junctions));
+        comparisonsByIngestorKey.put(
+            ingestor.before().getIngestor().nodeKey(),
+            new FlowComparison(revision, ingestor, junctions));
       }
     }
   }
@@ -127,26 +151,46 @@ final class ChangeWatcher implements AutoCloseable {
     OutputSums sums = earlierSums.copySums();
     comparisons.forEach(comparison -> comparison.collectCounts(sums));
     sums.removeEmitters(job.removedNodeIds());
-    counts = new Guard.Counts(earlierRecordCount + comparisons.stream().mapToLong(FlowComparison::getRecordCount).sum(), sums.listEmitters());
+    counts =
+        new Guard.Counts(
+            earlierRecordCount
+                + comparisons.stream().mapToLong(FlowComparison::getRecordCount).sum(),
+            sums.listEmitters());
     String drop = sums.findDrop(job.maxOutputDrop(), job.isLast());
     dropSampleCount = drop == null ? 0 : dropSampleCount + 1;
-    String violation = comparisons.stream().map(FlowComparison::findNewFailure).filter(Objects::nonNull).findFirst()
-        .orElse(dropSampleCount >= CONFIRMING_SAMPLE_COUNT ? drop : null);
-    if (comparisons.stream().mapToLong(FlowComparison::getStateBytes).sum() > budget.getMaxStateBytes()) {
+    String violation =
+        comparisons.stream()
+            .map(FlowComparison::findNewFailure)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(dropSampleCount >= CONFIRMING_SAMPLE_COUNT ? drop : null);
+    if (comparisons.stream().mapToLong(FlowComparison::getStateBytes).sum()
+        > budget.getMaxStateBytes()) {
       earlierSums = sums;
       earlierRecordCount = counts.recordCount();
       restartComparisons();
       evaluateSample(sample, FlowComparison::warmUp);
     }
-    String error = job.isLast() && revert.ingestorCount() > revert.ingestors().size()
-        ? "a guard watches only %d of the %d ingestors in scope".formatted(revert.ingestors().size(), revert.ingestorCount()) : sample.error();
-    return new GuardSample(revision, drop == null && error == null ? job.requestNanos() : 0, counts, violation, error);
+    String error =
+        job.isLast() && revert.ingestorCount() > revert.ingestors().size()
+            ? "a guard watches only %d of the %d ingestors in scope"
+                .formatted(revert.ingestors().size(), revert.ingestorCount())
+            : sample.error();
+    return new GuardSample(
+        revision, drop == null && error == null ? job.requestNanos() : 0, counts, violation, error);
   }
 
-  private void evaluateSample(TailSampler.Sample sample, BiConsumer<FlowComparison, List<Records>> action) {
-    Map<Long, List<Records>> recordsByIngestorKey = sample.records().stream().collect(Collectors.groupingBy(records -> FlowNode.getNodeKey(records.origin().partitionId())));
+  private void evaluateSample(
+      TailSampler.Sample sample, BiConsumer<FlowComparison, List<Records>> action) {
+    Map<Long, List<Records>> recordsByIngestorKey =
+        sample.records().stream()
+            .collect(
+                Collectors.groupingBy(
+                    records -> FlowNode.getNodeKey(records.origin().partitionId())));
     try {
-      budget.runEvaluation(() -> comparisonsByIngestorKey.forEach((key, comparison) -> action.accept(comparison, recordsByIngestorKey.getOrDefault(key, List.of()))));
+      budget.runEvaluation(() ->
+          comparisonsByIngestorKey.forEach((key, comparison) ->
+              action.accept(comparison, recordsByIngestorKey.getOrDefault(key, List.of()))));
     } catch (RuntimeException e) {
       // One version has counted records that the other has not.
       restartComparisons();
@@ -156,14 +200,23 @@ final class ChangeWatcher implements AutoCloseable {
 
   private CompletableFuture<GuardSample> checkRejections(Job.WatchChange job, GuardSample sample) {
     RejectionCheck check = new RejectionCheck(services.control(), services.inspector(), job);
-    List<String> emitterIds = streamFlows(revert).flatMap(flow -> flow.nodes().stream())
-        .filter(node -> node.kind() == NodeKind.EMITTER && node.getLogic().writesDeadLetters())
-        .map(FlowNode::nodeId).distinct().toList();
+    List<String> emitterIds =
+        streamFlows(revert)
+            .flatMap(flow -> flow.nodes().stream())
+            .filter(node -> node.kind() == NodeKind.EMITTER && node.getLogic().writesDeadLetters())
+            .map(FlowNode::nodeId)
+            .distinct()
+            .toList();
     CompletableFuture<Optional<String>> first = CompletableFuture.completedFuture(Optional.empty());
     for (String emitterId : selectTurn(emitterIds, MAX_CHECKED_SINK_COUNT)) {
-      first = first.thenCombine(check.findIncrease(emitterId), (earlier, later) -> earlier.or(() -> later));
+      first =
+          first.thenCombine(
+              check.findIncrease(emitterId), (earlier, later) -> earlier.or(() -> later));
     }
-    return first.thenApply(increase -> increase.map(violation -> new GuardSample(revision, 0, sample.counts(), violation, null)).orElse(sample));
+    return first.thenApply(increase ->
+        increase
+            .map(violation -> new GuardSample(revision, 0, sample.counts(), violation, null))
+            .orElse(sample));
   }
 
   /** Returns up to {@code maxCount} elements, and others for the next sample. */
@@ -173,7 +226,10 @@ final class ChangeWatcher implements AutoCloseable {
   }
 
   private static List<String> listSignatures(CandidateFlows plan) {
-    return streamFlows(plan).flatMap(flow -> flow.nodes().stream()).map(FlowNode::signature).toList();
+    return streamFlows(plan)
+        .flatMap(flow -> flow.nodes().stream())
+        .map(FlowNode::signature)
+        .toList();
   }
 
   /** Returns the flows of the current graph. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /** Evaluates one ingestor's records with and without a change. Confined to one thread. */
 final class FlowComparison implements AutoCloseable {
   private final long revision;
@@ -32,10 +33,15 @@ final class FlowComparison implements AutoCloseable {
   private long failureSurplus;
   private @Nullable String newFailure;
 
-  /** {@code revert} is planned from the current graph to the one without the change of {@code revision}. */
-  FlowComparison(long revision, CandidateFlows.Ingestor revert, Function<FlowNode, Junction> junctions) {
+  /**
+   * {@code revert} is planned from the current graph to the one without the change of {@code
+   * revision}.
+   */
+  FlowComparison(
+      long revision, CandidateFlows.Ingestor revert, Function<FlowNode, Junction> junctions) {
     this.revision = revision;
-    expected = new FlowTally(junctions, revert.after() == null ? List.of() : revert.after().nodes());
+    expected =
+        new FlowTally(junctions, revert.after() == null ? List.of() : revert.after().nodes());
     actual = new FlowTally(junctions, Objects.requireNonNull(revert.before()).nodes());
   }
 
@@ -47,29 +53,46 @@ final class FlowComparison implements AutoCloseable {
     return expected.getStateBytes() + actual.getStateBytes();
   }
 
-  /** Returns null unless a record fails only with the change, and the change has not repaired as many. */
+  /**
+   * Returns null unless a record fails only with the change, and the change has not repaired as
+   * many.
+   */
   @Nullable String findNewFailure() {
     return failureSurplus > 0 ? newFailure : null;
   }
 
   void addSample(List<Records> sample) {
     if (recordCount == 0) {
-      warmUp(sample.stream().filter(records -> records.origin().revision() < revision && expected.acceptsSchema(records)).toList());
+      warmUp(
+          sample.stream()
+              .filter(records ->
+                  records.origin().revision() < revision && expected.acceptsSchema(records))
+              .toList());
     }
-    List<Records> changed = sample.stream().filter(records -> records.origin().revision() >= revision && actual.acceptsSchema(records)).toList();
+    List<Records> changed =
+        sample.stream()
+            .filter(
+                records -> records.origin().revision() >= revision && actual.acceptsSchema(records))
+            .toList();
     List<Records> paired = changed.stream().filter(expected::acceptsSchema).toList();
     recordCount += countRows(changed);
     unpairedCount += countRows(changed) - countRows(paired);
     Set<String> expectedIds = new HashSet<>();
     Set<String> actualIds = new HashSet<>();
     expected.addRecords(paired, (_, failure) -> expectedIds.add(getSourceId(failure)));
-    actual.addRecords(changed, (nodeId, failure) -> {
-      actualIds.add(getSourceId(failure));
-      if (newFailure == null && !expectedIds.contains(getSourceId(failure)) && (unpairedCount == 0 || !hadFailures)) {
-        // The history is readable by every token, and an error can quote the record's values.
-        newFailure = "%s fails on records that pass without the change, such as %s".formatted(nodeId, failure.id());
-      }
-    });
+    actual.addRecords(
+        changed,
+        (nodeId, failure) -> {
+          actualIds.add(getSourceId(failure));
+          if (newFailure == null
+              && !expectedIds.contains(getSourceId(failure))
+              && (unpairedCount == 0 || !hadFailures)) {
+            // The history is readable by every token, and an error can quote the record's values.
+            newFailure =
+                "%s fails on records that pass without the change, such as %s"
+                    .formatted(nodeId, failure.id());
+          }
+        });
     failureSurplus += actualIds.size() - expectedIds.size();
   }
 
@@ -84,9 +107,14 @@ final class FlowComparison implements AutoCloseable {
     }
     for (FlowNode node : expected.getNodes()) {
       long nodeKey = node.nodeKey();
-      if (node.kind() == NodeKind.EMITTER || (FlowTally.isCounted(node) && currentIds.containsKey(nodeKey))) {
-        sums.addCounts(node.kind(), currentIds.getOrDefault(nodeKey, node.nodeId()),
-            expected.getCount(nodeKey) + (long) (unpairedCount * earlierRatios.getOrDefault(nodeKey, 0.0)), 0);
+      if (node.kind() == NodeKind.EMITTER
+          || (FlowTally.isCounted(node) && currentIds.containsKey(nodeKey))) {
+        sums.addCounts(
+            node.kind(),
+            currentIds.getOrDefault(nodeKey, node.nodeId()),
+            expected.getCount(nodeKey)
+                + (long) (unpairedCount * earlierRatios.getOrDefault(nodeKey, 0.0)),
+            0);
       }
     }
   }
@@ -97,7 +125,10 @@ final class FlowComparison implements AutoCloseable {
     actual.close();
   }
 
-  /** Gives both versions the state that {@code earlier} leaves without the change, and counts nothing. */
+  /**
+   * Gives both versions the state that {@code earlier} leaves without the change, and counts
+   * nothing.
+   */
   void warmUp(List<Records> earlier) {
     if (earlier.isEmpty() || !earlier.stream().allMatch(expected::acceptsSchema)) {
       return;
@@ -107,7 +138,8 @@ final class FlowComparison implements AutoCloseable {
     boolean hasWindow = expected.getNodes().stream().anyMatch(node -> node.getLogic().hasWindow());
     for (FlowNode node : expected.getNodes()) {
       if (!hasWindow || node.kind() != NodeKind.EMITTER) {
-        earlierRatios.put(node.nodeKey(), (double) expected.getCount(node.nodeKey()) / countRows(earlier));
+        earlierRatios.put(
+            node.nodeKey(), (double) expected.getCount(node.nodeKey()) / countRows(earlier));
       }
     }
     expected.resetCounts(earlier.getLast().origin());

@@ -18,7 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-/** Evaluates one version of an ingestor's flows on scratch state, and counts the results. Confined to one thread. */
+
+/**
+ * Evaluates one version of an ingestor's flows on scratch state, and counts the results. Confined
+ * to one thread.
+ */
 final class FlowTally implements AutoCloseable {
   private static final int COPY_PAGE_BYTES = 1 << 20;
 
@@ -35,10 +39,16 @@ final class FlowTally implements AutoCloseable {
     evaluator = new FlowEvaluator(junctions, nodes, stores, _ -> false);
   }
 
-  /** Returns whether the node is an emitter, or a junction whose windows state their number of records. */
+  /**
+   * Returns whether the node is an emitter, or a junction whose windows state their number of
+   * records.
+   */
   static boolean isCounted(FlowNode node) {
     return node.kind() == NodeKind.EMITTER
-        || (node.getLogic().hasWindow() && node.outputSchema().fields().contains(new Field("recordCount", FieldType.INT, false)));
+        || (node.getLogic().hasWindow()
+            && node.outputSchema()
+                .fields()
+                .contains(new Field("recordCount", FieldType.INT, false)));
   }
 
   List<FlowNode> getNodes() {
@@ -46,12 +56,17 @@ final class FlowTally implements AutoCloseable {
   }
 
   boolean acceptsSchema(Records records) {
-    return nodes.isEmpty() || records.batch().schema().findMismatch(nodes.getFirst().outputSchema()) == null;
+    return nodes.isEmpty()
+        || records.batch().schema().findMismatch(nodes.getFirst().outputSchema()) == null;
   }
 
-  /** Returns an emitter's outputs, or the records in a junction's windows. Held rows count as released. */
+  /**
+   * Returns an emitter's outputs, or the records in a junction's windows. Held rows count as
+   * released.
+   */
   long getCount(long nodeKey) {
-    return countsByNodeKey.getOrDefault(nodeKey, 0L) + heldCountsByNodeKey.getOrDefault(nodeKey, 0L);
+    return countsByNodeKey.getOrDefault(nodeKey, 0L)
+        + heldCountsByNodeKey.getOrDefault(nodeKey, 0L);
   }
 
   long getStateBytes() {
@@ -65,13 +80,17 @@ final class FlowTally implements AutoCloseable {
     }
     FlowNode ingestor = nodes.getFirst();
     for (Records records : sample) {
-      evaluator.evaluateInput(ingestor, records.withBatch(records.batch().project(ingestor.outputSchema())), outputs -> countOutputs(outputs, countsByNodeKey, failures));
+      evaluator.evaluateInput(
+          ingestor,
+          records.withBatch(records.batch().project(ingestor.outputSchema())),
+          outputs -> countOutputs(outputs, countsByNodeKey, failures));
     }
     if (nodes.stream().anyMatch(FlowNode::holdsRows)) {
       Map<Long, Long> heldCounts = new HashMap<>();
       try (FlowEvaluator copy = new FlowEvaluator(junctions, nodes, copyStores(), _ -> false)) {
         // A step can fail on an incomplete window that it will never receive.
-        copy.flushWindows(sample.getLast().origin(), outputs -> countOutputs(outputs, heldCounts, (_, _) -> {}));
+        copy.flushWindows(
+            sample.getLast().origin(), outputs -> countOutputs(outputs, heldCounts, (_, _) -> {}));
       }
       heldCountsByNodeKey = heldCounts;
     }
@@ -101,7 +120,9 @@ final class FlowTally implements AutoCloseable {
     stores.forEach((nodeKey, store) -> {
       StateStore copy = StateStore.create();
       StateStore.CheckpointPass pass = store.startCheckpoint(false);
-      for (byte[] delta = pass.readNext(COPY_PAGE_BYTES); delta != null; delta = pass.readNext(COPY_PAGE_BYTES)) {
+      for (byte[] delta = pass.readNext(COPY_PAGE_BYTES);
+          delta != null;
+          delta = pass.readNext(COPY_PAGE_BYTES)) {
         copy.applyDelta(delta);
       }
       copies.put(nodeKey, copy);
@@ -109,7 +130,10 @@ final class FlowTally implements AutoCloseable {
     return copies;
   }
 
-  private void countOutputs(Map<Long, Junction.Output> outputs, Map<Long, Long> counts, BiConsumer<String, RecordFailure> failures) {
+  private void countOutputs(
+      Map<Long, Junction.Output> outputs,
+      Map<Long, Long> counts,
+      BiConsumer<String, RecordFailure> failures) {
     for (FlowNode node : nodes) {
       Junction.Output output = outputs.get(node.nodeKey());
       if (output != null) {
@@ -124,6 +148,10 @@ final class FlowTally implements AutoCloseable {
   private static long countRecords(FlowNode node, Batch batch) {
     return node.kind() == NodeKind.EMITTER || batch.rowCount() == 0
         ? batch.rowCount()
-        : Arrays.stream(((LongColumn) batch.columns().get(batch.schema().indexOf("recordCount"))).values(), 0, batch.rowCount()).sum();
+        : Arrays.stream(
+                ((LongColumn) batch.columns().get(batch.schema().indexOf("recordCount"))).values(),
+                0,
+                batch.rowCount())
+            .sum();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+
 /** Answers the leader's requests for the samples of guards, on a data server. */
 public final class GuardService implements ChangeWatcher.Budget {
   private static final long MAX_STATE_BYTES = 32 << 20;
@@ -34,7 +35,9 @@ public final class GuardService implements ChangeWatcher.Budget {
   /** Confined to {@link #executor}. */
   private final Map<Long, Entry> entriesByRevision = new TreeMap<>();
 
-  /** {@code executor} has one thread, which compiles and evaluates. {@code loop} supplies only time. */
+  /**
+   * {@code executor} has one thread, which compiles and evaluates. {@code loop} supplies only time.
+   */
   public GuardService(ClusterServices services, EventLoop loop, Executor executor) {
     this.services = services;
     this.loop = loop;
@@ -44,16 +47,22 @@ public final class GuardService implements ChangeWatcher.Budget {
   /** Takes and reports a sample, unless the previous one is unfinished. Thread-safe. */
   public void requestSample(Job.WatchChange job) {
     executor.execute(() -> {
-      Entry entry = entriesByRevision.computeIfAbsent(job.revision(), revision -> {
-        scheduleExpiry(revision);
-        return new Entry(new ChangeWatcher(services, executor, this, revision));
-      });
+      Entry entry =
+          entriesByRevision.computeIfAbsent(
+              job.revision(),
+              revision -> {
+                scheduleExpiry(revision);
+                return new Entry(new ChangeWatcher(services, executor, this, revision));
+              });
       entry.isRequested = true;
       if (!entry.isSampling) {
         entry.isSampling = true;
-        var _ = entry.watcher.takeSample(job)
-            .thenCompose(services.control().getJobs()::reportSample)
-            .whenCompleteAsync((_, _) -> entry.isSampling = false, executor);
+        var _ =
+            entry
+                .watcher
+                .takeSample(job)
+                .thenCompose(services.control().getJobs()::reportSample)
+                .whenCompleteAsync((_, _) -> entry.isSampling = false, executor);
       }
     });
   }
@@ -61,10 +70,11 @@ public final class GuardService implements ChangeWatcher.Budget {
   @Override
   public void runEvaluation(Runnable evaluation) {
     long startNanos = loop.getMonotonicNanos();
-    new WorkMeter(_ -> loop.getMonotonicNanos() - startNanos > EVALUATION_TIMEOUT_NANOS).runMetered(() -> {
-      evaluation.run();
-      return true;
-    });
+    new WorkMeter(_ -> loop.getMonotonicNanos() - startNanos > EVALUATION_TIMEOUT_NANOS)
+        .runMetered(() -> {
+          evaluation.run();
+          return true;
+        });
   }
 
   @Override
@@ -73,7 +83,8 @@ public final class GuardService implements ChangeWatcher.Budget {
   }
 
   private void scheduleExpiry(long revision) {
-    loop.execute(() -> loop.schedule(IDLE_TIMEOUT_NANOS, () -> executor.execute(() -> removeIfIdle(revision))));
+    loop.execute(() ->
+        loop.schedule(IDLE_TIMEOUT_NANOS, () -> executor.execute(() -> removeIfIdle(revision))));
   }
 
   private void removeIfIdle(long revision) {

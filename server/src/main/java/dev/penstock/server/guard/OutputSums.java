@@ -9,12 +9,16 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** The outputs without and with a change, summed over the ingestors in its scope. */
 final class OutputSums {
   private static final int MIN_LOST_COUNT = 10;
   private static final int MAX_LISTED_COUNT = 10;
 
-  /** Before the end of its duration, a guard needs the drop to be this many standard deviations above the limit. */
+  /**
+   * Before the end of its duration, a guard needs the drop to be this many standard deviations
+   * above the limit.
+   */
   private static final double DEVIATION_COUNT = 2;
 
   private final Map<String, Guard.OutputCounts> emitters = new TreeMap<>();
@@ -28,8 +32,13 @@ final class OutputSums {
   }
 
   void addCounts(NodeKind kind, String nodeId, long expectedCount, long actualCount) {
-    (kind == NodeKind.EMITTER ? emitters : windows).merge(nodeId, new Guard.OutputCounts(nodeId, expectedCount, actualCount),
-        (sum, _) -> new Guard.OutputCounts(nodeId, sum.expectedCount() + expectedCount, sum.actualCount() + actualCount));
+    (kind == NodeKind.EMITTER ? emitters : windows)
+        .merge(
+            nodeId,
+            new Guard.OutputCounts(nodeId, expectedCount, actualCount),
+            (sum, _) ->
+                new Guard.OutputCounts(
+                    nodeId, sum.expectedCount() + expectedCount, sum.actualCount() + actualCount));
   }
 
   void removeEmitters(List<String> nodeIds) {
@@ -43,22 +52,40 @@ final class OutputSums {
 
   /** Describes the largest drop above {@code maxDrop}, or returns null. */
   @Nullable String findDrop(double maxDrop, boolean isLast) {
-    Predicate<Guard.OutputCounts> isExcessive = counts -> {
-      long lostCount = counts.expectedCount() - counts.actualCount();
-      double margin = isLast ? 0 : DEVIATION_COUNT * Math.sqrt(counts.expectedCount() * maxDrop * (1 - maxDrop));
-      return lostCount >= MIN_LOST_COUNT && lostCount > maxDrop * counts.expectedCount() + margin;
-    };
+    Predicate<Guard.OutputCounts> isExcessive =
+        counts -> {
+          long lostCount = counts.expectedCount() - counts.actualCount();
+          double margin =
+              isLast
+                  ? 0
+                  : DEVIATION_COUNT * Math.sqrt(counts.expectedCount() * maxDrop * (1 - maxDrop));
+          return lostCount >= MIN_LOST_COUNT
+              && lostCount > maxDrop * counts.expectedCount() + margin;
+        };
     return Stream.concat(
-            sortByDrop(emitters).filter(isExcessive).map(counts -> describeDrop(counts, "its outputs", maxDrop)),
-            sortByDrop(windows).filter(isExcessive).map(counts -> describeDrop(counts, "the records in its windows", maxDrop)))
-        .findFirst().orElse(null);
+            sortByDrop(emitters)
+                .filter(isExcessive)
+                .map(counts -> describeDrop(counts, "its outputs", maxDrop)),
+            sortByDrop(windows)
+                .filter(isExcessive)
+                .map(counts -> describeDrop(counts, "the records in its windows", maxDrop)))
+        .findFirst()
+        .orElse(null);
   }
 
   private static Stream<Guard.OutputCounts> sortByDrop(Map<String, Guard.OutputCounts> counts) {
-    return counts.values().stream().sorted(Comparator.comparingDouble(Guard.OutputCounts::getDrop).reversed());
+    return counts.values().stream()
+        .sorted(Comparator.comparingDouble(Guard.OutputCounts::getDrop).reversed());
   }
 
   private static String describeDrop(Guard.OutputCounts counts, String subject, double maxDrop) {
-    return "%s lost %d%% of %s, with %d instead of %d (maxOutputDrop=%s)".formatted(counts.nodeId(), Math.round(100 * counts.getDrop()), subject, counts.actualCount(), counts.expectedCount(), maxDrop);
+    return "%s lost %d%% of %s, with %d instead of %d (maxOutputDrop=%s)"
+        .formatted(
+            counts.nodeId(),
+            Math.round(100 * counts.getDrop()),
+            subject,
+            counts.actualCount(),
+            counts.expectedCount(),
+            maxDrop);
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.server.guard;
 
+import com.google.common.base.Throwables;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.Mark;
@@ -16,10 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import com.google.common.base.Throwables;
 
 /**
- * Reads an equal share of the records that each partition has gained since the previous sample. Confined to its executor.
+ * Reads an equal share of the records that each partition has gained since the previous sample.
+ * Confined to its executor.
  */
 final class TailSampler {
   private static final int PAGE_BYTES = 256 << 10;
@@ -75,26 +76,44 @@ final class TailSampler {
   CompletableFuture<Sample> readSample(List<SliceItem.Location> logs, int maxRecordCount) {
     List<String> errors = new ArrayList<>();
     return collectResults(logs.stream().map(this::readBounds).toList(), errors)
-        .thenComposeAsync(tails -> {
-          assignQuotas(tails, maxRecordCount);
-          return collectResults(tails.stream().map(this::readTail).toList(), errors);
-        }, executor)
-        .thenApplyAsync(parts -> new Sample(
-            parts.stream().flatMap(List::stream).sorted(Comparator.comparingLong(records -> records.origin().ingestTimeNanos())).toList(),
-            errors.isEmpty() ? null : errors.getFirst()), executor);
+        .thenComposeAsync(
+            tails -> {
+              assignQuotas(tails, maxRecordCount);
+              return collectResults(tails.stream().map(this::readTail).toList(), errors);
+            },
+            executor)
+        .thenApplyAsync(
+            parts ->
+                new Sample(
+                    parts.stream()
+                        .flatMap(List::stream)
+                        .sorted(
+                            Comparator.comparingLong(records -> records.origin().ingestTimeNanos()))
+                        .toList(),
+                    errors.isEmpty() ? null : errors.getFirst()),
+            executor);
   }
 
   private CompletableFuture<Tail> readBounds(SliceItem.Location log) {
     Position position = positionsByLogId.computeIfAbsent(log.logId(), _ -> new Position());
-    return inspector.readEntries(log.primary(), log.logId(), 0, 0).thenApply(bounds -> new Tail(log, position, bounds));
+    return inspector
+        .readEntries(log.primary(), log.logId(), 0, 0)
+        .thenApply(bounds -> new Tail(log, position, bounds));
   }
 
   /** A partition's history says nothing about its rate, so the first samples are equally large. */
   private static void assignQuotas(List<Tail> tails, int maxRecordCount) {
-    long newCount = tails.stream().filter(tail -> tail.position.nextOffset > 0).mapToLong(Tail::countNewRecords).sum();
+    long newCount =
+        tails.stream()
+            .filter(tail -> tail.position.nextOffset > 0)
+            .mapToLong(Tail::countNewRecords)
+            .sum();
     double share = Math.min(1, (double) maxRecordCount / Math.max(1, newCount));
     for (Tail tail : tails) {
-      tail.position.credit += tail.position.nextOffset == 0 ? Math.min(tail.countNewRecords(), Math.ceilDiv(maxRecordCount, tails.size())) : share * tail.countNewRecords();
+      tail.position.credit +=
+          tail.position.nextOffset == 0
+              ? Math.min(tail.countNewRecords(), Math.ceilDiv(maxRecordCount, tails.size()))
+              : share * tail.countNewRecords();
       tail.quota = (long) tail.position.credit;
       tail.position.credit -= (double) tail.quota;
       tail.remainingBytes = Math.min(MAX_PARTITION_BYTES, MAX_SAMPLE_BYTES / tails.size());
@@ -104,16 +123,23 @@ final class TailSampler {
   private CompletableFuture<List<Records>> readTail(Tail tail) {
     long endOffset = tail.bounds.endOffset();
     double share = (double) tail.quota / Math.max(1, tail.countNewRecords());
-    long entryCount = tail.position.nextOffset == 0 ? 1 : 1 + (long) (share * (endOffset - tail.getStartOffset()));
-    return readBackward(tail, endOffset, entryCount).thenApplyAsync(_ -> finishTail(tail), executor);
+    long entryCount =
+        tail.position.nextOffset == 0
+            ? 1
+            : 1 + (long) (share * (endOffset - tail.getStartOffset()));
+    return readBackward(tail, endOffset, entryCount)
+        .thenApplyAsync(_ -> finishTail(tail), executor);
   }
 
   private CompletableFuture<?> readBackward(Tail tail, long endOffset, long entryCount) {
-    if (endOffset <= tail.getStartOffset() || tail.remainingBytes <= 0 || tail.entries.stream().mapToLong(LogReader.Entry::getRecordCount).sum() >= tail.quota) {
+    if (endOffset <= tail.getStartOffset()
+        || tail.remainingBytes <= 0
+        || tail.entries.stream().mapToLong(LogReader.Entry::getRecordCount).sum() >= tail.quota) {
       return CompletableFuture.completedFuture(tail);
     }
     long startOffset = Math.max(tail.getStartOffset(), endOffset - entryCount);
-    return readForward(tail, startOffset, endOffset, 0).thenComposeAsync(_ -> readBackward(tail, startOffset, 4 * entryCount), executor);
+    return readForward(tail, startOffset, endOffset, 0)
+        .thenComposeAsync(_ -> readBackward(tail, startOffset, 4 * entryCount), executor);
   }
 
   /** Inserts the entries in {@code [offset, endOffset)} at {@code index}. */
@@ -121,16 +147,33 @@ final class TailSampler {
     if (offset >= endOffset || tail.remainingBytes <= 0) {
       return CompletableFuture.completedFuture(tail);
     }
-    return inspector.readEntries(tail.log.primary(), tail.log.logId(), offset, (int) Math.min(PAGE_BYTES, tail.remainingBytes))
-        .thenComposeAsync(page -> {
-          List<LogReader.Entry> entries = LogReader.getEntries(page).stream().filter(entry -> entry.getOffset() < endOffset).toList();
-          tail.entries.addAll(index, entries);
-          entries.forEach(entry -> tail.remainingBytes -= entry.payload().length);
-          return readForward(tail, page.nextOffset() > offset ? page.nextOffset() : endOffset, endOffset, index + entries.size());
-        }, executor);
+    return inspector
+        .readEntries(
+            tail.log.primary(),
+            tail.log.logId(),
+            offset,
+            (int) Math.min(PAGE_BYTES, tail.remainingBytes))
+        .thenComposeAsync(
+            page -> {
+              List<LogReader.Entry> entries =
+                  LogReader.getEntries(page).stream()
+                      .filter(entry -> entry.getOffset() < endOffset)
+                      .toList();
+              tail.entries.addAll(index, entries);
+              entries.forEach(entry -> tail.remainingBytes -= entry.payload().length);
+              return readForward(
+                  tail,
+                  page.nextOffset() > offset ? page.nextOffset() : endOffset,
+                  endOffset,
+                  index + entries.size());
+            },
+            executor);
   }
 
-  /** Advances the position, and returns the newest records. Of an entry that exceeds the quota, it takes random rows. */
+  /**
+   * Advances the position, and returns the newest records. Of an entry that exceeds the quota, it
+   * takes random rows.
+   */
   private List<Records> finishTail(Tail tail) {
     if (tail.entries.isEmpty()) {
       return List.of();
@@ -151,7 +194,10 @@ final class TailSampler {
       double share = (double) missingCount / Math.max(1, entry.getRecordCount());
       missingCount -= entry.getRecordCount();
       for (Junction.Output output : reader.decodeRecords(entry).reversed()) {
-        int[] rows = IntStream.range(0, output.records().getRowCount()).filter(_ -> random.nextDouble() < share).toArray();
+        int[] rows =
+            IntStream.range(0, output.records().getRowCount())
+                .filter(_ -> random.nextDouble() < share)
+                .toArray();
         if (rows.length > 0) {
           sample.add(output.records().selectRows(rows, rows.length));
         }
@@ -160,13 +206,23 @@ final class TailSampler {
     return sample.reversed();
   }
 
-  /** Returns the results of the futures that succeed, and adds the others' messages to {@code errors}. */
-  private <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures, List<String> errors) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).handleAsync((_, failure) -> {
-      if (failure != null) {
-        errors.add(String.valueOf(Throwables.getRootCause(failure).getMessage()));
-      }
-      return futures.stream().filter(future -> !future.isCompletedExceptionally()).map(CompletableFuture::resultNow).toList();
-    }, executor);
+  /**
+   * Returns the results of the futures that succeed, and adds the others' messages to {@code
+   * errors}.
+   */
+  private <T> CompletableFuture<List<T>> collectResults(
+      List<CompletableFuture<T>> futures, List<String> errors) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .handleAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                errors.add(String.valueOf(Throwables.getRootCause(failure).getMessage()));
+              }
+              return futures.stream()
+                  .filter(future -> !future.isCompletedExceptionally())
+                  .map(CompletableFuture::resultNow)
+                  .toList();
+            },
+            executor);
   }
 }

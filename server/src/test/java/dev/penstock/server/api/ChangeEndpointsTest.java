@@ -37,7 +37,8 @@ class ChangeEndpointsTest {
 
   static ChangeView createChange(
       ChangeView.State state, @Nullable PlanSummary plan, ChangeView.@Nullable Refusal refusal) {
-    return new ChangeView("c", state, 7, "admin", "", plan, refusal, 1, 0, 0, List.of(), 0, false, null);
+    return new ChangeView(
+        "c", state, 7, "admin", "", plan, refusal, 1, 0, 0, List.of(), 0, false, null);
   }
 
   @Test

@@ -265,7 +265,10 @@ class RepairEndpointsTest {
                         0,
                         revision * 1_000_000_000,
                         List.of(),
-                        0, false, null)).toList());
+                        0,
+                        false,
+                        null))
+                .toList());
   }
 
   private static PlanSummary createPlan(String ingestorId, PlanSummary.Action action) {

@@ -687,6 +687,36 @@ class RepairTest {
   }
 
   @Test
+  void reportsTheOutcomeOfAGuard() throws IOException {
+    Pipeline pipeline = createPipeline("guarded");
+    pipeline.applyGraph(PASS, "guarded");
+    String file = pipeline.writeGraph("{filter: value > -1}", "guarded");
+    assertThat(
+            pipeline
+                .runJson("apply", "--yes", "--watch=1ms", "-f", file)
+                .at("/guard/state")
+                .asString())
+        .isEqualTo("passed");
+    file = pipeline.writeGraph("{filter: value >= 95}", "guarded");
+    assertThat(
+            pipeline
+                .runCommand("apply", "--yes", "--watch=1m", "--max-output-drop=20", "-f", file)
+                .err())
+        .contains("guard.maxOutputDrop", "from 0 to 1");
+    String revision =
+        pipeline
+            .runJson("apply", "--yes", "--watch=10m", "--detach", "-f", file)
+            .path("revision")
+            .toString();
+
+    pipeline.sendValues(0, 99);
+
+    waitUntil(() ->
+        assertThat(pipeline.runCommand("history", revision).out())
+            .contains("The guard reverted the change", "guarded.out lost 95%"));
+  }
+
+  @Test
   void previewsANewEmitterWithoutRefusingExistingFailures() throws IOException {
     Pipeline pipeline = createPipeline("branch");
     String steps = "{filter: 1 / value >= 0}";

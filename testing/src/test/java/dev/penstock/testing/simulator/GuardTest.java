@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.engine.api.Partitions.AppendRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.Guard;
@@ -8,6 +9,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -21,16 +23,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Guarded changes on a simulated cluster. */
 class GuardTest {
-  private static final Schema SCHEMA = Schema.of(new Field("key", FieldType.STRING, false), new Field("time", FieldType.TIMESTAMP, false), new Field("value", FieldType.INT, false));
-  private static final String INGESTOR = "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'time': 'timestamp', 'value': 'int'}";
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Field("key", FieldType.STRING, false),
+          new Field("time", FieldType.TIMESTAMP, false),
+          new Field("value", FieldType.INT, false));
+  private static final String INGESTOR =
+      "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'time': 'timestamp', 'value': 'int'}";
   private static final String PASS = "{'filter': 'value >= 0'}";
   private static final String BAD_FILTER = "{'filter': 'value >= 95'}";
   private static final String HARMLESS = ", {'set': {'twice': 'value * 2'}}";
   private static final String WINDOW = "{'window': {'time': 'time', 'size': '1h'}}";
-  private static final String COUNT = "{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}";
+  private static final String COUNT =
+      "{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}";
 
   private ScriptedCluster cluster = createCluster(1);
   private long nextSequence;
@@ -41,8 +49,10 @@ class GuardTest {
         Arguments.of(PASS, BAD_FILTER, "p.out lost 95% of its outputs"),
         Arguments.of(PASS, "{'filter': 'value >= 30'}", "p.out lost 30%"),
         Arguments.of(PASS, "{'filter': '100 / value > 0'}", "p.step fails on records"),
-        Arguments.of(WINDOW, BAD_FILTER + ", " + WINDOW, "p.step lost 95% of the records in its windows"),
-        Arguments.of(PASS, "{'deduplicate': {'fields': ['key', 'value'], 'within': '1h'}}", "p.out lost"),
+        Arguments.of(
+            WINDOW, BAD_FILTER + ", " + WINDOW, "p.step lost 95% of the records in its windows"),
+        Arguments.of(
+            PASS, "{'deduplicate': {'fields': ['key', 'value'], 'within': '1h'}}", "p.out lost"),
         Arguments.of(COUNT, COUNT + ", {'filter': 'state.count <= 100'}", "p.out lost 100%"));
   }
 
@@ -51,7 +61,9 @@ class GuardTest {
     return Stream.of(
         Arguments.of(PASS, PASS + HARMLESS),
         Arguments.of(PASS, "{'filter': 'value >= 10'}"),
-        Arguments.of("{'filter': '100 / (value + 1) > 0'}", "{'filter': '100 / (value + 1) > 0'}" + HARMLESS),
+        Arguments.of(
+            "{'filter': '100 / (value + 1) > 0'}",
+            "{'filter': '100 / (value + 1) > 0'}" + HARMLESS),
         Arguments.of(deduplicate, deduplicate + HARMLESS),
         Arguments.of(WINDOW, WINDOW + HARMLESS),
         Arguments.of(PASS, PASS + ", {'sort': {'time': 'time', 'lateness': '1h'}}"),
@@ -104,9 +116,16 @@ class GuardTest {
   @ParameterizedTest
   @CsvSource({"value + 1, PASSED", "REJECTED, REVERTED"})
   void revertsOnlyIfTheSinkRejectsMoreThanBefore(String expression, Guard.State expectedState) {
-    long rejectedValue = LongStream.range(0, 1000).filter(SimulatedSinks::rejectsValue).findFirst().orElseThrow();
+    long rejectedValue =
+        LongStream.range(0, 1000).filter(SimulatedSinks::rejectsValue).findFirst().orElseThrow();
     createPipeline(PASS, ", 'onReject': 'deadLetter'");
-    ChangeView change = applyGuarded("5s", createJunction("{'set': {'value': '" + expression.replace("REJECTED", Long.toString(rejectedValue)) + "'}}"));
+    ChangeView change =
+        applyGuarded(
+            "5s",
+            createJunction(
+                "{'set': {'value': '"
+                    + expression.replace("REJECTED", Long.toString(rejectedValue))
+                    + "'}}"));
 
     appendValues(0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(10));
@@ -131,13 +150,20 @@ class GuardTest {
   void failsIfALaterChangeNeedsTheGuardedOne() {
     createPipeline(PASS, "");
     ChangeView change = applyGuarded("10m", createJunction(BAD_FILTER + HARMLESS));
-    cluster.applyChange(List.of(createNode("p.later", "'kind': 'junction', 'inputs': ['step'], 'steps': [{'filter': 'twice > 0'}]")));
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.later",
+                "'kind': 'junction', 'inputs': ['step'], 'steps': [{'filter': 'twice > 0'}]")));
 
     assertThat(getGuard(change).state()).isEqualTo(Guard.State.FAILED);
     assertThat(getGuard(change).reason()).contains("cannot be reverted", "p.later");
   }
 
-  /** Each seed kills the leader and a data server at other times, and every second one also edits the node again. */
+  /**
+   * Each seed kills the leader and a data server at other times, and every second one also edits
+   * the node again.
+   */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void revertsOnceAcrossFaultsAndNeverUndoesALaterEdit(long seed) {
@@ -149,23 +175,39 @@ class GuardTest {
     boolean hasLaterEdit = seed % 2 == 0;
     appendValues(0, 100);
 
-    for (String server : List.of(Objects.requireNonNull(simulation.getLeaderName()), cluster.members.pickDataServer())) {
-      simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(3000)), simulation.getServer(server)::kill);
+    for (String server :
+        List.of(
+            Objects.requireNonNull(simulation.getLeaderName()), cluster.members.pickDataServer())) {
+      simulation.schedule(
+          Duration.ofMillis(simulation.getRandom().nextInt(3000)),
+          simulation.getServer(server)::kill);
     }
     if (hasLaterEdit) {
-      ChangeRequest edit = new ChangeRequest("later", "operator", "", null, null, false, List.of(createJunction(BAD_FILTER + HARMLESS)));
-      simulation.schedule(Duration.ofMillis(simulation.getRandom().nextInt(2000, 4000)), () -> cluster.members.submitUntilActive(edit, _ -> {}));
+      ChangeRequest edit =
+          new ChangeRequest(
+              "later",
+              "operator",
+              "",
+              null,
+              null,
+              false,
+              List.of(createJunction(BAD_FILTER + HARMLESS)));
+      simulation.schedule(
+          Duration.ofMillis(simulation.getRandom().nextInt(2000, 4000)),
+          () -> cluster.members.submitUntilActive(edit, _ -> {}));
     }
     simulation.runFor(Duration.ofSeconds(13));
 
-    List<ChangeView> reverts = getHistory().stream().filter(view -> view.author().equals("guard")).toList();
+    List<ChangeView> reverts =
+        getHistory().stream().filter(view -> view.author().equals("guard")).toList();
     if (hasLaterEdit) {
       assertThat(getHistory().getFirst().id()).isEqualTo("later");
     } else {
       assertThat(getDefinitions()).isEqualTo(original);
     }
     assertThat(reverts).hasSizeLessThan(2);
-    assertThat(getGuard(change).state()).isEqualTo(reverts.isEmpty() ? Guard.State.FAILED : Guard.State.REVERTED);
+    assertThat(getGuard(change).state())
+        .isEqualTo(reverts.isEmpty() ? Guard.State.FAILED : Guard.State.REVERTED);
   }
 
   static LongStream listSeeds() {
@@ -173,31 +215,56 @@ class GuardTest {
   }
 
   private static ScriptedCluster createCluster(long seed) {
-    return new ScriptedCluster(SimulatedCluster.createWithDefaultExecution(new Simulation(seed), 3));
+    return new ScriptedCluster(
+        SimulatedCluster.createWithDefaultExecution(new Simulation(seed), 3));
   }
 
   private void createPipeline(String steps, String emitterProperties) {
-    cluster.applyChange(List.of(createNode("p.in", INGESTOR), createJunction(steps), createEmitter(emitterProperties)));
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", INGESTOR), createJunction(steps), createEmitter(emitterProperties)));
     appendValues(0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
   private ChangeView applyGuarded(String duration, Operation operation) {
-    ChangeRequest request = new ChangeRequest("guarded", "operator", "", null, List.of(), null, false, List.of(operation), List.of(), false, false, Guard.createWatching(duration, 0.2, List.of()));
+    ChangeRequest request =
+        new ChangeRequest(
+            "guarded",
+            "operator",
+            "",
+            null,
+            List.of(),
+            null,
+            false,
+            List.of(operation),
+            List.of(),
+            false,
+            false,
+            Guard.createWatching(duration, 0.2, List.of()));
     ChangeView change = cluster.members.await(member -> member.control().submitChange(request));
     assertThat(change.refusal()).isNull();
     return change;
   }
 
   private void appendValues(long start, long end) {
-    Batch batch = Batch.fromRows(SCHEMA, LongStream.range(start, end).mapToObj(value -> List.<Object>of("k", 0L, value)).toList());
+    Batch batch =
+        Batch.fromRows(
+            SCHEMA,
+            LongStream.range(start, end)
+                .mapToObj(value -> List.<Object>of("k", 0L, value))
+                .toList());
     pendingAppendCount++;
-    cluster.members.appendUntilAccepted(new AppendRequest(cluster.getNode("p.in").nodeKey(), "source", nextSequence++, -1, 0, batch), _ -> pendingAppendCount--);
+    cluster.members.appendUntilAccepted(
+        new AppendRequest(
+            cluster.getNode("p.in").nodeKey(), "source", nextSequence++, -1, 0, batch),
+        _ -> pendingAppendCount--);
     cluster.simulation.runUntil(() -> pendingAppendCount == 0, Duration.ofSeconds(10));
   }
 
   private Guard getGuard(ChangeView change) {
-    return Objects.requireNonNull(cluster.members.await(member -> member.control().getChange(change.id())).guard());
+    return Objects.requireNonNull(
+        cluster.members.await(member -> member.control().getChange(change.id())).guard());
   }
 
   private List<ChangeView> getHistory() {
@@ -205,7 +272,10 @@ class GuardTest {
   }
 
   private Map<String, String> getDefinitions() {
-    return cluster.members.await(member -> member.control().getGraph(null)).definitionJsonByNodeId();
+    return cluster
+        .members
+        .await(member -> member.control().getGraph(null))
+        .definitionJsonByNodeId();
   }
 
   private static Operation createJunction(String steps) {
@@ -213,7 +283,10 @@ class GuardTest {
   }
 
   private static Operation createEmitter(String properties) {
-    return createNode("p.out", "'kind': 'emitter', 'inputs': ['step'], 'sink': {'type': 'simulated', 'destination': 0}" + properties);
+    return createNode(
+        "p.out",
+        "'kind': 'emitter', 'inputs': ['step'], 'sink': {'type': 'simulated', 'destination': 0}"
+            + properties);
   }
 
   private static Operation createNode(String nodeId, String properties) {

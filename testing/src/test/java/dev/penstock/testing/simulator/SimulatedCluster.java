@@ -1,12 +1,10 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.control.api.Job;
-import dev.penstock.server.guard.GuardService;
-import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.control.ControlAgent;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.core.connector.Connectors;
@@ -24,6 +22,8 @@ import dev.penstock.log.ReplicaManager;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Network;
+import dev.penstock.server.guard.GuardService;
+import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.simulation.SimulatedProcess;
 import dev.penstock.simulation.SimulatedShard;
 import dev.penstock.simulation.Simulation;
@@ -329,18 +329,17 @@ final class SimulatedCluster {
     agent[0].setTokenStore(
         storedTokens.get(process.getName()), tokens -> storedTokens.put(process.getName(), tokens));
     Inspector inspector = new InspectorClient(shard, network, dataPlane);
-    GuardService guards = new GuardService(new ClusterServices(agent[0].getClient(), inspector, COMPILER, sinks), process, process);
+    GuardService guards =
+        new GuardService(
+            new ClusterServices(agent[0].getClient(), inspector, COMPILER, sinks),
+            process,
+            process);
     agent[0].setJobListener(job -> {
       if (job instanceof Job.WatchChange watch) {
         guards.requestSample(watch);
       }
     });
     agent[0].start();
-    members.put(
-        process.getName(),
-        new Member(
-            process,
-            agent[0].getClient(), inspector,
-            dataPlane));
+    members.put(process.getName(), new Member(process, agent[0].getClient(), inspector, dataPlane));
   }
 }
