@@ -522,6 +522,33 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Audit"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/delays:
+    get:
+      operationId: getDelays
+      summary: List what has recently delayed records on this server
+      x-permission: read
+      parameters:
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: The latest delays first
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  server: {type: string}
+                  nowNanos: {type: integer}
+                  delays:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        stage: {type: string}
+                        subject: {type: string}
+                        endNanos: {type: integer}
+                        durationNanos: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: getMetrics

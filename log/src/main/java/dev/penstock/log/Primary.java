@@ -5,6 +5,7 @@ import dev.penstock.log.ReplicationMessage.Response;
 import dev.penstock.log.ReplicationMessage.Sealed;
 import dev.penstock.log.storage.LogState;
 import dev.penstock.log.storage.StoredLog;
+import dev.penstock.runtime.DelayStage;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,6 +43,9 @@ final class Primary {
 
   /** One for each of the latest pings, which a quorum has not answered. */
   private final ArrayDeque<Runnable> unconfirmedActions = new ArrayDeque<>();
+
+  /** The last commit, or the append that followed it if nothing was uncommitted. */
+  private long progressNanos;
 
   private long pingCount;
   private LogAssignment assignment;
@@ -133,6 +137,9 @@ final class Primary {
     long offset = log.getEndOffset();
     int charge = Entries.getCharge(payload);
     log.appendEntry(getGeneration(), payload);
+    if (uncommittedSizes.isEmpty()) {
+      progressNanos = context.loop().getMonotonicNanos();
+    }
     uncommittedSizes.add(charge);
     uncommittedBytes += charge;
     context
@@ -232,6 +239,11 @@ final class Primary {
   }
 
   private void commitUpTo(long offset) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (!uncommittedSizes.isEmpty()) {
+      context.loop().recordDelay(DelayStage.COMMIT, "", nowNanos - progressNanos);
+    }
+    progressNanos = nowNanos;
     log.advanceCommit(offset);
     while (uncommittedSizes.size() > log.getEndOffset() - offset) {
       uncommittedBytes -= uncommittedSizes.removeFirst();

@@ -63,4 +63,7 @@ public interface EventLoop extends Executor {
     /** Prevents the task from running. Has no effect after it has run. */
     void cancel();
   }
+
+  /** Reports a delay that ends now, for diagnosis only. Thread-safe. */
+  default void recordDelay(DelayStage stage, String subject, long durationNanos) {}
 }

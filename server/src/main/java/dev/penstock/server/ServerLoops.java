@@ -11,6 +11,7 @@ import dev.penstock.runtime.mesh.SessionOpener;
 import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.CyclicLoopGroup;
 import dev.penstock.runtime.system.NettyEventLoop;
+import dev.penstock.runtime.system.RetransmissionMonitor;
 import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -114,6 +115,7 @@ final class ServerLoops {
 
   /** Opens the port of both meshes. Start-up work on the shard is over by then. */
   void listen(InetSocketAddress bindAddress) throws IOException {
+    var _ = RetransmissionMonitor.startMonitor();
     MeshListener.listen(bindAddress, List.of(controlNetwork, dataNetwork));
     supervisor.execute(new Watchdog(supervisor, shard, this::setHung)::checkProgress);
   }

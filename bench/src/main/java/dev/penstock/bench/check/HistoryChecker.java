@@ -65,7 +65,8 @@ public final class HistoryChecker {
             control,
             period ->
                 measureLatency(
-                    sinks, timeline, nanos -> Trend.findPeriod(control, nanos) == period)));
+                    sinks, timeline, nanos -> Trend.findPeriod(control, nanos) == period)),
+        SlowWindow.listSlowest(history, control));
   }
 
   private static ControlHistory getControl(History history) {

@@ -5,6 +5,7 @@ import dev.penstock.bench.history.Episode;
 import dev.penstock.bench.history.SinkHistory;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,9 @@ final class Timeline {
   /** Records that were scheduled this long before a fault may still be in flight when it occurs. */
   static final long FAULT_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A latency from this value on shows a backlog. */
+  private static final int MIN_BACKLOG_MICROS = 250_000;
+
   /** The slots {@code [start, end)}. */
   record Window(int start, int end) {}
 
@@ -24,6 +28,7 @@ final class Timeline {
   private final int slotCount;
   private final BitSet faulted = new BitSet();
   private final BitSet quiet = new BitSet();
+  private final BitSet changing = new BitSet();
 
   Timeline(ControlHistory control) {
     slotNanos = control.slotNanos();
@@ -37,6 +42,7 @@ final class Timeline {
     quiet.andNot(faulted);
     for (ControlHistory.Change change : control.changes()) {
       Window window = getWindow(change);
+      changing.set(window.start, window.end);
       quiet.clear(window.start, window.end);
     }
     for (Episode episode : control.episodes()) {
@@ -96,6 +102,17 @@ final class Timeline {
     }
   }
 
+  SlowWindow.Peak findPeak(SinkHistory.FlowLatency flow, Window window) {
+    int[] maxMicros = new int[slotCount];
+    mergeLatencies(flow, maxMicros);
+    int slot =
+        IntStream.range(window.start, window.end)
+            .boxed()
+            .max(Comparator.comparingInt(index -> maxMicros[index]))
+            .orElseThrow();
+    return new SlowWindow.Peak(flow, firstSlot + slot, maxMicros[slot]);
+  }
+
   static void clearWindow(int[] maxMicros, Window window) {
     Arrays.fill(maxMicros, window.start, window.end, 0);
   }
@@ -104,11 +121,24 @@ final class Timeline {
     return Arrays.stream(maxMicros, window.start, window.end).max().orElse(0);
   }
 
-  /** Returns the maxima, in ms, of the quiet windows of {@code length} slots that have a record. */
+  /**
+   * Returns the maxima, in ms, of the quiet windows of {@code length} slots that have a record. A
+   * backlog that outlasts a change's window is that change's effect, so its slots are not quiet.
+   */
   double[] listQuietMaxima(int[] maxMicros, int length) {
+    BitSet unaffected = (BitSet) quiet.clone();
+    boolean hasBacklog = false;
+    for (int slot = 0; slot < slotCount; slot++) {
+      if (maxMicros[slot] > 0) {
+        hasBacklog = maxMicros[slot] >= MIN_BACKLOG_MICROS && (hasBacklog || changing.get(slot));
+      }
+      if (hasBacklog) {
+        unaffected.clear(slot);
+      }
+    }
     return IntStream.iterate(
             0, start -> start + length <= slotCount, start -> start + Math.max(1, length / 4))
-        .filter(start -> quiet.nextClearBit(start) >= start + length)
+        .filter(start -> unaffected.nextClearBit(start) >= start + length)
         .map(start -> findMaximum(maxMicros, new Window(start, start + length)))
         .filter(micros -> micros > 0)
         .mapToDouble(micros -> micros / 1e3)

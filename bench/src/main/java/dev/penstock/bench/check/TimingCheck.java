@@ -11,12 +11,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Measures stalls and isolation from the latency maxima of each flow and slot: P9, P11, P12. */
@@ -26,6 +30,8 @@ final class TimingCheck {
 
   /** With fewer samples in either period, a p99 is merely the maximum. */
   private static final int MIN_PERCENTILE_SAMPLE_COUNT = 100;
+
+  private record Stall(CommittedChange change, double millis) {}
 
   private final History history;
   private final ControlHistory control;
@@ -68,7 +74,7 @@ final class TimingCheck {
 
   Verdict.Changes checkStalls() {
     List<Double> activations = new ArrayList<>();
-    List<Double> stalls = new ArrayList<>();
+    List<Stall> stalls = new ArrayList<>();
     List<Double> comparableStalls = new ArrayList<>();
     List<Double> controlStalls = new ArrayList<>();
     List<Double> rawMaxima = new ArrayList<>();
@@ -88,7 +94,7 @@ final class TimingCheck {
         limit = MAX_STALL_DURING_FAULT_MS;
         stallsDuringFault.add(stall);
       } else {
-        stalls.add(stall);
+        stalls.add(new Stall(change, stall));
         rawMaxima.add(rawMaximum);
         double[] quietMaxima = timeline.listQuietMaxima(maxMicros, window.end() - window.start());
         if (quietMaxima.length > 0) {
@@ -112,7 +118,7 @@ final class TimingCheck {
     }
     return new Verdict.Changes(
         Distribution.of(activations),
-        Distribution.of(stalls),
+        Distribution.of(stalls.stream().map(Stall::millis).toList()),
         Distribution.of(comparableStalls),
         Distribution.of(controlStalls),
         Distribution.of(rawMaxima),
@@ -120,7 +126,31 @@ final class TimingCheck {
             timeline.listQuietMaxima(
                 mergeFlows(flows.keySet()),
                 (int) Math.ceilDiv(Timeline.WINDOW_TAIL_NANOS, control.slotNanos()))),
-        Distribution.of(stallsDuringFault));
+        Distribution.of(stallsDuringFault),
+        stalls.stream()
+            .collect(
+                Collectors.groupingBy(
+                    stall -> stall.change.request().kind(),
+                    TreeMap::new,
+                    Collectors.collectingAndThen(
+                        Collectors.mapping(Stall::millis, Collectors.toList()), Distribution::of))),
+        stalls.stream()
+            .sorted(Comparator.comparingDouble(Stall::millis).reversed())
+            .limit(SlowWindow.WINDOW_COUNT)
+            .map(stall -> explainChange(stall.change))
+            .toList());
+  }
+
+  private SlowWindow explainChange(CommittedChange change) {
+    Timeline.Window window = timeline.getWindow(change.request());
+    SlowWindow.Peak peak =
+        change.scopeSinks().stream()
+            .map(flows::get)
+            .filter(Objects::nonNull)
+            .map(flow -> timeline.findPeak(flow, window))
+            .max(Comparator.comparingInt(SlowWindow.Peak::micros))
+            .orElseThrow();
+    return SlowWindow.explainPeak(peak, change.request().kind(), history.delays(), control);
   }
 
   List<Verdict.FaultStall> measureFaults() {

@@ -3,6 +3,7 @@ package dev.penstock.bench.check;
 import dev.penstock.bench.history.ControlHistory;
 import dev.penstock.bench.history.Violations;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ public record Verdict(
     ControlHistory.@Nullable Usage usage,
     double readingsPerCpuSecond,
     double clockError,
-    List<Trend> trends) {
+    List<Trend> trends,
+    List<SlowWindow> slowWindows) {
   /**
    * The figures of the changes after the warm-up.
    *
@@ -45,6 +47,7 @@ public record Verdict(
    * @param quietMaximum the maximum latency of all flows in windows of 500 ms with no change or
    *     fault
    * @param stallDuringFault the stall of the changes that overlap a fault
+   * @param slowest the windows of the changes with the longest stalls
    */
   public record Changes(
       Distribution activation,
@@ -53,7 +56,9 @@ public record Verdict(
       Distribution controlStall,
       Distribution rawMaximum,
       Distribution quietMaximum,
-      Distribution stallDuringFault) {}
+      Distribution stallDuringFault,
+      Map<String, Distribution> stallByKind,
+      List<SlowWindow> slowest) {}
 
   /**
    * The latency of flows while changes elsewhere are in progress, and with no change.

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class VerdictTable {
   private static final int MAX_TIMING_EXAMPLE_COUNT = 3;
 
+  private static final int MAX_SLOW_WINDOW_COUNT = 5;
   private final StringBuilder text = new StringBuilder();
 
   private VerdictTable() {}
@@ -19,6 +20,8 @@ public final class VerdictTable {
     VerdictTable table = new VerdictTable();
     table.appendPromises(verdict);
     table.appendDistributions(verdict);
+    table.appendSlowWindows("Slowest changes", verdict.changes().slowest());
+    table.appendSlowWindows("Slowest half seconds", verdict.slowWindows());
     table.appendContainment(verdict.containment());
     table.appendOverloads(verdict.overloads());
     table.appendTotals(verdict);
@@ -59,6 +62,7 @@ public final class VerdictTable {
             .formatted("Milliseconds", "count", "p50", "p90", "p99", "max"));
     appendRow("Latency", verdict.latency());
     appendRow("Change stall", verdict.changes().stall());
+    verdict.changes().stallByKind().forEach((kind, stall) -> appendRow("  " + kind, stall));
     appendRow("Change stall of earlier flows", verdict.changes().comparableStall());
     appendRow("Control stall", verdict.changes().controlStall());
     appendRow("Raw maximum in change window", verdict.changes().rawMaximum());
@@ -67,6 +71,26 @@ public final class VerdictTable {
     appendRow("Submission to active", verdict.changes().activation());
     appendRow("Outside scope: p99 increase", verdict.isolation().p99Increase());
     appendRow("Outside scope: max increase", verdict.isolation().maxIncrease());
+    appendLine("");
+  }
+
+  private void appendSlowWindows(String title, List<SlowWindow> windows) {
+    if (windows.isEmpty()) {
+      return;
+    }
+    appendLine("%-32s %8s %10s  %s".formatted(title, "at s", "latency ms", "delays ms"));
+    for (SlowWindow window : windows.stream().limit(MAX_SLOW_WINDOW_COUNT).toList()) {
+      appendLine(
+          "%-32s %8.2f %10.0f  %s"
+              .formatted(
+                  window.ingestor() + " " + window.changeKind(),
+                  window.atSeconds(),
+                  window.latency(),
+                  window.causes().stream()
+                      .map(cause ->
+                          "%s %s %.0f".formatted(cause.process(), cause.stage(), cause.duration()))
+                      .collect(Collectors.joining(", "))));
+    }
     appendLine("");
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -20,7 +21,8 @@ public record History(
     int version,
     List<ControlHistory> controls,
     List<SourceHistory> sources,
-    List<SinkHistory> sinks) {
+    List<SinkHistory> sinks,
+    List<DelayHistory> delays) {
   public static final String FILE_SUFFIX = ".history.json.gz";
   private static final int VERSION = 1;
   private static final JsonMapper MAPPER = new JsonMapper();
@@ -30,11 +32,16 @@ public record History(
       throw new IllegalArgumentException(
           "Unsupported history: version=%d, expectedVersion=%d".formatted(version, VERSION));
     }
+    delays = Objects.requireNonNullElse(delays, List.of());
   }
 
   public static History of(
       List<ControlHistory> controls, List<SourceHistory> sources, List<SinkHistory> sinks) {
-    return new History(VERSION, controls, sources, sinks);
+    return new History(VERSION, controls, sources, sinks, List.of());
+  }
+
+  public History withDelays(List<DelayHistory> newDelays) {
+    return new History(version, controls, sources, sinks, newDelays);
   }
 
   /** Merges the given files and all history files under the given directories. */
@@ -50,13 +57,15 @@ public record History(
             .forEach(file -> files.add(file.toAbsolutePath().normalize()));
       }
     }
-    History merged = of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    History merged =
+        of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()).withDelays(new ArrayList<>());
     for (Path file : files) {
       try (InputStream compressed = Files.newInputStream(file)) {
         History part = MAPPER.readValue(new GZIPInputStream(compressed), History.class);
         merged.controls.addAll(part.controls);
         merged.sources.addAll(part.sources);
         merged.sinks.addAll(part.sinks);
+        merged.delays.addAll(part.delays);
       } catch (JacksonException | IOException e) {
         throw new IOException(
             "Invalid history: file=%s, cause=%s".formatted(file, e.getMessage()), e);

@@ -23,8 +23,8 @@ public interface ClusterAccess {
       int serverHint, String method, String path, Map<String, String> headers, byte[] body)
       throws IOException;
 
-  /** Returns the Prometheus text of one server, without retrying. */
-  String readMetrics(ClusterFile.Server server) throws IOException;
+  /** Returns one server's response to a GET request, without retrying. */
+  String readText(ClusterFile.Server server, String path) throws IOException;
 
   /** Returns the process of a server of a local cluster, if it is running. */
   Optional<ProcessHandle> findProcess(ClusterFile.Server server);

@@ -1,6 +1,7 @@
 package dev.penstock.bench.load;
 
 import dev.penstock.bench.history.ControlHistory;
+import dev.penstock.bench.history.DelayHistory;
 import dev.penstock.bench.history.History;
 import dev.penstock.bench.history.SinkRecorder;
 import dev.penstock.bench.reference.Operation;
@@ -216,9 +217,11 @@ public final class Coordinator implements AutoCloseable {
             workload.recording().toResolution(),
             SinkRecorder.LatencyExclusion.NONE);
     Map<String, JsonNode> finalGraph = null;
+    List<DelayHistory> delays = List.of();
     try {
       finalGraph = api.readGraph();
       readDeadLetters(deadLetters);
+      delays = new ServerDelays(cluster, clock, log).readDelays(api);
     } catch (IOException e) {
       log.accept("Cannot read the final state: " + e.getMessage());
     }
@@ -242,6 +245,7 @@ public final class Coordinator implements AutoCloseable {
             hostile.listEpisodes(),
             faults.listOverloads(startNanos));
     History.of(List.of(control), List.of(), List.of(deadLetters.buildHistory(0)))
+        .withDelays(delays)
         .writeFile(historyDirectory, "coordinator");
   }
 

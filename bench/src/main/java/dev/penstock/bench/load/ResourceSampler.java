@@ -61,7 +61,8 @@ final class ResourceSampler {
     addSample(
         name,
         Resource.DIRECT_MEMORY,
-        ServerProcesses.findNumber(cluster.readMetrics(server), "penstock_direct_memory_bytes")
+        ServerProcesses.findNumber(
+                cluster.readText(server, "/metrics"), "penstock_direct_memory_bytes")
             / MEBIBYTE);
     String status = ServerProcesses.readProcessFile(process, "status");
     addSample(name, Resource.RESIDENT_MEMORY, ServerProcesses.findNumber(status, "VmRSS:") / 1024);

@@ -94,7 +94,7 @@ final class ServerProcesses {
 
   private Optional<Sample> scrapeServer(ClusterFile.Server server) {
     try {
-      String metrics = cluster.readMetrics(server);
+      String metrics = cluster.readText(server, "/metrics");
       return Optional.of(
           new Sample(
               findNumber(metrics, "process_cpu_seconds_total"),

@@ -78,7 +78,8 @@ public final class SinkProcess implements AutoCloseable {
     try (var coordinator =
             new CoordinatorClient(
                 coordinatorAddress, token, Coordination.Role.SINK, shard, workload);
-        var sink = new SinkProcess(workload, coordinator.getClock())) {
+        var sink = new SinkProcess(workload, coordinator.getClock());
+        var probe = new DelayProbe()) {
       for (int i = 0; i < ENDPOINT_COUNT; i++) {
         sink.openEndpoint(host);
       }
@@ -88,6 +89,7 @@ public final class SinkProcess implements AutoCloseable {
       List.copyOf(sink.lastRecordings.values()).forEach(CompletableFuture::join);
       SinkHistory history = sink.recorder.buildHistory(coordinator.getClock().getMaxErrorNanos());
       History.of(List.of(), List.of(), List.of(history))
+          .withDelays(List.of(probe.buildHistory("sink-" + shard.index(), coordinator.getClock())))
           .writeFile(historyDirectory, "sink-" + shard.index());
       coordinator.exchangeStatus(sink.getProgress(), true);
     }

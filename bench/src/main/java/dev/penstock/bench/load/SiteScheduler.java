@@ -2,6 +2,8 @@ package dev.penstock.bench.load;
 
 import dev.penstock.bench.workload.LoadPlan;
 import dev.penstock.core.data.Batch;
+import dev.penstock.runtime.DelayStage;
+import dev.penstock.runtime.system.DelayLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -131,6 +133,7 @@ final class SiteScheduler {
         continue;
       }
       SiteState state = queue.remove();
+      DelayLog.PROCESS.recordDelay(DelayStage.LATE_SEND, "", elapsedNanos - state.wakeNanos);
       state.wakeNanos = serveSite(state, startNanos, elapsedNanos);
       if (state.nextSequence < state.totalCount) {
         (state.isLate(elapsedNanos) ? lateSites : timelySites).add(state);
@@ -218,6 +221,10 @@ final class SiteScheduler {
             result.handle((acknowledged, error) -> {
               state.unacknowledgedCount.addAndGet(-scheduledNanos.length);
               long elapsedNanos = clock.getNanos() - startNanos;
+              DelayLog.PROCESS.recordDelay(
+                  DelayStage.ACKNOWLEDGEMENT,
+                  plan.getReadings().getIngestor(site),
+                  startNanos + elapsedNanos - sendNanos);
               long retryCount = connection.getRetryCount();
               long retryNanos = retryCount > state.seenRetryCount ? clock.getNanos() : 0;
               state.seenRetryCount = retryCount;

@@ -35,7 +35,8 @@ public final class SourceProcess {
     try (var coordinator =
             new CoordinatorClient(
                 coordinatorAddress, token, Coordination.Role.SOURCE, shard, workload);
-        var connector = new SiteConnector(cluster, plan)) {
+        var connector = new SiteConnector(cluster, plan);
+        var probe = new DelayProbe()) {
       int threadCount = workload.processes().threads();
       for (int i = 0; i < threadCount; i++) {
         List<LoadPlan.Site> sites =
@@ -47,6 +48,8 @@ public final class SourceProcess {
       }
       source.sendLoad(coordinator);
       History.of(List.of(), source.buildHistories(coordinator.getClock()), List.of())
+          .withDelays(
+              List.of(probe.buildHistory("source-" + shard.index(), coordinator.getClock())))
           .writeFile(historyDirectory, "source-" + shard.index());
       coordinator.exchangeStatus(source.getProgress(), true);
     }

@@ -284,6 +284,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void doesNotSubtractTheBacklogOfAChangeFromItsStall() {
+    run.outputs.stream()
+        .filter(output -> output.send.sequence >= 255)
+        .forEach(output -> output.latencyNanos = 905 * MILLISECOND);
+    assertThat(run.checkHistory().changes().stall().max()).isEqualTo(900);
+  }
+
+  @Test
   void controlStallLeavesOutAChangeDuringAFault() {
     addFault();
     assertThat(run.checkHistory().changes().controlStall().count()).isZero();

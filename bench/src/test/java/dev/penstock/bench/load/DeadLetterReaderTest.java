@@ -80,7 +80,7 @@ class DeadLetterReaderTest {
     }
 
     @Override
-    public String readMetrics(ClusterFile.Server server) {
+    public String readText(ClusterFile.Server server, String path) {
       throw new UnsupportedOperationException();
     }
 

@@ -62,8 +62,8 @@ final class ApiClusterAccess implements ClusterAccess, AutoCloseable {
   }
 
   @Override
-  public String readMetrics(ClusterFile.Server server) throws IOException {
-    return clients.getFirst().getText(server, "/metrics");
+  public String readText(ClusterFile.Server server, String path) throws IOException {
+    return clients.getFirst().getText(server, path);
   }
 
   @Override

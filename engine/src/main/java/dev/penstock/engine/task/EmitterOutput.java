@@ -13,6 +13,7 @@ import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.SliceItem;
@@ -40,6 +41,7 @@ final class EmitterOutput implements TaskOutput {
 
   /** The connection to one destination. Each has its own window, so none delays another. */
   private final class Sink implements SendLease.Listener {
+    final String emitterId;
     final SinkConnection connection;
 
     /** Replaces {@link #windows} for a sink that has a {@code rollAfter}. */
@@ -54,6 +56,7 @@ final class EmitterOutput implements TaskOutput {
 
     Sink(SliceItem.Task item, String destination, String json) {
       this.json = json;
+      emitterId = item.nodeId();
       JsonNode settings = JsonMapper.shared().readTree(json);
       SinkConnection prepared = move == null ? null : move.takeConnection(json);
       connection = prepared != null ? prepared : connectors.openSink(item.nodeId(), settings);
@@ -109,7 +112,11 @@ final class EmitterOutput implements TaskOutput {
         return;
       }
       if (deltaBytes < 0 || inFlightBytes == 0) {
-        lastProgressNanos = loop.getMonotonicNanos();
+        long nowNanos = loop.getMonotonicNanos();
+        if (deltaBytes < 0 && buffer == null) {
+          loop.recordDelay(DelayStage.SINK, emitterId, nowNanos - lastProgressNanos);
+        }
+        lastProgressNanos = nowNanos;
       }
       inFlightBytes += deltaBytes;
       chargeBudget(deltaBytes);

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.runtime.DelayStage;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
@@ -93,6 +94,7 @@ final class Gate {
     close();
     if (closedNanos != 0) {
       long reopenedNanos = context.loop().getEpochNanos();
+      context.loop().recordDelay(DelayStage.GATE, nodeId, reopenedNanos - closedNanos);
       context
           .reports()
           .accept(

@@ -1,5 +1,6 @@
 package dev.penstock.log.storage;
 
+import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
@@ -162,6 +163,7 @@ final class GroupCommitter {
       return;
     }
     isOutOfSpace = false;
+    loop.recordDelay(DelayStage.SYNC, "", getWriteAgeNanos());
     writeStartNanos = null;
     writing = null;
     syncedGroupNumber++;

@@ -32,6 +32,11 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
   private volatile @Nullable Thread thread;
   private long nextCycleNanos = System.nanoTime();
   private long activeIoNanos;
+
+  /** Null if the loop is not paced, or its thread has not started. */
+  private @Nullable StallClassifier stalls;
+
+  private long lastEndNanos = nextCycleNanos;
   private boolean isInCycle;
 
   /** Creates a loop whose thread comes from {@code executor}. */
@@ -72,6 +77,7 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
   @Override
   protected void run() {
     thread = Thread.currentThread();
+    stalls = clock.isPaced() ? new StallClassifier() : null;
     super.run();
   }
 
@@ -122,6 +128,13 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
   protected boolean runAllTasks(long ignoredQuantumNanos) {
     long startNanos = System.nanoTime();
     long timerNanos = ticker().nanoTime();
+    long deadlineNanos = nextScheduledTaskDeadlineNanos();
+    long waitedNanos =
+        Math.max(
+            activeIoNanos,
+            deadlineNanos < 0
+                ? 0
+                : timerNanos - Math.max(deadlineNanos, lastEndNanos - startNanos + timerNanos));
     // Whatever the sockets have queued runs before they are read again, which bounds the queue.
     runQueuedTasks(pendingTasks(), startNanos);
     for (Runnable timer; (timer = pollScheduledTask(timerNanos)) != null; ) {
@@ -138,6 +151,10 @@ public final class CyclicLoop extends SingleThreadIoEventLoop {
     afterRunningAllTasks();
     long endNanos = System.nanoTime();
     clock.addWork(activeIoNanos + endNanos - startNanos, endNanos);
+    if (stalls != null) {
+      stalls.addIteration(waitedNanos + endNanos - startNanos, endNanos);
+    }
+    lastEndNanos = endNanos;
     activeIoNanos = 0;
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.penstock.runtime.system;
 
+import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -82,6 +83,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void runAfterInput(Runnable task) {
     nettyLoop.runAfterInput(() -> runGuarded(task));
+  }
+
+  @Override
+  public void recordDelay(DelayStage stage, String subject, long durationNanos) {
+    DelayLog.PROCESS.recordDelay(stage, subject, durationNanos);
   }
 
   /** Thread-safe. */

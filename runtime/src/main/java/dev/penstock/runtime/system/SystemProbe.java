@@ -10,10 +10,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,8 +33,7 @@ public final class SystemProbe implements MachineProbe {
   private final CpuMeter cpu;
   private volatile long shardThreadId;
 
-  /** Linux's scheduler statistics of the shard's thread. */
-  private volatile @Nullable Path statisticsFile;
+  private volatile RunQueueMeter runQueue = RunQueueMeter.UNAVAILABLE;
 
   /** Called on the loop of {@code supervisor}. */
   public SystemProbe(EventLoop supervisor, NettyEventLoop shard, Disk disk) {
@@ -75,7 +71,7 @@ public final class SystemProbe implements MachineProbe {
         system.getProcessCpuTime() / coreCount,
         shard.getStatistics().workNanos(),
         shardThreadId == 0 ? 0 : threads.getThreadCpuTime(shardThreadId),
-        readWaitNanos(),
+        runQueue.readWaitNanos(),
         stalls.getStalledNanos(),
         TimeUnit.MILLISECONDS.toNanos(
             ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -85,24 +81,7 @@ public final class SystemProbe implements MachineProbe {
 
   private void identifyShardThread() {
     shardThreadId = Thread.currentThread().threadId();
-    try {
-      statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
-    } catch (IOException e) {
-      LOG.debug("The system has no scheduler statistics", e);
-    }
-  }
-
-  private long readWaitNanos() {
-    Path file = statisticsFile;
-    if (file == null) {
-      return 0;
-    }
-    try {
-      String[] fields = Files.readString(file).split(" ", 3);
-      return Long.parseLong(fields[1]);
-    } catch (IOException _) {
-      return 0; // The shard's thread has ended, because the server is stopping.
-    }
+    runQueue = RunQueueMeter.forCurrentThread();
   }
 
   private double runLoadTest() {

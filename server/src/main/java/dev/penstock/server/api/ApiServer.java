@@ -72,6 +72,7 @@ public final class ApiServer implements AutoCloseable {
     this.uploads = uploads;
     metrics = new MetricsEndpoint(serverName, control, inspector);
     endpoints.add(RecordsHandler.ENDPOINT);
+    endpoints.add(new DelayEndpoint(serverName).getEndpoint());
     endpoints.add(Endpoint.get("/metrics", Permission.READ, metrics::getMetrics));
     ClusterServices repair = new ClusterServices(control, inspector, compiler, connectors);
     endpoints.addAll(new ChangeEndpoints(repair).getEndpoints());
