@@ -735,6 +735,7 @@ components:
         discards: {type: array, items: {$ref: "#/components/schemas/Discard"}}
         warnings: {description: Only in a dry run., type: array, items: {type: string}}
         instances: {type: array, items: {type: object, properties: {node: {type: string}, before: {type: integer}, after: {type: integer}, reason: {type: string}}}}
+        deletedHistories: {type: array, items: {type: string}}
         keyMoves: {type: array, items: {type: object, properties: {from: {type: string}, to: {type: string}}}}
         windows: {type: array, items: {$ref: "#/components/schemas/OpenWindows"}}
         scope: {$ref: "#/components/schemas/Scope"}

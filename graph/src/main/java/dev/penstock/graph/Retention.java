@@ -7,6 +7,13 @@ import java.util.OptionalLong;
 public final class Retention {
   private Retention() {}
 
+  /**
+   * Returns whether a valid definition is that of an ingestor, the only kind that retains records.
+   */
+  public static boolean isIngestor(String definitionJson) {
+    return GraphJson.MAPPER.readTree(definitionJson).path("kind").asString("").equals("ingestor");
+  }
+
   /** Returns the duration in a valid definition, or nothing if it states none. */
   public static OptionalLong findNanos(String definitionJson) {
     return Durations.parseNanos(

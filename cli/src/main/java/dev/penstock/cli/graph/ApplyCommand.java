@@ -23,7 +23,7 @@ public final class ApplyCommand extends FileChangeCommand {
   @Option(
       names = "--force",
       description =
-          "Commit although keys move without their state, or the preview is incomplete, fails on records that pass today or drops most outputs of a sink. Implies --allow-reorder.")
+          "Commit although keys move without their state, an ingestor with a retention is deleted, or the preview is incomplete, fails on records that pass today or drops most outputs of a sink. Implies --allow-reorder.")
   private boolean force;
 
   @ArgGroup(exclusive = false)
@@ -47,6 +47,13 @@ public final class ApplyCommand extends FileChangeCommand {
                       "; ",
                       "Nothing was changed, because in the preview ",
                       ". Pass --force to commit anyway")));
+    }
+    if (!force && !plan.path("deletedHistories").isEmpty()) {
+      printPlan(terminal, plan);
+      throw new IOException(
+          "Nothing was changed, because deleting, renaming or replacing "
+              + plan.path("deletedHistories").path(0).asString()
+              + " deletes the records within its retention. Pass --force to commit anyway");
     }
     if (!force && !plan.path("keyMoves").isEmpty()) {
       printPlan(terminal, plan);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputLogs the logs that hold the node's cursors
  * @param deadLetterLog null until the cluster has enough data servers
  * @param destination an emitter's; null for other kinds, and from a leader of release 0.2.0
+ * @param formerKeys the keys that the node had with other partition counts, newest first
  */
 public record NodePlacement(
     String nodeId,
@@ -23,8 +24,9 @@ public record NodePlacement(
     List<Instance> instances,
     List<SliceItem.Location> inputLogs,
     SliceItem.@Nullable Location deadLetterLog,
-    @Nullable String destination) {
-  /** Creates a placement without a destination. */
+    @Nullable String destination,
+    List<Long> formerKeys) {
+  /** Creates a placement without a destination and former keys. */
   public NodePlacement(
       String nodeId,
       long nodeKey,
@@ -34,7 +36,17 @@ public record NodePlacement(
       List<Instance> instances,
       List<SliceItem.Location> inputLogs,
       SliceItem.@Nullable Location deadLetterLog) {
-    this(nodeId, nodeKey, kind, ownsLog, removed, instances, inputLogs, deadLetterLog, null);
+    this(
+        nodeId,
+        nodeKey,
+        kind,
+        ownsLog,
+        removed,
+        instances,
+        inputLogs,
+        deadLetterLog,
+        null,
+        List.of());
   }
 
   /**

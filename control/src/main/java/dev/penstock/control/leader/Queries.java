@@ -317,6 +317,7 @@ final class Queries {
         instances,
         inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
         deadLetterLog == null ? null : deadLetterLog.getLocation(),
-        definition.sink() == null ? null : definition.sink().destination());
+        definition.sink() == null ? null : definition.sink().destination(),
+        definition.formerKeys());
   }
 }

@@ -61,10 +61,12 @@ final class ChangeEndpoints {
                 change.plan() == null
                     ? Map.of()
                     : StateEffectDocuments.readTables(change.plan(), control, inspector));
-        Documents.putStrings(
+        RetentionPlan.putEffects(
             document,
-            "warnings",
-            RetentionPlan.listWarnings(control, inspector, request.operations()));
+            control,
+            inspector,
+            request.operations(),
+            change.plan() == null ? List.of() : change.plan().diff());
         call.sendJson(document);
       }
       case ACTIVE, RETIRED -> call.sendJson(ChangeDocuments.renderChange(change));

@@ -9,11 +9,13 @@ import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.server.inspection.ClusterSample;
 import dev.penstock.server.inspection.DeadLetterReader;
 import dev.penstock.server.inspection.NodeHealth;
 import dev.penstock.server.inspection.NodeStatus;
 import dev.penstock.server.inspection.NodeStatuses;
+import dev.penstock.server.inspection.RetentionPlan;
 import dev.penstock.server.inspection.RetentionReport;
 import dev.penstock.server.inspection.UsageReport;
 import dev.penstock.server.response.Documents;
@@ -113,7 +115,12 @@ final class StatusEndpoints {
       status = new NodeStatuses(nodes, new ClusterSample(inspector, nodes)).getStatus(node);
     }
     ObjectNode document = status.renderNode();
-    new RetentionReport(sample).putRetention(document, node);
+    // The placement does not name the servers of former partitions.
+    new RetentionReport(
+            node.kind() == NodeKind.INGESTOR && !node.formerKeys().isEmpty()
+                ? RetentionPlan.sampleDataServers(control, inspector)
+                : sample)
+        .putRetention(document, node);
     call.sendJson(document);
   }
 

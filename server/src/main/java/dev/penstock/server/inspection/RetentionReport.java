@@ -4,6 +4,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.graph.ByteSizes;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.server.response.Documents;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -65,9 +67,14 @@ public final class RetentionReport {
       retention.put("seconds", retentionNanos / 1e9);
     }
     List<RetentionUsage> longest = selectLongestReplicas(replicas);
+    boolean hasAllLayouts =
+        longest.stream()
+            .map(usage -> FlowNode.getNodeKey(usage.logId()))
+            .collect(Collectors.toSet())
+            .containsAll(node.formerKeys());
     retention
         .put("reachSeconds", getReachNanos(longest) / 1e9)
-        .put("complete", longest.stream().allMatch(RetentionUsage::isComplete))
+        .put("complete", hasAllLayouts && longest.stream().allMatch(RetentionUsage::isComplete))
         .put("sizeBytes", longest.stream().mapToLong(RetentionUsage::sizeBytes).sum());
     List<String> evictingServers = listServers(replicas, RetentionUsage::isEvicted);
     Documents.putStrings(retention, "evictingServers", evictingServers);
@@ -103,6 +110,16 @@ public final class RetentionReport {
           .ifPresent(replica -> warnings.add(describeShortage(replica, nanos)));
     });
     return warnings;
+  }
+
+  /** Returns the warning for the deletion of an ingestor, unless it retains nothing. */
+  Optional<String> describeDeletion(String nodeId) {
+    long reachNanos = getReachNanos(selectLongestReplicas(getReplicas(nodeId)));
+    return reachNanos == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%s reaches back %s, and deleting, renaming or replacing it deletes its delivered records. A revert does not restore them"
+                .formatted(nodeId, formatDuration(reachNanos)));
   }
 
   private String describeShortage(Replica replica, long nanos) {

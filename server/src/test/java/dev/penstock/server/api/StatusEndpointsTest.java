@@ -3,6 +3,7 @@ package dev.penstock.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ClusterView;
+import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
@@ -10,7 +11,9 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.PlanSummary;
 import dev.penstock.server.inspection.ClusterSample;
+import dev.penstock.server.inspection.RetentionPlan;
 import dev.penstock.server.inspection.RetentionReport;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
@@ -24,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 class StatusEndpointsTest {
   private static final long INGESTOR_KEY = 1024;
@@ -75,6 +80,61 @@ class StatusEndpointsTest {
         .isEqualTo(
             "{'seconds':7200.0,'reachSeconds':90.0,'complete':false,'sizeBytes':507,'evictingServers':['s1'],'backfillingServers':['s1']}");
     assertThat(response.format("/warning")).contains("[s1]", "retention=2h");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"512, true", "256, false"})
+  void reportsACompleteHistoryOnlyWithAllFormerPartitions(long sampledKey, boolean isComplete)
+      throws Exception {
+    answerCluster();
+    api.answerWith(
+        "getNode",
+        _ ->
+            new NodePlacement(
+                "p.in",
+                INGESTOR_KEY,
+                NodeKind.INGESTOR,
+                true,
+                false,
+                INSTANCES,
+                List.of(),
+                null,
+                null,
+                List.of(512 * INGESTOR_KEY)));
+    answerRetentions(
+        createCompleteUsage(INGESTOR_KEY), createCompleteUsage(sampledKey * INGESTOR_KEY));
+
+    assertThat(api.get("/v1/nodes/p.in").format("/retention/complete")).isEqualTo("" + isComplete);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPLACE, 48h, 1, 1", "REMOVE, '', 1, 0", "EDIT, 48h, 0, 0"})
+  void reportsTheHistoryOfADeletedIngestor(
+      PlanSummary.Action action, String retention, int warningCount, int historyCount) {
+    answerCluster();
+    answerRetentions(createCompleteUsage(INGESTOR_KEY));
+    String beforeJson = "{\"kind\":\"ingestor\",\"retention\":\"" + retention + "\"}";
+    ObjectNode document = JsonNodeFactory.instance.objectNode();
+
+    RetentionPlan.putEffects(
+        document,
+        api.createProxy(ControlClient.class),
+        api.createProxy(Inspector.class),
+        List.of(),
+        List.of(new PlanSummary.NodeDiff("p.in", action, beforeJson, null, false, 0)));
+
+    assertThat(document.path("warnings").size()).isEqualTo(warningCount);
+    assertThat(document.path("deletedHistories").size()).isEqualTo(historyCount);
+  }
+
+  private static RetentionUsage createCompleteUsage(long logId) {
+    return new RetentionUsage(logId, "p.in", -1, 1, true, 0, 1 << 20, 0, false, false);
+  }
+
+  private void answerCluster() {
+    api.answerWith(
+        "getCluster",
+        _ -> new ClusterView("s1", 1, List.of(createServer("s1", ClusterView.State.UP)), 0));
   }
 
   @Test
