@@ -7,7 +7,9 @@ export default [
   { ignores: ["target/"] },
   js.configs.recommended,
   {
-    languageOptions: { globals: { ...globals.browser, cytoscape: "readonly", dagre: "readonly" } },
+    languageOptions: {
+      globals: { ...globals.browser, cytoscape: "readonly", dagre: "readonly", uPlot: "readonly" },
+    },
     rules: {
       eqeqeq: "error",
       "prefer-const": "error",

@@ -27,6 +27,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+    </dependency>
     <!-- CodeMirror. Its webjars declare version ranges, so each module is pinned here instead. -->
     <dependency>
       <groupId>org.webjars.npm</groupId>

@@ -3,6 +3,8 @@
 declare const cytoscape: (options: import("cytoscape").CytoscapeOptions) => import("cytoscape").Core;
 declare const dagre: typeof import("dagre");
 
+declare const uPlot: typeof import("uplot");
+
 interface JSON {
   rawJSON(text: string): object;
 }
@@ -103,6 +105,7 @@ interface ServerStatus {
   maxFeatureLevel: number;
   slow?: { cause: string; detail: string };
   draining: boolean;
+  drain?: { state: string; detail: string };
   lost: boolean;
   primaryCount: number;
   replicaCount: number;
@@ -162,6 +165,7 @@ interface Change {
   scope: { gates: { node: string; ingestors: string[] }[]; pipelines: string[] };
   gateTimes: GateTimes[];
   maxPauseMillis: number;
+  guard?: Guard;
   waitingMillis?: number;
   discards: { node: string; state: string[]; reason: string; keys?: number }[];
   warnings?: string[];
@@ -222,12 +226,66 @@ interface Problem {
   line?: number;
 }
 
-interface DeadLetter {
+interface TapRecord {
   id: string;
   revision: number;
-  error: string;
   data: unknown;
 }
+
+interface DeadLetter extends TapRecord {
+  error: string;
+}
+
+interface Guard {
+  state: string;
+  duration: string;
+  maxOutputDrop: number;
+  reason?: string;
+  endsAt?: string;
+  revertRevision?: number;
+  records?: number;
+  emitters?: { node: string; expectedOutputs: number; outputs: number }[];
+}
+
+interface Replay {
+  id: string;
+  node: string;
+  author: string;
+  state: string;
+  phase?: string;
+  revision: number;
+  fromRevision?: number;
+  fromTime?: string;
+  beforeRevision?: number;
+  startedAt?: string;
+  finishedAt?: string;
+  records: number;
+  warmUpRecords: number;
+  remainingRecords: number;
+  outputs: number;
+  failures: number;
+  failureSamples: { id: string; node: string; error: string }[];
+  exact: boolean;
+  notes: string[];
+  error?: string;
+}
+
+interface OperatorAction {
+  time: string;
+  author: string;
+  action: string;
+}
+
+type MetricName =
+  | "inputRecordsPerSecond"
+  | "outputRecordsPerSecond"
+  | "failuresPerSecond"
+  | "backlogRecords"
+  | "backlogAgeSeconds"
+  | "meanLatencySeconds"
+  | "maxLatencySeconds";
+
+type MetricSeries = { stepSeconds: number; times: number[] } & Record<MetricName, (number | null)[]>;
 
 // The console's own model.
 
@@ -237,6 +295,22 @@ interface Health {
   severity: Severity;
   label: string;
   detail: string;
+}
+
+/** A change that had a node in its scope. `time` is in epoch seconds. */
+interface NodeChange {
+  revision: number;
+  message: string;
+  author: string;
+  committedAt: string;
+  time: number;
+  isEdit: boolean;
+}
+
+interface ChartDefinition {
+  title: string;
+  formatValue: (value: number) => string;
+  lines: { metric: MetricName; label: string; color: string }[];
 }
 
 interface LocatedMessage {

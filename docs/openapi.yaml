@@ -250,6 +250,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/RecordPage"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{id}/metrics:
+    get:
+      operationId: getNodeMetrics
+      summary: Get the recent rates, backlog and latency of a node
+      x-permission: read
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 86400, default: 3600}}
+      responses:
+        "200": {$ref: "#/components/responses/Series"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/actions:
+    get:
+      operationId: listActions
+      summary: List recent repairs and commands on servers
+      x-permission: read
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2000, default: 100}}
+      responses:
+        "200": {$ref: "#/components/responses/Audit"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/dead-letters:
     get:
       operationId: listDeadLetters
@@ -258,6 +279,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/node"}
         - {$ref: "#/components/parameters/after"}
+        - {name: latest, in: query, schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/RecordPage"}
         default: {$ref: "#/components/responses/Problem"}
@@ -644,6 +666,9 @@ components:
     Audit:
       description: The audit records
       content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+    Series:
+      description: The parallel arrays of times and values that api.md describes
+      content: {application/json: {schema: {type: object, required: [stepSeconds, times]}}}
     Report:
       description: The document that repair.md describes for this call
       content: {application/json: {schema: {type: object}}}
@@ -868,6 +893,7 @@ components:
             cause: {enum: [cpu, disk, network]}
             detail: {type: string}
         draining: {type: boolean}
+        drain: {type: object, properties: {state: {enum: [moving, blocked, done]}, detail: {type: string}}}
         lost: {type: boolean}
         primaryCount: {type: integer}
         replicaCount: {type: integer}

@@ -182,7 +182,7 @@ test("offers to mix revisions after a reprocess was refused for that", async () 
   });
   await cluster.callApi("/v1/nodes/mixed.first/pause", {});
   await openPage("graph/mixed/mixed.first");
-  await waitForElement("#inspector", "Paused by an operator");
+  await waitForElement("#inspector", "Paused by admin at");
   await sendReadings("mixed", 3);
   await cluster.putNodes("", { "mixed.router": createRouter("meter == 'n'") });
   await page.click("text=Reprocess…");

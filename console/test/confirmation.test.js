@@ -92,7 +92,7 @@ test("discards only the records that the dialog has counted", { timeout: 120_000
   await cluster.putNodes("", { "discard.in": INGESTOR, "discard.out": createEmitter("discard") });
   await cluster.callApi("/v1/nodes/discard.out/pause", {});
   await openPage("graph/discard/discard.out");
-  await waitForElement("#inspector", "Paused by an operator");
+  await waitForElement("#inspector", "Paused by admin at");
   await sendReading("discard", "counted");
   await waitForElement(".destination", "1 record");
   await page.click("text=Discard…");
@@ -131,7 +131,7 @@ test("drops the records that wait at a paused stateless junction", async () => {
   });
   await cluster.callApi("/v1/nodes/plain.filter/pause", {});
   await openPage("graph/plain/plain.filter");
-  await waitForElement("#inspector", "An operator has paused");
+  await waitForElement("#inspector", "Paused by admin at");
   await sendReading("plain", "waiting");
   await page.click("text=Discard…");
   await waitForElement("dialog", "will never be delivered");

@@ -13,12 +13,12 @@ export const PENSTOCK = fileURLToPath(new URL("../../bin/penstock", import.meta.
 const MAX_LOG_LENGTH = 4000;
 const DELIVERY_TIMEOUT_MILLISECONDS = 60_000;
 
-/** Starts three data servers, one control server and an HTTP sink that rejects the path `/rejecting`. */
-export async function startCluster() {
+/** Starts data servers, one control server and an HTTP sink that rejects the path `/rejecting`. */
+export async function startCluster(dataServerCount = 3) {
   const directory = await mkdtemp(join(tmpdir(), "penstock-console-"));
   const runLocalCommand = (/** @type {string[]} */ ...options) =>
     promisify(execFile)(PENSTOCK, ["local", ...options, "--dir", directory]);
-  await runLocalCommand("start", "--controllers", "1");
+  await runLocalCommand("start", "--controllers", "1", "--servers", String(dataServerCount));
   /** @type {{token: string, servers: {name: string, roles: string[], url: string, pid: number}[]}} */
   const { token, servers } = JSON.parse(await readFile(join(directory, "cluster.json"), "utf8"));
   const { url } = servers.find((server) => server.roles.includes("control")) ?? servers[0];

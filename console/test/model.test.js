@@ -42,7 +42,7 @@ test("keeps the alarm for a silent junction across a failover, until it has an o
   /** @type {Health} */
   const alarm = { severity: "error", label: "no output", detail: "" };
   const assessAfterAlarm = (/** @type {number} */ outputRecords) =>
-    assessNode(/** @type {NodeStatus} */ ({ outputRecords }), alarm, 0).severity;
+    assessNode(/** @type {NodeStatus} */ ({ outputRecords }), alarm).severity;
   assert.deepEqual([0, 1].map(assessAfterAlarm), ["error", "ok"]);
 });
 

@@ -121,3 +121,8 @@ export async function fetchExactJson(path, body) {
 export function getErrorMessage(error) {
   return error instanceof Error ? error.message : String(error);
 }
+
+/** `crypto.randomUUID` is unavailable over plain HTTP. */
+export function createCommandId() {
+  return `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
+}

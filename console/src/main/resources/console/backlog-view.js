@@ -1,8 +1,8 @@
 // A node's backlog for each destination, and the commands that repair it.
 
-import { fetchJson, getErrorMessage } from "./api.js";
+import { createCommandId, fetchJson, getErrorMessage } from "./api.js";
 import { requestConfirmation } from "./dialog.js";
-import { createElement } from "./dom.js";
+import { createCommandButton, createElement } from "./dom.js";
 import { BACKLOG_UNIT_NOTE, formatCount, formatDuration } from "./format.js";
 
 /** The flags that a refusal may advise, and what each adds to the label of the confirming button. @type {Record<string, string>} */
@@ -36,14 +36,7 @@ export function createBacklog(backlog, status, mayRepair) {
       ),
     ),
     createElement("p.muted", BACKLOG_UNIT_NOTE),
-    createElement(
-      "div.commands",
-      ...commands.map((command) => {
-        const button = createElement("button", `${command}…`);
-        button.dataset.command = command;
-        return button;
-      }),
-    ),
+    createElement("div.commands", ...commands.map((command) => createCommandButton(command, `${command}…`))),
   ];
 }
 
@@ -75,9 +68,18 @@ export async function runBacklogCommand(command, backlog) {
   }
 }
 
-/** `crypto.randomUUID` is unavailable over plain HTTP. */
-function createCommandId() {
-  return `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
+/** Returns the sink that `text` gives as an HTTP URL or as JSON, or undefined if it is empty. @param {string} text */
+function parseSink(text) {
+  if (/^https?:\/\/\S+$/.test(text)) {
+    return { type: "http", url: text };
+  }
+  try {
+    return text ? JSON.parse(text) : undefined;
+  } catch {
+    throw new Error(
+      `Expected an http or https URL, or a sink as JSON such as {"type": "http", "url": "https://…"}, but found ${text}`,
+    );
+  }
 }
 
 /** @param {BacklogSegment[]} segments */
@@ -115,10 +117,10 @@ function describeCommand(
     case "Redirect": {
       const sink = /** @type {HTMLTextAreaElement} */ (createElement("textarea"));
       sink.placeholder = '{"type": "http", "url": "https://…"}';
-      sink.ariaLabel = "Sink as JSON";
+      sink.ariaLabel = "Sink as JSON or URL";
       const target = removed
-        ? "this sink, given as JSON"
-        : `${destination}, or to a sink that you give here as JSON`;
+        ? "this sink, given as a URL or as JSON"
+        : `${destination}, or to a sink that you give here as a URL or as JSON`;
       return {
         path: "backlog/redirect",
         content: [createElement("p", `Delivers the ${ended}, in their own format, to ${target}.`), sink],
@@ -127,7 +129,7 @@ function describeCommand(
           ...createPrecondition(endedSegments),
           beforeRevision: revision,
           idSuffix: getIdSuffix(),
-          sink: sink.value.trim() ? JSON.parse(sink.value) : undefined,
+          sink: parseSink(sink.value.trim()),
         }),
       };
     }

@@ -16,6 +16,8 @@ const OPEN_DIFF_COUNT = 10;
 const GATE_PAGE_SIZE = 50;
 const MAX_TIMELINE_ROW_COUNT = 50;
 const MAX_NAME_COUNT = 5;
+/** The cluster keeps the gate times of this many revisions. */
+const TIMED_REVISION_COUNT = 256;
 
 /** @type {Record<string, string>} */
 const DISCARD_REASONS = {
@@ -175,8 +177,8 @@ export function createScope({ scope }) {
   ];
 }
 
-/** @param {Change} change @returns {Child[]} */
-export function createTimeline(change) {
+/** @param {Change} change @param {number} currentRevision @returns {Child[]} */
+export function createTimeline(change, currentRevision) {
   const createRow = (
     /** @type {string} */ label,
     /** @type {string[]} */ classNames,
@@ -213,11 +215,7 @@ export function createTimeline(change) {
     createElement(
       "p.muted",
       ...(change.gateTimes.length === 0
-        ? [
-            change.state === "retired"
-              ? "No gate has reported times. They are kept for recent changes only."
-              : "No gate has reopened yet.",
-          ]
+        ? [explainMissingGateTimes(change, currentRevision)]
         : [
             "Each gate and partition:",
             createElement("i.swatch.gated"),
@@ -247,4 +245,17 @@ export function createTimeline(change) {
     ),
     createOverflowNote(change.gateTimes.length, MAX_TIMELINE_ROW_COUNT),
   ];
+}
+
+/** @param {Change} change @param {number} currentRevision */
+function explainMissingGateTimes({ revision, state, scope }, currentRevision) {
+  if (scope.gates.length === 0) {
+    return "The change has no gates.";
+  }
+  if (currentRevision - revision >= TIMED_REVISION_COUNT) {
+    return `Gate times are kept for the newest ${TIMED_REVISION_COUNT} changes only.`;
+  }
+  return state === "retired"
+    ? "No gate has reported a pause. A flow that the change adds or removes has none to report."
+    : "No gate has reopened yet.";
 }

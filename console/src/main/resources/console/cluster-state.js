@@ -2,7 +2,6 @@ import { ApiError, fetchExactJson, fetchJson } from "./api.js";
 import { createGraph } from "./graph-model.js";
 import { assessNode, compareHealth, HEALTHY } from "./health.js";
 
-const MAX_SAMPLE_COUNT = 60;
 /** Rates are averaged over this many polls, so that a source that sends in bursts does not appear idle. */
 const RATE_SAMPLE_COUNT = 2;
 /** A younger backlog consists of records in flight, and is left out of summaries. */
@@ -81,6 +80,11 @@ export class ClusterState {
     );
   }
 
+  /** Returns whether the token may read the records and backlogs of `pipeline`. @param {string} pipeline */
+  mayReadRecords(pipeline) {
+    return this.identity?.role === "viewer" || this.mayEdit(pipeline);
+  }
+
   mayCreatePipeline() {
     return this.mayEdit() || (this.identity?.scopes ?? []).some((name) => !this.nodeIdsByPipeline.has(name));
   }
@@ -122,10 +126,7 @@ export class ClusterState {
     );
     this.problems = new Map(
       [...nodes]
-        .map(([id, node]) => {
-          const recentFailureCount = node.failureCount - this.getSamples(id)[0].status.failureCount;
-          return /** @type {const} */ ([id, assessNode(node, this.problems.get(id), recentFailureCount)]);
-        })
+        .map(([id, node]) => /** @type {const} */ ([id, assessNode(node, this.problems.get(id))]))
         .filter(([, health]) => health !== HEALTHY)
         .sort((a, b) => compareHealth(a[1], b[1])),
     );
@@ -190,5 +191,5 @@ function appendSample(samples, status, time) {
       output: Math.max(0, status.outputRecords - earlier.status.outputRecords) / seconds,
     };
   }
-  return [...samples.slice(1 - MAX_SAMPLE_COUNT), { time, status, rates }];
+  return [...samples.slice(1 - RATE_SAMPLE_COUNT), { time, status, rates }];
 }

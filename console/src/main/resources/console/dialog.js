@@ -1,3 +1,4 @@
+import { getErrorMessage } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 
 /** Resolves the latest question. @type {(isConfirmed: boolean) => void} */
@@ -27,4 +28,21 @@ export function requestConfirmation(title, actionLabel, ...content) {
   dialog.onclose = () => dialog.open || resolveQuestion(false);
   dialog.showModal();
   return new Promise((resolve) => (resolveQuestion = resolve));
+}
+
+/**
+ * Runs a command once the user has confirmed it, and asks again with the error while it fails.
+ * @param {string} title @param {string} actionLabel @param {Child[]} content @param {() => Promise<unknown>} runCommand
+ */
+export async function confirmCommand(title, actionLabel, content, runCommand) {
+  /** @type {Child} */
+  let failure = false;
+  while (await requestConfirmation(title, actionLabel, failure, ...content)) {
+    try {
+      await runCommand();
+      return;
+    } catch (error) {
+      failure = createElement("p.notice.error", getErrorMessage(error));
+    }
+  }
 }

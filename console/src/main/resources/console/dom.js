@@ -179,3 +179,26 @@ export function createCodeBlock(lines) {
 export function createOverflowNote(totalCount, limit) {
   return totalCount > limit && createElement("p.muted", `and ${totalCount - limit} more`);
 }
+
+/** Returns a button for `addCommandListener`, which can be patched. @param {string} command @param {string} label @param {string} [selector] class names */
+export function createCommandButton(command, label, selector = "") {
+  const button = createElement(`button${selector}`, label);
+  button.dataset.command = command;
+  return button;
+}
+
+/** @param {string} containerId @param {(command: string) => unknown} runCommand */
+export function addCommandListener(containerId, runCommand) {
+  getElement(containerId).addEventListener("click", ({ target }) => {
+    const { command } = /** @type {HTMLElement} */ (target).dataset;
+    if (command) {
+      runCommand(command);
+    }
+  });
+}
+
+/** Returns an input and the label that contains it. @param {string} text @param {Record<string, string>} properties */
+export function createField(text, properties) {
+  const input = Object.assign(document.createElement("input"), properties);
+  return { input, label: createElement("label.field", createElement("span", text), input) };
+}

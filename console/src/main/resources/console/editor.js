@@ -2,6 +2,7 @@ import { ApiError, fetchExactJson, fetchJson, fetchText, getErrorMessage } from 
 import { createDiff, createScope, createStateEffects } from "./change-view.js";
 import { cancelQuestion, requestConfirmation } from "./dialog.js";
 import { createButton, createElement, createPagedList, getControl, getElement } from "./dom.js";
+import { readGuardControls } from "./guard-view.js";
 import { createBacklogEffects, createPreview, createRefusals, needsOverride } from "./preview-view.js";
 import { getPipeline } from "./routes.js";
 
@@ -60,7 +61,9 @@ export class Editor {
     this.#requestRender = requestRender;
     this.#handleCommit = handleCommit;
     FLAG_NAMES.forEach((name) => getElement(name).addEventListener("input", () => this.#planChange()));
-    getElement("redirectBacklog").addEventListener("input", () => this.#planChange());
+    ["redirectBacklog", "guard-duration", "guard-drop"].forEach((id) =>
+      getElement(id).addEventListener("input", () => this.#planChange()),
+    );
     getElement("override").addEventListener("input", () => this.render());
     getElement("plan").addEventListener("click", () => this.#planChange());
     getElement("apply").addEventListener("click", () => {
@@ -77,6 +80,7 @@ export class Editor {
   render() {
     const { plan } = this;
     const isPermitted = (plan?.diff ?? []).every(({ node }) => this.#state.mayEdit(getPipeline(node)));
+    getElement("guard-drop").hidden = !readGuardControls();
     getElement("apply").hidden = !isPermitted;
     getElement("override-label").hidden = !plan || !this.#needsOverride || !isPermitted;
     getControl("apply").disabled =
@@ -194,7 +198,7 @@ export class Editor {
     getElement("editor-title").textContent = title;
     getControl("message").value = "";
     FLAG_NAMES.forEach((name) => (getControl(name).checked = false));
-    getControl("redirectBacklog").value = "";
+    getControl("redirectBacklog").value = getControl("guard-duration").value = "";
     this.#setOpen(true);
   }
 
@@ -230,6 +234,7 @@ export class Editor {
     const redirectBacklog = getControl("redirectBacklog").value;
     const request = {
       ...draft,
+      guard: readGuardControls(),
       ...(redirectBacklog ? { redirectBacklog: redirectBacklog === "true" } : {}),
       ...Object.fromEntries(FLAG_NAMES.map((name) => [name, getControl(name).checked])),
     };

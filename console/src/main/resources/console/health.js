@@ -10,13 +10,12 @@ export function compareHealth(first, second) {
 }
 
 /**
- * Returns the problem that the server has named, or one that only a series of polls shows.
+ * Returns the problem that the server has named, or else its stored dead letters.
  * @param {NodeStatus} status
  * @param {Health | undefined} previous the result of the previous poll
- * @param {number} recentFailureCount
  * @returns {Health}
  */
-export function assessNode(status, previous, recentFailureCount) {
+export function assessNode(status, previous) {
   // A failover resets the counters, but only an output shows that the junction passes records again.
   const isStillSilent = previous?.label === "no output" && status.outputRecords === 0 && !status.removed;
   if (isStillSilent && status.problem?.severity !== "error" && previous.severity === "error") {
@@ -25,8 +24,8 @@ export function assessNode(status, previous, recentFailureCount) {
   if (status.problem) {
     return status.problem;
   }
-  if (recentFailureCount > 0) {
-    const detail = `It sent ${formatCount(recentFailureCount, "record")} to the dead-letter log recently`;
+  if (status.deadLetterCount) {
+    const detail = `It has ${formatCount(status.deadLetterCount, "dead letter")} to replay or purge`;
     return { severity: "warning", label: "dead letters", detail };
   }
   return HEALTHY;

@@ -1,10 +1,24 @@
-import { ApiError, fetchExactJson } from "./api.js";
+import { ApiError, fetchExactJson, fetchJson } from "./api.js";
 import { createDiff, createScope, createStateEffects, createTimeline } from "./change-view.js";
-import { createElement, createLink, createStatistics, getControl, getElement, patchChildren } from "./dom.js";
-import { formatDuration, formatTime } from "./format.js";
+import {
+  createCodeBlock,
+  createElement,
+  createLink,
+  createStatistics,
+  getControl,
+  getElement,
+  patchChildren,
+} from "./dom.js";
+import { formatDuration, formatTime, parseTime } from "./format.js";
+import { createGuard, createGuardBadge } from "./guard-view.js";
+import { findUndoneRevision } from "./undone-revision.js";
 import { createHistoryUrl, getPipeline, readRoute } from "./routes.js";
+import { SectionLoader } from "./section-loader.js";
 
 const PAGE_SIZE = 30;
+const MAX_ACTION_COUNT = 500;
+/** A filter that matches more names than this is sent as a search, which keeps the URL short. */
+const MAX_MATCHED_NAME_COUNT = 50;
 /** The parameters of the route and of the API that select changes. Each has the input `history-NAME`. */
 const FILTER_NAMES = ["search", "pipeline", "node"];
 /** The class and label of each state. The API's `retired` refers to the old logic. @type {Record<string, string[]>} */
@@ -25,6 +39,9 @@ export class HistoryPage {
   #loadedRoute;
   /** The change whose diff is drawn. It is drawn once, so that opened nodes stay open. @type {string | undefined} */
   #drawnId;
+  /** The commit time of the last change on the previous page, in epoch milliseconds. */
+  #pageEndTime = Infinity;
+  #sections = new SectionLoader(() => this.render());
   #state;
 
   /** @param {import("./cluster-state.js").ClusterState} state */
@@ -40,9 +57,8 @@ export class HistoryPage {
     const { hash } = location;
     const { subject, parameters } = readRoute();
     /** @type {{changes: Change[]}} */
-    const { changes } = await fetchExactJson(
-      `/v1/changes?${new URLSearchParams({ ...parameters, limit: String(PAGE_SIZE + 1) })}`,
-    );
+    const { changes } = await fetchExactJson(`/v1/changes?${this.#createQuery(parameters)}`);
+    const newer = parameters.before ? await findChange(Number(parameters.before)) : undefined;
     const selected = subject
       ? (changes.find((change) => String(change.revision) === subject) ?? (await findChange(Number(subject))))
       : changes.at(0);
@@ -50,6 +66,7 @@ export class HistoryPage {
       this.#changes = changes.slice(0, PAGE_SIZE);
       this.#hasOlderChanges = changes.length > PAGE_SIZE;
       this.#selected = selected;
+      this.#pageEndTime = newer ? parseTime(newer.committedAt) : Infinity;
       this.#loadedRoute = readRoute();
     }
   }
@@ -74,20 +91,18 @@ export class HistoryPage {
     patchChildren(getElement("changes"), [
       "before" in parameters &&
         createLink(".item", createHistoryUrl("", { ...parameters, before: "" }), false, "↑ Newest changes"),
-      ...changes.map((change) =>
-        createLink(
-          ".item",
-          createHistoryUrl(String(change.revision), parameters),
-          change.id === selected?.id,
-          createElement(
-            "div.row",
-            createElement("strong", `#${change.revision}`),
-            createElement("span.truncate", change.message || change.diff.map(({ node }) => node).join(", ")),
-            createStateBadge(change),
-          ),
-          createElement("div.muted.truncate", `${change.author} · ${formatTime(change.committedAt)}`),
-        ),
-      ),
+      ...[
+        ...changes.map((change) => ({
+          time: change.committedAt,
+          item: createChangeItem(change, parameters, change.id === selected?.id),
+        })),
+        ...(isListLoaded ? this.#selectActions(parameters) : []).map((action) => ({
+          time: action.time,
+          item: createActionItem(action),
+        })),
+      ]
+        .sort((a, b) => parseTime(b.time ?? "") - parseTime(a.time ?? ""))
+        .map(({ item }) => item),
       isListLoaded &&
         this.#hasOlderChanges &&
         createLink(
@@ -117,6 +132,81 @@ export class HistoryPage {
     }
   }
 
+  /** The API needs full names, so a part of a name selects the current names that contain it. @param {Record<string, string>} parameters */
+  #createQuery(parameters) {
+    const query = new URLSearchParams({ ...parameters, limit: String(PAGE_SIZE + 1) });
+    for (const [filter, known] of Object.entries({
+      pipeline: this.#state.nodeIdsByPipeline,
+      node: this.#state.graph,
+    })) {
+      const text = parameters[filter];
+      const matches =
+        text && !known.has(text)
+          ? [...known.keys()].filter((name) => name.toLowerCase().includes(text.toLowerCase()))
+          : [];
+      if (matches.length > MAX_MATCHED_NAME_COUNT) {
+        query.delete(filter);
+        query.set("search", `${query.get("search") ?? ""} ${text}`);
+      } else {
+        matches.forEach((name) => query.append(filter, name));
+      }
+    }
+    return query;
+  }
+
+  /** Returns the operators' actions in the time span of the page that contain the filters' words. @param {Record<string, string>} parameters */
+  #selectActions(parameters) {
+    const { value } = this.#sections.loadSection("actions", "", this.#state.status, () =>
+      fetchJson(`/v1/actions?limit=${MAX_ACTION_COUNT}`),
+    );
+    /** @type {OperatorAction[]} */
+    const actions = value?.records ?? [];
+    const startTime = this.#hasOlderChanges ? parseTime(this.#changes.at(-1)?.committedAt ?? "") : -Infinity;
+    const words = FILTER_NAMES.flatMap((name) => (parameters[name] ?? "").toLowerCase().split(/\s+/));
+    return actions.filter(
+      ({ time, author, action }) =>
+        parseTime(time) >= startTime &&
+        parseTime(time) < this.#pageEndTime &&
+        words.every((word) => `${author} ${action}`.toLowerCase().includes(word)),
+    );
+  }
+
+  /** @param {Change} change @returns {Child} */
+  #createReplayOffer(change) {
+    const state = this.#state;
+    const emitterIds = change.scope.gates
+      .map(({ node }) => node)
+      .filter(
+        (id) =>
+          state.graph.get(id)?.definition.kind === "emitter" && !state.getSamples(id).at(-1)?.status.removed,
+      );
+    if (emitterIds.length === 0) {
+      return false;
+    }
+    const { value } = this.#sections.loadSection(
+      "undone revision",
+      change.id,
+      state.status,
+      async (known) => known ?? { revision: await findUndoneRevision(change) },
+    );
+    if (value?.revision === undefined) {
+      return false;
+    }
+    return createElement(
+      "div.notice.warning.replay-offer",
+      "This change undoes ",
+      createLink("", createHistoryUrl(String(value.revision), {}), false, `revision ${value.revision}`),
+      " for new records only. What that revision dropped or altered stays missing or wrong at the sinks, unless it is ",
+      "replayed:",
+      createCodeBlock(
+        emitterIds.map(
+          (id) =>
+            `penstock replay ${id} --from-revision ${value.revision} --before-revision ${change.revision}`,
+        ),
+      ),
+    );
+  }
+
   /** @param {Change} change */
   #createSummary(change) {
     const { revision, waitingMillis } = change;
@@ -134,6 +224,7 @@ export class HistoryPage {
       ),
       createElement("p", change.message),
       createElement("p.muted", `id ${change.id}`),
+      this.#createReplayOffer(change),
       waitingMillis !== undefined &&
         createElement(
           "p.notice.warning",
@@ -150,7 +241,8 @@ export class HistoryPage {
         Committed: formatTime(change.committedAt),
         "Longest pause": formatPause(change),
       }),
-      ...createTimeline(change),
+      ...createGuard(change),
+      ...createTimeline(change, state.status.revision),
     ];
   }
 }
@@ -179,4 +271,33 @@ function formatPause({ state, waitingMillis, maxPauseMillis, gateTimes }) {
 function createStateBadge({ state }) {
   const [className, label] = STATE_BADGES[state] ?? ["neutral", state];
   return createElement(`span.badge.${className}`, label);
+}
+
+/** @param {Change} change @param {Record<string, string>} parameters @param {boolean} isSelected */
+function createChangeItem(change, parameters, isSelected) {
+  return createLink(
+    ".item",
+    createHistoryUrl(String(change.revision), parameters),
+    isSelected,
+    createElement(
+      "div.row",
+      createElement("strong", `#${change.revision}`),
+      createElement("span.truncate", change.message || change.diff.map(({ node }) => node).join(", ")),
+      createStateBadge(change),
+    ),
+    createElement(
+      "div.row",
+      createElement("span.muted.truncate", `${change.author} · ${formatTime(change.committedAt)}`),
+      createGuardBadge(change),
+    ),
+  );
+}
+
+/** @param {OperatorAction} action */
+function createActionItem({ action, author, time }) {
+  return createElement(
+    "div.action",
+    createElement("div", action),
+    createElement("div.muted", `${author} · ${formatTime(time)}`),
+  );
 }

@@ -1,7 +1,9 @@
-import { fetchExactJson, fetchJson, getErrorMessage } from "./api.js";
+import { fetchJson } from "./api.js";
 import { createBacklog, runBacklogCommand } from "./backlog-view.js";
+import { Chart, CHARTS } from "./chart.js";
+import { createLatestDeadLetter } from "./dead-letters-view.js";
 import {
-  applyStyle,
+  addCommandListener,
   createCodeBlock,
   createElement,
   createLink,
@@ -22,9 +24,16 @@ import {
 } from "./format.js";
 import { getInputIds } from "./graph-model.js";
 import { compareHealth } from "./health.js";
+import { loadNodeHistory } from "./node-history.js";
+import { createTabLinks } from "./node-page.js";
+import { createLiveRecords } from "./records-view.js";
 import { createHistoryUrl, createNodeUrl, readRoute } from "./routes.js";
+import { SectionLoader } from "./section-loader.js";
+import { createServerBadges } from "./servers-page.js";
 
-const MAX_DEAD_LETTER_COUNT = 5;
+const CHART_RANGE_SECONDS = 1800;
+const CHART_HEIGHT_PIXELS = 150;
+const RECORD_COUNT = 3;
 const MAX_INSTANCE_COUNT = 32;
 const MAX_NEIGHBOUR_COUNT = 500;
 
@@ -46,20 +55,18 @@ export function createNodeItem(state, nodeId, isCurrent) {
 /** The panel with the details of the selected node. */
 export class Inspector {
   #state;
-  #requestRender;
-  /** The latest request of each section. @type {Map<string, {nodeId: string, version: unknown, isPending: boolean, value?: any, error?: string}>} */
-  #requests = new Map();
+  #sections;
+  /** @type {Chart | undefined} */
+  #chart;
+  #nodeId = "";
 
   /** @param {ClusterState} state @param {() => void} requestRender */
   constructor(state, requestRender) {
     this.#state = state;
-    this.#requestRender = requestRender;
-    getElement("inspector").addEventListener("click", ({ target }) => {
-      const { command } = /** @type {HTMLElement} */ (target).dataset;
-      if (command) {
-        runBacklogCommand(command, this.#requests.get("backlog")?.value);
-      }
-    });
+    this.#sections = new SectionLoader(requestRender);
+    addCommandListener("inspector", (command) =>
+      runBacklogCommand(command, this.#sections.getValue("backlog")),
+    );
   }
 
   /** @param {string} nodeId */
@@ -68,15 +75,25 @@ export class Inspector {
     const node = state.graph.get(nodeId);
     const sample = state.getSamples(nodeId).at(-1);
     getElement("inspector").hidden = !node || !sample;
+    if (nodeId !== this.#nodeId) {
+      this.#nodeId = nodeId;
+      getElement("inspector").scrollTop = 0;
+    }
     if (!node || !sample) {
       return;
     }
+    const { series, changes, error } = loadNodeHistory(
+      this.#sections,
+      nodeId,
+      CHART_RANGE_SECONDS,
+      state.status.revision,
+    );
     const { status, rates } = sample;
     const health = state.problems.get(nodeId);
     const isRepairable = state.status.nodes.some(
       ({ id, kind }) => id === nodeId && ["emitter", "junction"].includes(kind),
     );
-    patchChildren(getElement("inspector"), [
+    patchChildren(getElement("inspector-summary"), [
       createElement(
         "div.row",
         createElement("h2", nodeId),
@@ -84,7 +101,8 @@ export class Inspector {
       ),
       createElement("p.muted", node.definition.description ?? status.kind),
       health && createElement(`p.notice.${health.severity}`, health.detail),
-      this.#createLastChange(nodeId),
+      createLastChange(changes[0], node.pipeline),
+      createElement("div.commands", ...createTabLinks(nodeId)),
       createStatistics({
         Input: formatRate(rates.input),
         Output: formatRate(rates.output),
@@ -102,20 +120,35 @@ export class Inspector {
       status.duplicateCount > 0 &&
         createElement("p.muted", `It has dropped ${formatCount(status.duplicateCount, "repetition")}.`),
       status.retention && createElement("p.muted", describeRetention(status.retention)),
-      createRateChart(state.getSamples(nodeId).map((earlier) => earlier.rates)),
-      createElement("p.muted", "Input (grey) and output (green) per poll"),
-      ...(isRepairable ? this.#createBacklog(node, sample) : []),
+    ]);
+    this.#chart ??= new Chart(getElement("inspector-chart"), CHARTS.rate, CHART_HEIGHT_PIXELS);
+    this.#chart.drawSeries(nodeId, series, changes);
+    const mayReadRecords = state.mayReadRecords(node.pipeline);
+    patchChildren(getElement("inspector-details"), [
+      error && createElement("p.muted", error),
+      ...(mayReadRecords && (status.deadLetterCount ?? status.failureCount)
+        ? createLatestDeadLetter(this.#sections, status)
+        : []),
+      ...(mayReadRecords && isRepairable ? this.#createBacklog(node, sample) : []),
       createElement("h3", "Definition"),
       status.removed
         ? createElement("p.muted", "The node is removed, and is shown until its backlog is finished.")
         : createCodeBlock(formatDefinition(node.definition)),
-      ...((status.deadLetterCount ?? status.failureCount) ? this.#createDeadLetters(status) : []),
+      ...(mayReadRecords && !status.removed
+        ? [
+            createElement("h3", "Latest outputs"),
+            ...createLiveRecords(this.#sections, nodeId, sample, RECORD_COUNT, ""),
+          ]
+        : []),
       createElement("h3", "Placement"),
       createTable(
         ["Primary", "Replicas"],
         status.instances
           .slice(0, MAX_INSTANCE_COUNT)
-          .map(({ primary, replicas }) => [primary, replicas.join(", ")]),
+          .map(({ primary, replicas }) => [
+            createServerBadges(state.status, [primary]),
+            createServerBadges(state.status, replicas),
+          ]),
       ),
       createOverflowNote(status.instances.length, MAX_INSTANCE_COUNT),
       ...this.#createNeighbours("Inputs", getInputIds(node)),
@@ -136,84 +169,15 @@ export class Inspector {
     ];
   }
 
-  /** @param {string} nodeId */
-  #createLastChange(nodeId) {
-    const { value } = this.#loadSection("change", nodeId, this.#state.status.revision, () =>
-      fetchJson(`/v1/changes?node=${nodeId}&limit=1`),
-    );
-    /** @type {Change | undefined} */
-    const change = value?.changes[0];
-    return createElement(
-      "p.muted",
-      change &&
-        createLink(
-          "",
-          createHistoryUrl(String(change.revision), { node: nodeId }),
-          false,
-          `Last change: #${change.revision} ${change.message}`,
-        ),
-      change && ` by ${change.author}, ${formatTime(change.committedAt)}`,
-    );
-  }
-
   /** @param {GraphNode} node @param {{status: NodeStatus}} sample the poll that the backlog belongs to */
   #createBacklog({ id, pipeline }, sample) {
     const state = this.#state;
-    if (state.identity?.role !== "viewer" && !state.mayEdit(pipeline)) {
-      return [];
-    }
-    const { value, error } = this.#loadSection("backlog", id, sample, () =>
+    const { value, error } = this.#sections.loadSection("backlog", id, sample, () =>
       fetchJson(`/v1/nodes/${id}/backlog`),
     );
     return value
       ? createBacklog(value, sample.status, state.mayEdit(pipeline) && state.isCurrent())
       : [createElement("p.muted", error)];
-  }
-
-  /** @param {NodeStatus} status */
-  #createDeadLetters({ id, deadLetterCount }) {
-    const { value, error } = this.#loadSection("dead letters", id, deadLetterCount, () =>
-      fetchExactJson(`/v1/dead-letters?node=${id}`),
-    );
-    /** @type {DeadLetter[]} */
-    const records = value?.records.slice(0, MAX_DEAD_LETTER_COUNT) ?? [];
-    return [
-      createElement("h3", "Oldest dead letters"),
-      error !== undefined && createElement("p.muted", error),
-      ...records.map((record) =>
-        createCodeBlock([`${record.id}: ${record.error}`, JSON.stringify(record.data)]),
-      ),
-    ];
-  }
-
-  /**
-   * Returns a section's latest response for a node, and requests it again if `version` has changed.
-   * @param {string} section @param {string} nodeId @param {unknown} version @param {() => Promise<unknown>} load
-   */
-  #loadSection(section, nodeId, version, load) {
-    const latest = this.#requests.get(section);
-    const isSameNode = latest?.nodeId === nodeId;
-    if (isSameNode && (latest.isPending || latest.version === version)) {
-      return latest;
-    }
-    const request = {
-      nodeId,
-      version,
-      isPending: true,
-      value: isSameNode ? latest.value : undefined,
-      error: isSameNode ? latest.error : undefined,
-    };
-    this.#requests.set(section, request);
-    load()
-      .then(
-        (value) => ({ value, error: undefined }),
-        (error) => ({ value: undefined, error: getErrorMessage(error) }),
-      )
-      .then((result) => {
-        Object.assign(request, result, { isPending: false });
-        this.#requestRender();
-      });
-    return request;
   }
 }
 
@@ -227,13 +191,17 @@ function describeRetention({ seconds, reachSeconds, complete, sizeBytes, backfil
   ].join(" ");
 }
 
-/** @param {Rates[]} history */
-function createRateChart(history) {
-  const maxRate = Math.max(1, ...history.flatMap(({ input, output }) => [input, output]));
-  const createBar = (/** @type {number} */ rate) =>
-    applyStyle(createElement("i"), { height: `${(100 * rate) / maxRate}%` });
+/** @param {NodeChange | undefined} change @param {string} pipeline */
+function createLastChange(change, pipeline) {
   return createElement(
-    "div.chart",
-    ...history.map(({ input, output }) => createElement("div", createBar(input), createBar(output))),
+    "p.muted",
+    change &&
+      createLink(
+        "",
+        createHistoryUrl(String(change.revision), { pipeline }),
+        false,
+        `Last change${change.isEdit ? "" : ", upstream"}: #${change.revision} ${change.message}`,
+      ),
+    change && ` by ${change.author}, ${formatTime(change.committedAt)}`,
   );
 }

@@ -1,12 +1,20 @@
 import { ApiError, getErrorMessage, hasToken, removeToken, StaleTokenError, storeToken } from "./api.js";
 import { ClusterState, MAX_AGE_MILLISECONDS } from "./cluster-state.js";
-import { createElement, createLink, getControl, getElement, patchChildren } from "./dom.js";
+import {
+  addCommandListener,
+  createElement,
+  createLink,
+  getControl,
+  getElement,
+  patchChildren,
+} from "./dom.js";
 import { Editor } from "./editor.js";
 import { formatDuration } from "./format.js";
 import { GraphPage } from "./graph-page.js";
 import { HistoryPage } from "./history-page.js";
+import { NodePage } from "./node-page.js";
 import { createNodeUrl, readRoute } from "./routes.js";
-import { getServerState, renderServers } from "./servers-page.js";
+import { describeOutage, getServerState, renderServers, runServerCommand } from "./servers-page.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1500;
 const CLOCK_INTERVAL_MILLISECONDS = 1000;
@@ -22,6 +30,13 @@ const editor = new Editor(
 );
 const graphPage = new GraphPage(state, editor);
 const historyPage = new HistoryPage(state);
+/** @type {Record<string, {render: () => void}>} */
+const pages = {
+  graph: graphPage,
+  node: new NodePage(state),
+  history: historyPage,
+  servers: { render: () => renderServers(state) },
+};
 let isPolling = false;
 let pollError = sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "";
 sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
@@ -41,18 +56,12 @@ function renderApplication() {
     getElement("navigation"),
     Object.entries(PAGE_TITLES).map(([name, title]) => createLink("", `#/${name}`, name === page, title)),
   );
-  Object.keys(PAGE_TITLES).forEach((name) => (getElement(`${name}-page`).hidden = name !== page));
+  Object.keys(pages).forEach((name) => (getElement(`${name}-page`).hidden = name !== page));
   const scopes = identity.scopes.length > 0 ? ` of ${identity.scopes.join(", ")}` : "";
   getElement("identity").textContent = `${identity.name} (${identity.role}${scopes})`;
   getElement("application").classList.toggle("stale", !state.isCurrent());
   renderSummary(identity);
-  if (page === "graph") {
-    graphPage.render();
-  } else if (page === "history") {
-    historyPage.render();
-  } else {
-    renderServers(state);
-  }
+  pages[page]?.render();
 }
 
 /** Shows what is known of the cluster in the header, and its problems below it. @param {Identity} identity */
@@ -71,7 +80,7 @@ function renderSummary(identity) {
   const age = state.getAgeMilliseconds();
   const isOverdue = Number.isFinite(age) && performance.now() - resumeTime > MAX_AGE_MILLISECONDS;
   const cause = pollError || (isOverdue ? `The server ${identity.server} does not answer` : "Loading");
-  const impairedServerCount = isCurrent ? servers.length - upCount : 0;
+  const outage = isCurrent && describeOutage(status);
   const errors = [...state.problems].filter(([, health]) => health.severity === "error");
   document.title = errors.length > 0 ? `(${errors.length}) Penstock` : "Penstock";
   patchChildren(getElement("alerts"), [
@@ -84,8 +93,7 @@ function renderSummary(identity) {
           ` The figures below are ${formatDuration(Math.round(age / 1000) * 1000)} old, and editing is disabled.`,
         ...(isCurrent ? [] : createOtherConsoleLinks(identity)),
       ),
-    impairedServerCount > 0 &&
-      createLink(".warning", "#/servers", false, `Servers that are not up: ${impairedServerCount}`),
+    outage && createLink(".warning", "#/servers", false, outage),
     ...status.servers
       .filter((server) => isCurrent && server.slow)
       .slice(0, MAX_ALERT_COUNT)
@@ -171,7 +179,7 @@ async function pollCluster() {
 
 function handleNavigation() {
   const { page, subject } = readRoute();
-  if (!Object.hasOwn(PAGE_TITLES, page)) {
+  if (!Object.hasOwn(pages, page)) {
     history.replaceState(null, "", "#/graph");
     if (page === "revert" || page === "rollback") {
       editor.planUndo(page, Number(subject));
@@ -203,6 +211,7 @@ getElement("sign-out").addEventListener("click", async () => {
 // A server that hangs answers no poll, so the age of the figures needs its own clock.
 setInterval(() => state.identity && !state.isCurrent() && renderApplication(), CLOCK_INTERVAL_MILLISECONDS);
 document.addEventListener("visibilitychange", () => (resumeTime = performance.now()));
+addCommandListener("servers", runServerCommand);
 window.addEventListener("hashchange", handleNavigation);
 getElement("login").hidden = hasToken();
 getElement("login-error").textContent = pollError;

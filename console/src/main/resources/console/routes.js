@@ -1,5 +1,6 @@
-// The URL fragments: #/graph[/PIPELINE[/NODE_ID]], #/history[/REVISION][?FILTER], #/servers, #/revert/REVISION and
-// #/rollback/REVISION. Names contain no character that needs escaping. The pipeline `*` is the whole graph.
+// The URL fragments: #/graph[/PIPELINE[/NODE_ID]], #/history[/REVISION][?FILTER], #/node/NODE_ID[?tab=TAB], #/replays,
+// #/servers, #/revert/REVISION and #/rollback/REVISION.
+// Names contain no character that needs escaping. The pipeline `*` is the whole graph.
 
 export const ALL_PIPELINES = "*";
 
@@ -24,4 +25,9 @@ export function getPipeline(nodeId) {
 /** @param {string} nodeId @param {string} [pipeline] the pipeline that stays on the canvas */
 export function createNodeUrl(nodeId, pipeline = getPipeline(nodeId)) {
   return `#/graph/${pipeline}/${nodeId}`;
+}
+
+/** @param {string} nodeId @param {string} tab @param {Record<string, string>} [parameters] */
+export function createDetailsUrl(nodeId, tab, parameters) {
+  return `#/node/${nodeId}?${new URLSearchParams({ tab, ...parameters })}`;
 }

@@ -1,4 +1,7 @@
+import { createCommandId, fetchJson } from "./api.js";
+import { confirmCommand } from "./dialog.js";
 import {
+  createCommandButton,
   createElement,
   createLink,
   createOverflowNote,
@@ -8,10 +11,17 @@ import {
   patchChildren,
 } from "./dom.js";
 import { formatCount, formatDuration, formatPercent, formatSize } from "./format.js";
-import { createNodeUrl } from "./routes.js";
+import { createNodeUrl, getPipeline } from "./routes.js";
 
 const MAX_INSTANCE_COUNT = 200;
+const MAX_NAMED_SERVER_COUNT = 5;
 const MAX_PIPELINE_COUNT = 10;
+/** The class and label of each state of a drain. @type {Record<string, string[]>} */
+const DRAIN_BADGES = {
+  moving: ["gated", "draining"],
+  blocked: ["warning", "drain blocked"],
+  done: ["ok", "safe to stop"],
+};
 
 /** @param {StatusDocument} status @param {ServerStatus} server */
 export function getServerState(status, { name, state }) {
@@ -69,7 +79,9 @@ export function renderServers(state) {
         "div.servers",
         ...status.servers
           .filter((server) => server.roles.includes(role))
-          .map((server) => createServerCard(status, server, role)),
+          .map((server) =>
+            createServerCard(status, server, role, state.identity?.role === "admin" && state.isCurrent()),
+          ),
       ),
     ]),
     createElement("h3", "Busiest pipelines"),
@@ -88,12 +100,7 @@ export function renderServers(state) {
               createLink("", createNodeUrl(nodeId), false, nodeId),
               String(index),
               primary,
-              createElement(
-                "div.row",
-                ...replicas.map((name) =>
-                  createElement(`span.badge.${getSeverity(states.get(name))}`, `${name} ${states.get(name)}`),
-                ),
-              ),
+              createServerBadges(status, replicas),
               waitingFor.join(", "),
             ]),
         ),
@@ -121,8 +128,9 @@ function createUsageTable(pipelines) {
   );
 }
 
-/** @param {StatusDocument} status @param {ServerStatus} server @param {string} role */
-function createServerCard(status, server, role) {
+/** @param {StatusDocument} status @param {ServerStatus} server @param {string} role @param {boolean} mayDrain */
+function createServerCard(status, server, role, mayDrain) {
+  const [drainClass, drainLabel] = DRAIN_BADGES[server.drain?.state ?? "moving"];
   const state = getServerState(status, server);
   const shard = status.shards.find((entry) => entry.server === server.name);
   return createElement(
@@ -132,7 +140,7 @@ function createServerCard(status, server, role) {
       createElement("strong.truncate", server.name),
       server.name === status.leader && createElement("span.badge.gated", "leader"),
       server.slow && createElement("span.badge.warning", `slow ${server.slow.cause}`),
-      server.draining && createElement("span.badge.warning", "draining"),
+      server.draining && createElement(`span.badge.${drainClass}`, drainLabel),
       server.lost && createElement("span.badge.error", "lost"),
       createElement(`span.badge.${getSeverity(state)}`, state),
     ),
@@ -151,5 +159,68 @@ function createServerCard(status, server, role) {
           "Longest cycle": formatDuration(shard.longestCycleSeconds * 1000),
         }),
       }),
+    server.drain && createElement(`p.notice.${drainClass}`, `${server.drain.detail}.`),
+    role === "data" &&
+      mayDrain &&
+      createElement(
+        "div.commands",
+        server.draining
+          ? createCommandButton(`${server.name}/undrain`, "Undrain…")
+          : createCommandButton(`${server.name}/drain`, "Drain…"),
+      ),
+  );
+}
+
+/** Returns the names of servers, with the state of each that is not up. @param {StatusDocument} status @param {string[]} names */
+export function createServerBadges(status, names) {
+  return createElement(
+    "div.badges",
+    ...names.map((name) => {
+      const server = status.servers.find((candidate) => candidate.name === name);
+      const state = server ? getServerState(status, server) : "unassigned";
+      return createElement(`span.badge.${getSeverity(state)}`, state === "up" ? name : `${name} ${state}`);
+    }),
+  );
+}
+
+/** Names the servers that are not up, and the pipelines that have a log with a bare majority. @param {StatusDocument} status */
+export function describeOutage(status) {
+  const impaired = status.servers.filter((server) => getServerState(status, server) !== "up");
+  const impairedNames = new Set(impaired.map(({ name }) => name));
+  const hasBareMajority = (/** @type {{replicas: string[]}} */ { replicas }) => {
+    const upCount = replicas.filter((name) => !impairedNames.has(name)).length;
+    return upCount < replicas.length && upCount === Math.floor(replicas.length / 2) + 1;
+  };
+  if (impaired.length === 0) {
+    return undefined;
+  }
+  const pipelines = new Set(
+    status.nodes.filter((node) => node.instances.some(hasBareMajority)).map(({ id }) => getPipeline(id)),
+  );
+  return [
+    impaired
+      .slice(0, MAX_NAMED_SERVER_COUNT)
+      .map((server) => `${server.name} is ${getServerState(status, server)}`)
+      .join(", "),
+    impaired.length > MAX_NAMED_SERVER_COUNT
+      ? `, and ${impaired.length - MAX_NAMED_SERVER_COUNT} more are not up.`
+      : ".",
+    pipelines.size > 0 ? ` One more server failure can stop ${formatCount(pipelines.size, "pipeline")}.` : "",
+  ].join("");
+}
+
+/** @param {string} command `SERVER/drain` or `SERVER/undrain` */
+export function runServerCommand(command) {
+  const [name, action] = command.split("/");
+  const body = JSON.stringify({ id: createCommandId() });
+  const [label, effect] =
+    action === "drain"
+      ? [
+          "Drain",
+          "Moves its primaries and replicas to other servers while records flow. Its card says when it is safe to stop.",
+        ]
+      : ["Undrain", "It can receive primaries and replicas again."];
+  return confirmCommand(`${label} ${name}?`, label, [effect], () =>
+    fetchJson(`/v1/servers/${command}`, body),
   );
 }

@@ -3,6 +3,7 @@ package dev.penstock.engine;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.NodeActivity;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's data plane. It runs what its slice assigns to it. Used only on the event loop. */
 public final class DataPlane implements SliceConsumer {
+  private final EventLoop loop;
   private final Consumer<Report> reports;
   private final LogLinks links;
   private final LocalLogs logs;
@@ -79,6 +81,7 @@ public final class DataPlane implements SliceConsumer {
       JunctionCompiler compiler,
       Consumer<Report> reports,
       EngineLimits limits) {
+    this.loop = loop;
     this.reports = reports;
     links = new LogLinks(loop, network.openEndpoint(LogRequest.class, this::onLogRequest));
     responses = network.openEndpoint(LogResponse.class, links::onResponse);
@@ -224,6 +227,25 @@ public final class DataPlane implements SliceConsumer {
         shardLoad.get(),
         List.of(),
         retention.getUsages(nodeId));
+  }
+
+  /** Reports the nodes' activity since the previous call, which takes many short tasks. */
+  public void sampleActivity(Consumer<List<NodeActivity>> callback) {
+    ActivitySampler sampler = new ActivitySampler(loop);
+    sampler.sampleAll(
+        tasks.getTaskIds(),
+        tasks::takeActivity,
+        () ->
+            sampler.sampleAll(
+                logs.getServingLogs(),
+                this::takeLogActivity,
+                () -> callback.accept(sampler.getActivities())));
+  }
+
+  private void takeLogActivity(ServingLog log, Consumer<NodeActivity> output) {
+    if (log.equals(logs.findServing(log.getLogId()))) {
+      log.takeActivity(output);
+    }
   }
 
   LocalLogs getLogs() {

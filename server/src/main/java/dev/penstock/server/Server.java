@@ -32,6 +32,7 @@ import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.DataDirectory;
 import dev.penstock.server.config.ServerConfig;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.metrics.MetricsService;
 import dev.penstock.server.table.DeferredTableResolver;
 import dev.penstock.server.table.TableService;
 import dev.penstock.slice.Report;
@@ -80,6 +81,7 @@ public final class Server {
   private volatile @Nullable TableService tables;
   private final ConnectorRegistry connectors;
   private volatile @Nullable ControlAgent agent;
+  private volatile @Nullable MetricsService metrics;
   private @Nullable DataPlane plane;
   private @Nullable IngestService ingest;
   private @Nullable RatisConsensus consensus;
@@ -206,7 +208,10 @@ public final class Server {
     ReleaseGuard releaseGuard = new ReleaseGuard(dataDirectory.readFeatureLevel());
     network.setOutdatedPeerListener(releaseGuard::handleOutdatedPeer);
     Worker levelWriter = loop.createWorker("feature-level");
+    metrics =
+        new MetricsService(loop, network, controlServers, dataDirectory.getMetricsDirectory());
     agent.setFeatureLevelListener(level -> {
+      getMetrics().setFeatureLevel(level);
       releaseGuard.setFeatureLevel(level);
       levelWriter.submit(
           () -> {
@@ -270,6 +275,8 @@ public final class Server {
   }
 
   private void observeShard(DataPlane dataPlane, IngestService service) throws IOException {
+    getMetrics()
+        .addSource(callback -> loops.shard.execute(() -> dataPlane.sampleActivity(callback)));
     dataPlane.setShardLoad(() -> {
       CycleClock.Statistics statistics = loops.shard.getStatistics();
       return new Inspector.ShardLoad(
@@ -391,6 +398,7 @@ public final class Server {
             config.name(),
             getControl(),
             inspector,
+            getMetrics(),
             service::startUpload,
             getTables()::storeTable,
             compiler,
@@ -429,6 +437,10 @@ public final class Server {
 
   private TableService getTables() {
     return Objects.requireNonNull(tables);
+  }
+
+  private MetricsService getMetrics() {
+    return Objects.requireNonNull(metrics);
   }
 
   private ControlClient getControl() {

@@ -71,6 +71,13 @@ public final class StatusCommand extends ApiCommand {
           status.path("shards").valueStream().map(StatusCommand::formatShard).toList());
     }
     for (JsonNode server : status.path("servers")) {
+      if (server.has("drain")) {
+        terminal.printLine(
+            "! Drain of "
+                + server.path("name").asString()
+                + ": "
+                + server.at("/drain/detail").asString());
+      }
       if (server.has("slow")) {
         terminal.printLine(
             "! %s is slow (%s): %s"

@@ -178,8 +178,16 @@ public interface Inspector {
    * @param inputCount the inputs before the revision of the last output
    * @param outputCount the outputs before that revision
    * @param failureCount the failures up to the last output
+   * @param longestGapCount the most inputs without an output that an output has followed, in the
+   *     current revision
+   * @param hasRecentOutput whether the last output, or else the first input, is less than 5 s old
    */
-  record Baseline(long inputCount, long outputCount, long failureCount) {}
+  record Baseline(
+      long inputCount,
+      long outputCount,
+      long failureCount,
+      long longestGapCount,
+      boolean hasRecentOutput) {}
 
   /**
    * How far a task has come on one partition towards one destination.

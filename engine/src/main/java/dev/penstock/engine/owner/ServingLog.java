@@ -2,6 +2,7 @@ package dev.penstock.engine.owner;
 
 import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.NodeActivity;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
@@ -116,6 +117,11 @@ public final class ServingLog {
 
   public Inspector.LogUsage getUsage(@Nullable NavigableSet<Long> splitRevisions) {
     return usage.measure(item, splitRevisions);
+  }
+
+  /** Reports the records since the previous call, and the current backlogs. */
+  public void takeActivity(Consumer<NodeActivity> output) {
+    usage.takeActivity(item, output);
   }
 
   /**

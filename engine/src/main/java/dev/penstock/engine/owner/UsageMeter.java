@@ -1,6 +1,7 @@
 package dev.penstock.engine.owner;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.NodeActivity;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.LogState;
@@ -10,6 +11,7 @@ import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Measures a serving log's append rate, backlogs and cost. */
@@ -36,6 +38,7 @@ final class UsageMeter {
   private long requestCount;
   private long entryCount;
   private long chargedBytes;
+  private long sampledRecordCount;
 
   UsageMeter(EventLoop loop, LogWriter writer, DelayedCursors delayedCursors) {
     this.delayedCursors = delayedCursors;
@@ -44,6 +47,7 @@ final class UsageMeter {
     older = new Sample(loop.getMonotonicNanos(), 0);
     newer = older;
     ages = new BacklogAges(loop, writer);
+    sampledRecordCount = countRecords(writer.getState());
   }
 
   void close() {
@@ -76,6 +80,26 @@ final class UsageMeter {
     return cost;
   }
 
+  /** Reports the records since the previous call, and the current backlogs. */
+  void takeActivity(SliceItem.Log item, Consumer<NodeActivity> output) {
+    long recordCount = countRecords(writer.getState());
+    LogActivity.reportActivity(
+        item, Math.max(0, recordCount - sampledRecordCount), measureBacklogs(), output);
+    sampledRecordCount = recordCount;
+  }
+
+  private static long countRecords(LogState state) {
+    long recordCount = 0;
+    for (StateUpdate.StreamState stream : state.getStreams()) {
+      recordCount += stream.head().getRecordCount();
+    }
+    return recordCount;
+  }
+
+  private List<Inspector.Backlog> measureBacklogs() {
+    return writer.getState().getCursors().getAll().stream().map(this::measureBacklog).toList();
+  }
+
   private void advanceWindow() {
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos - newer.timeNanos() > RATE_WINDOW_NANOS) {
@@ -87,20 +111,17 @@ final class UsageMeter {
   Inspector.LogUsage measure(SliceItem.Log item, @Nullable NavigableSet<Long> splitRevisions) {
     advanceWindow();
     LogState state = writer.getState();
-    long recordCount = 0;
     long backlogBytes = 0;
     for (StateUpdate.StreamState stream : state.getStreams()) {
-      recordCount += stream.head().getRecordCount();
       backlogBytes = Math.max(backlogBytes, state.getUnreadBytes(stream.partitionId()));
     }
     double seconds = Math.max(loop.getMonotonicNanos() - older.timeNanos(), 1) / 1e9;
     long bytesPerSecond = (long) ((writer.getAppendedBytes() - older.appendedBytes()) / seconds);
-    List<Inspector.Backlog> backlogs =
-        state.getCursors().getAll().stream().map(this::measureBacklog).toList();
+    List<Inspector.Backlog> backlogs = measureBacklogs();
     return new Inspector.LogUsage(
         writer.getLog().getLogId(),
         item.nodeId(),
-        recordCount,
+        countRecords(state),
         backlogBytes,
         Math.min(item.maxBacklogBytes(), estimateDiskLimit(backlogBytes)),
         bytesPerSecond,

@@ -1,13 +1,17 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.NodeActivity;
 import dev.penstock.operator.Junction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** A task's record counts in its current generation. */
 final class Counters {
   private static final int MAX_REVISION_START_COUNT = 8;
+  private static final long RECENT_OUTPUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   long inputCount;
   long outputCount;
@@ -25,10 +29,58 @@ final class Counters {
   private long revision;
   private long inputCountBeforeRevision;
   private long outputCountBeforeRevision;
-  private Inspector.Baseline baseline = new Inspector.Baseline(0, 0, 0);
+  private long baselineInputCount;
+  private long baselineOutputCount;
+  private long baselineFailureCount;
+  private long longestGapCount;
+  private long gapStartNanos;
+
+  private long sampledInputCount;
+  private long sampledOutputCount;
+  private long sampledFailureCount;
+  private double latencySumNanos;
+  private long maxLatencyNanos;
+
+  private final LongSupplier monotonicClock;
+
+  Counters(LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
+  }
 
   Inspector.Baseline getBaseline() {
-    return baseline;
+    return new Inspector.Baseline(
+        baselineInputCount,
+        baselineOutputCount,
+        baselineFailureCount,
+        longestGapCount,
+        inputCount > 0 && monotonicClock.getAsLong() - gapStartNanos < RECENT_OUTPUT_NANOS);
+  }
+
+  /** Returns the activity since the previous call. */
+  NodeActivity takeActivity(long nodeKey, String nodeId) {
+    NodeActivity activity =
+        new NodeActivity(
+            nodeKey,
+            nodeId,
+            inputCount - sampledInputCount,
+            outputCount - sampledOutputCount,
+            failureCount - sampledFailureCount,
+            latencySumNanos / 1e9,
+            maxLatencyNanos,
+            0,
+            0);
+    sampledInputCount = inputCount;
+    sampledOutputCount = outputCount;
+    sampledFailureCount = failureCount;
+    latencySumNanos = 0;
+    maxLatencyNanos = 0;
+    return activity;
+  }
+
+  /** {@code latencyNanos} spans two servers' clocks, so it can be negative. */
+  void addLatency(int rowCount, long latencyNanos) {
+    latencySumNanos += (double) rowCount * Math.max(0, latencyNanos);
+    maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
   }
 
   void add(int inputRowCount, Junction.Output output) {
@@ -44,14 +96,23 @@ final class Counters {
       revision = outputRevision;
       inputCountBeforeRevision = inputCount;
       outputCountBeforeRevision = outputCount;
+      longestGapCount = 0;
+    }
+    if (outputRowCount > 0 || inputCount == 0) {
+      gapStartNanos = monotonicClock.getAsLong();
+      longestGapCount =
+          Math.max(
+              longestGapCount,
+              Math.min(inputCountSinceOutput, inputCount - inputCountBeforeRevision));
     }
     inputCount += inputRowCount;
     outputCount += outputRowCount;
     inputCountSinceOutput = outputRowCount > 0 ? 0 : inputCountSinceOutput + inputRowCount;
     failureCount += failedRowCount;
     if (outputRowCount > 0) {
-      baseline =
-          new Inspector.Baseline(inputCountBeforeRevision, outputCountBeforeRevision, failureCount);
+      baselineInputCount = inputCountBeforeRevision;
+      baselineOutputCount = outputCountBeforeRevision;
+      baselineFailureCount = failureCount;
     }
   }
 

@@ -362,6 +362,8 @@ final class EmitterOutput implements TaskOutput {
       return;
     }
     counters.addDelivery(origin.revision(), rowCount - rejected.size(), rejected.size());
+    counters.addLatency(
+        rowCount - rejected.size(), loop.getEpochNanos() - origin.ingestTimeNanos());
     if (rejected.isEmpty()) {
       onFinished.run();
     } else {

@@ -4,6 +4,7 @@ import dev.penstock.core.HeapBudget;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.NodeActivity;
 import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
@@ -150,6 +151,18 @@ public final class LocalTasks {
   /** Returns each task's cost since the previous call, by task id. */
   public Map<Long, Cost> takeCosts() {
     return costMeter.takeCosts(tasks.values());
+  }
+
+  public Collection<Long> getTaskIds() {
+    return tasks.keySet();
+  }
+
+  /** Reports a task's activity since the previous call, unless it has stopped. */
+  public void takeActivity(long taskId, Consumer<NodeActivity> output) {
+    Task task = tasks.get(taskId);
+    if (task != null) {
+      output.accept(task.takeActivity());
+    }
   }
 
   public List<Inspector.TaskStatus> getStatuses(@Nullable String nodeId) {

@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.api.NodeActivity;
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.protocol.LogRequest;
@@ -39,7 +40,7 @@ final class Task {
           .thenComparing(key -> Objects.requireNonNullElse(key.destination(), ""));
 
   private final TaskContext context;
-  private final Counters counters = new Counters();
+  private final Counters counters;
   private final Map<LaneKey, Lane> lanes = new TreeMap<>(LANE_ORDER);
   private final Scheduler.Share share;
   private final TaskOutput output;
@@ -55,6 +56,7 @@ final class Task {
     this.move = move;
     this.context = context;
     this.item = item;
+    counters = new Counters(context.loop()::getMonotonicNanos);
     share = context.scheduler().openShare(NodeIds.getPipeline(item.nodeId()));
     output =
         outputFactory.create(
@@ -104,6 +106,10 @@ final class Task {
 
   void collectReports(List<Report> reports) {
     lanes.values().forEach(lane -> lane.collectReports(reports));
+  }
+
+  NodeActivity takeActivity() {
+    return counters.takeActivity(FlowNode.getNodeKey(item.taskId()), item.nodeId());
   }
 
   Inspector.TaskStatus getStatus() {

@@ -106,10 +106,7 @@ final class AdminEndpoints {
     ArrayNode records = document.putArray("records");
     for (AuditRecord record :
         awaitResult(control.getAuditRecords(call.getLimit(DEFAULT_AUDIT_LIMIT, MAX_AUDIT_LIMIT)))) {
-      Documents.putTime(
-          records.addObject().put("author", record.author()).put("action", record.action()),
-          "time",
-          record.epochNanos());
+      records.add(Documents.renderAuditRecord(record));
     }
     call.sendJson(document);
   }

@@ -8,6 +8,7 @@ import dev.penstock.ingest.IngestRequest;
 import dev.penstock.ingest.Upload;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.metrics.MetricsHistory;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
@@ -63,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
       String serverName,
       ControlClient control,
       Inspector inspector,
+      MetricsHistory history,
       Function<IngestRequest, Upload> uploads,
       TableEndpoints.TableHandler tables,
       JunctionCompiler compiler,
@@ -79,6 +81,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new GraphFileEndpoints(control).getEndpoints());
     endpoints.addAll(new RevisionEndpoints(control, connectors).getEndpoints());
     endpoints.addAll(new StatusEndpoints(serverName, control, inspector).getEndpoints());
+    endpoints.addAll(new ActivityEndpoints(control, history).getEndpoints());
     endpoints.addAll(new TableEndpoints(tables).getEndpoints());
     endpoints.addAll(new AdminEndpoints(control).getEndpoints());
     endpoints.addAll(new BacklogEndpoints(repair).getEndpoints());

@@ -23,7 +23,7 @@ final class ConsoleAssets {
           + " require-trusted-types-for 'script'; script-src 'self'";
   private static final Pattern FILE_NAME = Pattern.compile("[a-z-]+(\\.[a-z]+)+");
   private static final Pattern LIBRARY_PATH =
-      Pattern.compile("[\\w-]+/([\\w-]+/)?[\\w-]+(\\.min)?\\.js");
+      Pattern.compile("[\\w-]+/([\\w-]+/)?[\\w-]+(\\.iife)?(\\.min)?\\.(js|css)");
   private static final Pattern IMPORT_MAP =
       Pattern.compile("(?s)<script type=\"importmap\">(.*?)</script>");
   private static final Map<String, String> CONTENT_TYPES =

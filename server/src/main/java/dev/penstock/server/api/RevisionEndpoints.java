@@ -39,6 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class RevisionEndpoints {
 
   private static final int MAX_SEARCHED_CHANGE_COUNT = 100;
+  private static final int MAX_NAMED_CHANGE_COUNT = 5;
 
   private final ControlClient control;
   private final Connectors connectors;
@@ -128,8 +129,8 @@ final class RevisionEndpoints {
     if (!editedIds.isEmpty()) {
       throw new HttpProblem(
           409,
-          "Cannot revert revision %d, because later changes edited %s"
-              .formatted(revision, editedIds));
+          "Cannot revert revision %d, because later changes edited %s%s"
+              .formatted(revision, editedIds, describeLaterChanges(editedIds, revision)));
     }
     sendDraft(
         call,
@@ -138,6 +139,21 @@ final class RevisionEndpoints {
         revision,
         plan.diff().stream().map(PlanSummary.NodeDiff::node).toList(),
         Operations.createRevert(undone, newIds));
+  }
+
+  /** Names the newest changes after {@code revision} that have edited one of {@code nodeIds}. */
+  private String describeLaterChanges(List<String> nodeIds, long revision) {
+    List<String> changes =
+        awaitResult(
+                control.searchHistory(
+                    Long.MAX_VALUE,
+                    MAX_NAMED_CHANGE_COUNT,
+                    new HistoryFilter(List.of(), nodeIds, "")))
+            .stream()
+            .filter(change -> change.revision() > revision)
+            .map(change -> "revision " + change.revision() + " by " + change.author())
+            .toList();
+    return changes.isEmpty() ? "" : ", most recently " + String.join(", ", changes);
   }
 
   /** Returns those of {@code nodeIds} that a change after {@code revision} has renamed. */

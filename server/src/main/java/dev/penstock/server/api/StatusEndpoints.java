@@ -15,6 +15,7 @@ import dev.penstock.server.inspection.DeadLetterReader;
 import dev.penstock.server.inspection.NodeHealth;
 import dev.penstock.server.inspection.NodeStatus;
 import dev.penstock.server.inspection.NodeStatuses;
+import dev.penstock.server.inspection.OperatorActions;
 import dev.penstock.server.inspection.RetentionPlan;
 import dev.penstock.server.inspection.RetentionReport;
 import dev.penstock.server.inspection.UsageReport;
@@ -149,7 +150,9 @@ final class StatusEndpoints {
                 .map(server -> server.info().name()),
             List.of());
     Documents.putStrings(document, "unreachableServers", sample.getUnreachableServers());
-    NodeHealth health = new NodeHealth(cluster, allNodes, sample, call::isInScope);
+    NodeHealth health =
+        new NodeHealth(
+            cluster, allNodes, sample, call::isInScope, () -> OperatorActions.listActions(control));
     NodeStatuses statuses = new NodeStatuses(allNodes, sample);
     RetentionReport retention = new RetentionReport(sample);
     ArrayNode entries = document.putArray("nodes");
@@ -170,16 +173,22 @@ final class StatusEndpoints {
   }
 
   private void getDeadLetters(Call call) {
-    call.allowParameters("node", "after");
+    call.allowParameters("node", "after", "latest");
+    Long after = call.findNumber("after");
+    if (after != null && call.getFlag("latest")) {
+      throw new HttpProblem(400, "Expected at most one of the query parameters after and latest");
+    }
     String nodeId = call.context().queryParam("node");
     if (nodeId == null || !NodeIds.isValidId(nodeId)) {
       throw new HttpProblem(
           400, "Expected the query parameter node=pipeline.node, but found " + nodeId);
     }
     call.requireScope(NodeIds.getPipeline(nodeId));
+    DeadLetterReader reader = new DeadLetterReader(control, inspector);
     Inspector.DeadLetterPage page =
-        new DeadLetterReader(control, inspector)
-            .readPage(nodeId, Objects.requireNonNullElse(call.findNumber("after"), 0L));
+        call.getFlag("latest")
+            ? reader.readLatestPage(nodeId)
+            : reader.readPage(nodeId, Objects.requireNonNullElse(after, 0L));
     ObjectNode document = Documents.createObject();
     ArrayNode records = document.putArray("records");
     for (RecordFailure failure : page.records()) {

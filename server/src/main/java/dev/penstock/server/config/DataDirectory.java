@@ -171,6 +171,11 @@ public final class DataDirectory implements Closeable {
     return path.resolve("control");
   }
 
+  /** Returns the directory of the metrics history. */
+  public Path getMetricsDirectory() {
+    return path.resolve("metrics");
+  }
+
   /** Returns the directory of lookup tables. */
   public Path getTableDirectory() {
     return path.resolve("tables");

@@ -6,6 +6,7 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.server.response.HttpProblem;
 import java.time.Duration;
+import java.util.List;
 
 /** Finds and reads the dead letters of a node id, which outlive the node and its history. */
 public record DeadLetterReader(ControlClient control, Inspector inspector) {
@@ -29,6 +30,27 @@ public record DeadLetterReader(ControlClient control, Inspector inspector) {
 
   public Inspector.DeadLetterPage readPage(String nodeId, long startOffset) {
     return readPage(locateLetters(nodeId), nodeId, startOffset);
+  }
+
+  /** Returns a page that ends with the newest letter, by an exponential search from the end. */
+  public Inspector.DeadLetterPage readLatestPage(String nodeId) {
+    String server = locateLetters(nodeId);
+    Long endOffset =
+        awaitResult(inspector.readDeadLetters(server, nodeId, Long.MAX_VALUE)).endOffset();
+    long low = 0;
+    long high = endOffset == null ? 0 : endOffset;
+    Inspector.DeadLetterPage latest = new Inspector.DeadLetterPage(List.of(), high, endOffset);
+    for (long distance = 1; low < high; distance = Math.min(high, 4 * distance)) {
+      long offset = Math.max((low + high) >>> 1, high - distance);
+      Inspector.DeadLetterPage page = readPage(server, nodeId, offset);
+      if (page.records().isEmpty()) {
+        high = offset;
+      } else {
+        latest = page;
+        low = Math.max(offset + 1, page.nextOffset());
+      }
+    }
+    return latest;
   }
 
   /** Nodes share a dead-letter log, so this skips the pages that hold only others' records. */

@@ -1,5 +1,7 @@
 package dev.penstock.server.inspection;
 
+import com.google.common.base.Suppliers;
+import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
@@ -7,12 +9,15 @@ import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.state.StateStore.TableUsage;
 import dev.penstock.slice.SliceItem;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -33,24 +38,36 @@ public final class NodeHealth {
 
   private static final int MAX_BACKLOG_AGE_SECONDS = 10;
 
+  private static final Pattern PAUSE_ERROR =
+      Pattern.compile("Paused by an operator|An operator has paused this junction[^;]*");
+
   private record Problem(boolean isError, String label, String detail) {}
 
   private final ClusterSample sample;
+  private final Set<String> serverNames;
   private final Set<String> downServers;
   private final Map<String, List<Inspector.Rejections>> rejectionsByIngestor;
   private final Predicate<String> mayReadRecords;
+  private final Supplier<List<AuditRecord>> actions;
 
   /** The id of each node by the id of its log that has no majority. */
   private final Map<Long, String> stoppedLogs = new HashMap<>();
 
-  /** {@code mayReadRecords} accepts the pipelines whose values a problem may quote. */
+  /**
+   * {@code mayReadRecords} accepts the pipelines whose values a problem may quote. {@code actions}
+   * is called only if a node is paused.
+   */
   public NodeHealth(
       ClusterView cluster,
       List<NodePlacement> allNodes,
       ClusterSample sample,
-      Predicate<String> mayReadRecords) {
+      Predicate<String> mayReadRecords,
+      Supplier<List<AuditRecord>> actions) {
+    this.actions = Suppliers.memoize(actions::get);
     this.mayReadRecords = mayReadRecords;
     this.sample = sample;
+    serverNames =
+        cluster.servers().stream().map(server -> server.info().name()).collect(Collectors.toSet());
     rejectionsByIngestor =
         sample.getStatuses().values().stream()
             .flatMap(status -> status.rejections().stream())
@@ -104,7 +121,7 @@ public final class NodeHealth {
               + (status.has("error") ? ". " + status.path("error").asString() : ""));
     }
     if (status.has("error")) {
-      return new Problem(true, "error", status.path("error").asString());
+      return describeError(node, status.path("error").asString());
     }
     long inputCount = status.path("inputRecordsSinceOutput").asLong();
     long outputCount =
@@ -118,6 +135,24 @@ public final class NodeHealth {
             ? inputCount * (double) MIN_MISSING_OUTPUT_COUNT / MIN_UNEXPLAINED_INPUT_COUNT
             : inputCount * (double) outputCount / Math.max(1, earlierInputCount);
     return missingCount >= MIN_MISSING_OUTPUT_COUNT ? findSilence(node, status, true) : null;
+  }
+
+  /** An operator's pause is intended, so it is only a warning. A server's follows a crash. */
+  private Problem describeError(NodePlacement node, String error) {
+    if (PAUSE_ERROR.matcher(error).matches()) {
+      String action = "pause " + node.nodeId();
+      for (AuditRecord record : actions.get()) {
+        if (record.action().equals(action)) {
+          return new Problem(
+              serverNames.contains(record.author()),
+              "paused",
+              "Paused by %s at %s"
+                  .formatted(
+                      record.author(), Instant.ofEpochSecond(record.epochNanos() / 1_000_000_000)));
+        }
+      }
+    }
+    return new Problem(true, "error", error);
   }
 
   private @Nullable Problem findWarning(NodePlacement node, JsonNode status) {
@@ -198,6 +233,11 @@ public final class NodeHealth {
       return null;
     }
     long inputCount = status.path("inputRecordsSinceOutput").asLong();
+    // Dropped records can come in runs, which the ratio of outputs to inputs does not predict.
+    if (inputCount <= 2 * sumBaselines(node, Inspector.Baseline::longestGapCount)
+        || sumBaselines(node, baseline -> baseline.hasRecentOutput() ? 1 : 0) > 0) {
+      return null;
+    }
     long failureCount =
         status.path("failureCount").asLong() - sumBaselines(node, Inspector.Baseline::failureCount);
     return new Problem(

@@ -1,5 +1,6 @@
 package dev.penstock.server.response;
 
+import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.graph.GraphJson;
 import java.time.Instant;
@@ -32,6 +33,13 @@ public final class Documents {
     }
   }
 
+  public static ObjectNode renderAuditRecord(AuditRecord record) {
+    ObjectNode document =
+        createObject().put("author", record.author()).put("action", record.action());
+    putTime(document, "time", record.epochNanos());
+    return document;
+  }
+
   public static ObjectNode renderCluster(ClusterView cluster) {
     ObjectNode document =
         createObject()
@@ -57,6 +65,13 @@ public final class Documents {
           .put("lost", server.lost())
           .put("primaryCount", server.primaryCount())
           .put("replicaCount", server.replicaCount());
+      if (server.draining()) {
+        DrainProgress drain = DrainProgress.assessDrain(cluster, server);
+        entry
+            .putObject("drain")
+            .put("state", formatEnum(drain.state()))
+            .put("detail", drain.detail());
+      }
       if (server.slowness() != null) {
         entry
             .putObject("slow")

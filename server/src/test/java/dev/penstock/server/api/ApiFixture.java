@@ -12,6 +12,7 @@ import dev.penstock.ingest.IngestResponse;
 import dev.penstock.ingest.Upload;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.step.JunctionCompiler;
+import dev.penstock.server.metrics.MetricsHistory;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -81,6 +82,7 @@ final class ApiFixture implements AutoCloseable {
             "s1",
             createProxy(ControlClient.class),
             createProxy(Inspector.class),
+            createProxy(MetricsHistory.class),
             CountingUpload::new,
             TableHashes::computeHash,
             new JunctionCompiler(),

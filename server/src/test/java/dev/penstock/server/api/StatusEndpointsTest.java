@@ -2,6 +2,7 @@ package dev.penstock.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
@@ -377,6 +378,81 @@ class StatusEndpointsTest {
 
     assertThat(api.get("/v1/status").getJson().at("/nodes/0/problem/severity").asString(""))
         .isEqualTo(severity);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "50, 50, false, ''",
+    "50, 0, true, ''",
+    "50, 0, false, error",
+    "101, 50, false, error"
+  })
+  void raisesNoAlarmWhileAJunctionDropsRecordsInRuns(
+      long silentCount, long longestGapCount, boolean hasRecentOutput, String severity)
+      throws Exception {
+    answerCluster(
+        ClusterView.State.UP,
+        new NodePlacement(
+            "p.filter", EMITTER_KEY, NodeKind.JUNCTION, false, false, INSTANCES, List.of(), null));
+    Inspector.Baseline baseline = new Inspector.Baseline(0, 0, 0, longestGapCount, hasRecentOutput);
+    Inspector.TaskStatus task =
+        new Inspector.TaskStatus(
+            EMITTER_KEY,
+            "p.filter",
+            3,
+            1000 + silentCount,
+            500,
+            0,
+            silentCount,
+            List.of(),
+            null,
+            Map.of(),
+            0,
+            0,
+            null,
+            List.of(),
+            baseline,
+            List.of(),
+            0,
+            0);
+    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(task), List.of()));
+
+    assertThat(api.get("/v1/status").getJson().at("/nodes/0/problem/severity").asString(""))
+        .isEqualTo(severity);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "4711", "999999"})
+  void findsTheLatestDeadLetterInASharedLog(long latestOffset) throws Exception {
+    api.answerWith("locateDeadLetters", _ -> new SliceItem.Location(1, 1, "s1"));
+    api.answerWith(
+        "readDeadLetters",
+        arguments -> {
+          long offset = (long) arguments[2];
+          return offset > latestOffset
+              ? new Inspector.DeadLetterPage(List.of(), 1_000_000, 1_000_000L)
+              : new Inspector.DeadLetterPage(
+                  List.of(new RecordFailure("id-" + offset, 1, "failed", "{}")),
+                  offset + 1,
+                  1_000_000L);
+        });
+
+    assertThat(api.get("/v1/dead-letters?node=p.x&latest=true").format("/records/0/id"))
+        .isEqualTo("'id-" + latestOffset + "'");
+  }
+
+  @Test
+  void listsNoTokenCommandsOrRefusalsAsActions() throws Exception {
+    api.answerWith(
+        "getAuditRecords",
+        _ ->
+            List.of(
+                new AuditRecord(3, "admin", "create token pause as VIEWER for []"),
+                new AuditRecord(2, "admin", "replay needs a suffix", true),
+                new AuditRecord(1, "ada", "pause p.out")));
+
+    assertThat(api.send("viewer", "GET", "/v1/actions", "").getJson().findValuesAsString("action"))
+        .containsExactly("pause p.out");
   }
 
   @Test

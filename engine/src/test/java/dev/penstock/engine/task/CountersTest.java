@@ -1,0 +1,33 @@
+package dev.penstock.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class CountersTest {
+  private long nowNanos;
+  private final Counters counters = new Counters(() -> nowNanos);
+
+  @Test
+  void remembersTheLongestGapOfTheCurrentRevision() {
+    counters.add(1, 50, 0, 0);
+    counters.add(1, 50, 50, 0);
+    counters.add(1, 70, 0, 0);
+    assertThat(counters.getBaseline().longestGapCount()).isEqualTo(50);
+
+    counters.add(2, 5, 0, 0);
+    counters.add(2, 5, 5, 0);
+    assertThat(counters.getBaseline().longestGapCount()).isEqualTo(5);
+  }
+
+  @Test
+  void reportsAnOutputAsRecentForFiveSeconds() {
+    counters.add(1, 1, 1, 0);
+    assertThat(counters.getBaseline().hasRecentOutput()).isTrue();
+
+    nowNanos += TimeUnit.SECONDS.toNanos(5);
+    counters.add(1, 1, 0, 0);
+    assertThat(counters.getBaseline().hasRecentOutput()).isFalse();
+  }
+}
