@@ -194,7 +194,9 @@ final class RouteCache {
           indexes.add(i);
         }
       }
-      if (route != null && !indexes.isEmpty()) {
+      if (route != null
+          && !isDescendant(query.known(), route)
+          && (!indexes.isEmpty() || isDescendant(route, query.known()))) {
         endpoint.send(
             sender, Network.Lane.LIVE, new RouteMessage.Claim(query.ingestorId(), route, indexes));
         return;
@@ -202,8 +204,17 @@ final class RouteCache {
     }
   }
 
+  /** Whether {@code route} has replaced {@code former}, whose closed partitions may still exist. */
+  private static boolean isDescendant(
+      @Nullable IngestorRoute route, @Nullable IngestorRoute former) {
+    return route != null && former != null && route.hasFormerPartition(former.firstPartitionId());
+  }
+
   private void applyClaim(String sender, RouteMessage.Claim claim) {
     IngestorRoute cached = routes.get(claim.ingestorId());
+    if (isDescendant(cached, claim.route())) {
+      return;
+    }
     IngestorRoute base =
         cached != null && cached.firstPartitionId() == claim.route().firstPartitionId()
             ? cached

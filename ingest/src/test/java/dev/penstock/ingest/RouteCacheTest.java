@@ -2,11 +2,14 @@ package dev.penstock.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.core.data.Schema;
+import dev.penstock.ingest.RouteCache.RouteMessage;
 import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.system.NettyEventLoop;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -17,6 +20,11 @@ import org.junit.jupiter.api.Test;
 class RouteCacheTest implements ClusterDirectory, Network {
   private static final int SERVER_COUNT = 1_000;
 
+  private static final IngestorRoute FORMER_ROUTE = createRoute(1024, List.of());
+  private static final IngestorRoute NEW_ROUTE = createRoute(2048, List.of(1024L));
+
+  private BiConsumer<String, Object> receiver = (_, _) -> {};
+  private final List<Object> sentMessages = new CopyOnWriteArrayList<>();
   private final List<String> queriedServers = new CopyOnWriteArrayList<>();
   private final List<Consumer<Lookup>> lookups = new CopyOnWriteArrayList<>();
 
@@ -36,6 +44,41 @@ class RouteCacheTest implements ClusterDirectory, Network {
       });
       assertThat(queriedServers).hasSize(ClusterTiming.SMALL_CLUSTER_SERVER_COUNT);
     }
+  }
+
+  /** The closed partitions of an earlier partition count still serve, for their receipts. */
+  @Test
+  void ignoresAClaimForTheFormerPartitionsOfItsRoute() throws IOException {
+    try (NettyEventLoop loop = new NettyEventLoop("test", Throwable::printStackTrace)) {
+      IngestorRoute route =
+          loop.call(() -> {
+            RouteCache cache = new RouteCache(loop, this, null, this);
+            receiver.accept("d1", new RouteMessage.Claim("north.meters", NEW_ROUTE, List.of(0)));
+            receiver.accept("d2", new RouteMessage.Claim("north.meters", FORMER_ROUTE, List.of(0)));
+            return cache.findRoute("north.meters");
+          });
+      assertThat(route).isEqualTo(NEW_ROUTE);
+    }
+  }
+
+  @Test
+  void answersAQueryForFormerPartitionsWithTheNewRoute() throws IOException {
+    try (NettyEventLoop loop = new NettyEventLoop("test", Throwable::printStackTrace)) {
+      loop.call(() -> {
+        RouteCache cache = new RouteCache(loop, this, null, this);
+        receiver.accept("d1", new RouteMessage.Claim("north.meters", NEW_ROUTE, List.of(0)));
+        receiver.accept("d2", new RouteMessage.Query("north.meters", FORMER_ROUTE));
+        return cache;
+      });
+      assertThat(sentMessages)
+          .containsExactly(new RouteMessage.Claim("north.meters", NEW_ROUTE, List.of()));
+    }
+  }
+
+  private static IngestorRoute createRoute(long firstPartitionId, List<Long> formerKeys) {
+    List<IngestorRoute.Server> servers = List.of(new IngestorRoute.Server("d1", ""));
+    return new IngestorRoute(
+        firstPartitionId, new Schema(List.of()), "meter", servers, servers, Map.of(), formerKeys);
   }
 
   @Override
@@ -62,7 +105,11 @@ class RouteCacheTest implements ClusterDirectory, Network {
 
   @Override
   public <M> Endpoint<M> openEndpoint(Class<M> messageType, BiConsumer<String, M> receiver) {
-    return (server, _, _) -> queriedServers.add(server);
+    this.receiver = (sender, message) -> receiver.accept(sender, messageType.cast(message));
+    return (server, _, message) -> {
+      queriedServers.add(server);
+      sentMessages.add(message);
+    };
   }
 
   @Override

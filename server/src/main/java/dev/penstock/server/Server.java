@@ -501,7 +501,9 @@ public final class Server {
       for (SliceItem item : upserts) {
         if (item instanceof SliceItem.Log log && log.kind() == SliceItem.LogKind.PARTITION) {
           SliceItem.Log previous = logsByKey.put(log.getKey(), log);
+          // Until a new partition count is active, the leader may answer with the former route.
           if (previous == null
+              || (previous.activeRevision() == 0 && log.activeRevision() != 0)
               || !previous.assignment().primary().equals(log.assignment().primary())
               || !previous.definitionJson().equals(log.definitionJson())) {
             Objects.requireNonNull(ingest).prefetchRoute(log.nodeId());

@@ -23,6 +23,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -127,6 +128,25 @@ final class RepartitionTest extends ClusterFixture {
               refused -> assertThat(refused.status()).isEqualTo(Frame.Status.PARTITION_CLOSED));
       String id = Origin.getIdPrefix(partitionId) + receipt.firstRecordNumber();
       assertDeliveries(List.of(new RetryingSource.Reading(id, receipt.revision(), "k", 1)));
+    }
+  }
+
+  @Test
+  void acceptsRecordsForNewPartitionsWithoutAControlServer() throws IOException {
+    createPipeline(1);
+    Change split = putIngestor(createChange(), 2);
+    split.commit();
+    split.waitUntilRetired();
+    cluster.killServer("control-1");
+
+    long sequence = 0;
+    for (String server : cluster.listServers("data")) {
+      String reading =
+          "{\"key\": \"k\", \"sequence\": %d, \"padding\": \"\"}".formatted(++sequence);
+      HttpResponse<String> response =
+          cluster.sendWithRetries(
+              cluster.createIngestRequest(server, getId("in"), sequence, reading));
+      assertThat(response.statusCode()).as("%s: %s", server, response.body()).isEqualTo(200);
     }
   }
 
