@@ -360,6 +360,61 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/replays:
+    get:
+      operationId: listReplays
+      summary: List the recent replays
+      x-permission: read
+      parameters:
+        - {name: node, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Report"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: startReplay
+      summary: Start a replay in the cluster
+      x-permission: change
+      parameters:
+        - {$ref: "#/components/parameters/dryRun"}
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/ReplayJobRequest"}}
+      responses:
+        "200": {$ref: "#/components/responses/Report"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replays/{id}:
+    get:
+      operationId: getReplay
+      summary: Get the progress of a replay
+      x-permission: read
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+      responses:
+        "200": {$ref: "#/components/responses/Report"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replays/{id}/cancel:
+    post:
+      operationId: cancelReplay
+      summary: Cancel a replay
+      x-permission: change
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
+      responses:
+        "200": {$ref: "#/components/responses/Report"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replays/{id}/resume:
+    post:
+      operationId: resumeReplay
+      summary: Continue a replay that has failed or is cancelled
+      x-permission: change
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+      requestBody: {$ref: "#/components/requestBodies/Command"}
+      responses:
+        "200": {$ref: "#/components/responses/Report"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/nodes/{id}/replay:
     post:
       operationId: replayRecords
@@ -988,6 +1043,23 @@ components:
         node: {type: string}
         error: {type: string}
         data: {type: object}
+    ReplayJobRequest:
+      type: object
+      required: [node]
+      properties:
+        node: {type: string}
+        revision: {type: integer}
+        id: {type: string}
+        fromRevision: {type: integer}
+        fromTime: {type: string, format: date-time}
+        beforeRevision: {type: integer}
+        allowPartial: {type: boolean}
+        idSuffix: {type: string}
+        inputSuffixes: {type: object, additionalProperties: {type: string}}
+        recordsPerSecond: {type: integer}
+        rebuildState: {type: boolean}
+        warmUp: {type: string}
+        installState: {type: boolean}
     ReplayRequest:
       type: object
       properties:

@@ -1,5 +1,6 @@
 package dev.penstock.cli;
 
+import dev.penstock.cli.repair.ReplaysCommand;
 import dev.penstock.cli.admin.AdministrationCommand;
 import dev.penstock.cli.admin.TokenCommand;
 import dev.penstock.cli.bench.BenchCommand;
@@ -72,6 +73,7 @@ public final class Main {
     subcommands.put("resume", () -> new PauseCommand.Resume());
     subcommands.put("backlog", () -> new BacklogCommand());
     subcommands.put("replay", () -> new ReplayCommand());
+subcommands.put("replays", () -> new ReplaysCommand());
     subcommands.put("dead-letters", () -> new DeadLettersCommand());
 
     // Sources.

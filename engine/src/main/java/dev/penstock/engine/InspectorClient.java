@@ -1,5 +1,6 @@
 package dev.penstock.engine;
 
+import java.util.Objects;
 import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.owner.ServingLog;
@@ -90,6 +91,11 @@ public final class InspectorClient implements Inspector {
   }
 
   @Override
+public CompletableFuture<Void> addState(String server, long logId, long revision, byte[] delta) {
+ return call(server, id -> new InspectionMessage.StateRequest(id, logId, revision, delta)).thenRun(() -> {});
+}
+
+@Override
   public CompletableFuture<EntryPage> readEntries(
       String server, long logId, long offset, int maxBytes) {
     return requestEntries(
@@ -163,7 +169,8 @@ public final class InspectorClient implements Inspector {
               log ->
                   log.fenceCursors(
                       request.claims(), () -> send(server, new InspectionMessage.Done(id))));
-      case InspectionMessage.LettersQuery query ->
+      case InspectionMessage.StateRequest request -> useLog(server, id, request.logId(), log -> RebuiltState.addEntries(log, Objects.requireNonNull(dataPlane).getTasks(), request, answer -> send(server, answer)));
+case InspectionMessage.LettersQuery query ->
           useLog(
               server,
               id,

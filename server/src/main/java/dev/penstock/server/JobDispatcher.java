@@ -1,5 +1,6 @@
 package dev.penstock.server;
 
+import dev.penstock.server.replay.ReplayService;
 import dev.penstock.control.api.Job;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.system.ThreadPriority;
@@ -14,8 +15,10 @@ final class JobDispatcher implements Consumer<Job> {
   private static final int NICE_VALUE = 5;
 
   private final GuardService guards;
+private final ReplayService replays;
 
-  JobDispatcher(ClusterServices services, EventLoop loop) {
+  JobDispatcher(ClusterServices services, String serverName, EventLoop loop) {
+replays = new ReplayService(services, serverName, createThreads("replay"));
     guards =
         new GuardService(services, loop, Executors.newSingleThreadExecutor(createThreads("guard")));
   }
@@ -24,6 +27,7 @@ final class JobDispatcher implements Consumer<Job> {
   public void accept(Job job) {
     switch (job) {
       case Job.WatchChange watch -> guards.requestSample(watch);
+case Job.RunReplay part -> replays.startPart(part);
     }
   }
 

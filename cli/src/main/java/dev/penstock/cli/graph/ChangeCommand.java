@@ -161,7 +161,7 @@ abstract class ChangeCommand extends ApiCommand {
       terminal.printLine(GuardOptions.formatGuard(change.path("guard")));
       if (guardState.equals("reverted")) {
         terminal.printLine(
-            "To repair its outputs: penstock replay EMITTER --from-revision %s --before-revision %s"
+            "To repair its outputs: penstock replay EMITTER --from-revision %s --before-revision %s --rebuild-state"
                 .formatted(change.path("revision"), change.at("/guard/revertRevision")));
       }
     }

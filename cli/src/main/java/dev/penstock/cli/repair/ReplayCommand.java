@@ -48,60 +48,54 @@ public final class ReplayCommand extends NodeCommand {
 
   @Option(
       names = "--allow-partial",
-      description = "Replay the rest if the log no longer holds the start.")
+      description = "Replay although the log no longer holds the start, or the warm-up is too short.")
   private boolean allowPartial;
 
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "The most records per second. Default: 50000.")
+      description = "The most records per second. Default: no limit.")
   private @Nullable Long recordsPerSecond;
 
-  @Option(
-      names = "--resume",
-      paramLabel = "NEXT",
-      description = "Continue a replay that failed, with the value that it printed.")
-  private @Nullable String next;
+  @Option(names = "--rebuild-state", description = "Run stateful steps on temporary state, built from the preceding records.")
+  private boolean rebuildState;
+
+  @Option(names = "--warm-up", paramLabel = "DURATION", description = "Build that state from only this much time, such as 1d. Default: all that is retained.")
+  private @Nullable String warmUp;
+
+  @Option(names = "--install-state", description = "Replay up to the present, and replace the live keyed state by the rebuilt one.")
+  private boolean installState;
+
+  @Option(names = "--detach", description = "Return once the cluster has started the replay.")
+  private boolean detach;
+
+  @Option(names = "--resume", paramLabel = "ID", description = "Continue the replay with this id, which has failed or is cancelled.")
+  private @Nullable String resumedId;
 
   @Override
   protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
-    ObjectNode body =
-        ApiClient.createCommandBody()
-            .put("fromRevision", start.revision)
-            .put("fromTime", start.time)
-            .put("beforeRevision", beforeRevision)
-            .put("allowPartial", allowPartial)
-            .put("recordsPerSecond", recordsPerSecond)
-            .put("next", next);
-    idSuffix.addToBody(body);
-    inputSuffixes.addToBody(body);
-    JsonNode step = api.post(getPath("replay?dryRun=true"), body);
-    printNotes(terminal, step);
-    long totalCount = step.path("remainingRecords").asLong();
-    confirmation.requireConfirmation(
-        terminal,
-        "Replay %s record(s) under revision %s? The sink of %s may receive ids that it already has."
-            .formatted(totalCount, step.path("revision"), nodeId));
-    body.set("revision", step.path("revision"));
-    ReplayTotals totals = new ReplayTotals();
-    while (step.has("next")) {
-      String position = step.path("next").asString();
-      try {
-        step = api.post(getPath("replay"), body.put("next", position));
-      } catch (IOException e) {
-        throw new IOException(
-            e.getMessage() + "\nTo continue, repeat the command with --resume " + position, e);
-      }
-      printNotes(terminal, step);
-      totals.addStep(step);
-      if (step.has("next")) {
-        terminal.printError(totals.getRecordCount() + " of " + totalCount + " record(s)");
-      }
+    JsonNode replay = resumedId == null ? startReplay(api, terminal) : resumeReplay(api, terminal, ReplaysCommand.getPath(resumedId));
+    if (detach) {
+      ReplaysCommand.printReplays(terminal, replay, isJson());
+      return 0;
     }
-    return totals.printTotals(terminal, isJson());
+    return ReplaysCommand.followReplay(api, terminal, replay, isJson());
   }
 
-  private static void printNotes(Terminal terminal, JsonNode step) {
-    step.path("notes").forEach(note -> terminal.printError(note.asString()));
+  private JsonNode startReplay(ApiClient api, Terminal terminal) throws IOException {
+    ObjectNode body = ApiClient.createCommandBody().put("node", nodeId).put("fromRevision", start.revision).put("fromTime", start.time).put("beforeRevision", beforeRevision)
+        .put("allowPartial", allowPartial).put("recordsPerSecond", recordsPerSecond).put("rebuildState", rebuildState).put("warmUp", warmUp).put("installState", installState);
+    idSuffix.addToBody(body);
+    inputSuffixes.addToBody(body);
+    JsonNode plan = api.post("/v1/replays?dryRun=true", body);
+    plan.path("notes").forEach(note -> terminal.printError(note.asString()));
+    confirmation.requireConfirmation(terminal, "Replay %s record(s)%s under revision %s? The sink of %s may receive ids that it already has."
+        .formatted(plan.path("remainingRecords"), rebuildState ? ", warm-up included," : "", plan.path("revision"), nodeId));
+    return api.post("/v1/replays", body.set("revision", plan.path("revision")));
+  }
+
+  private JsonNode resumeReplay(ApiClient api, Terminal terminal, String path) throws IOException {
+    confirmation.requireConfirmation(terminal, "Continue replay " + resumedId + " with its original options?");
+    return api.post(path + "/resume", ApiClient.createCommandBody());
   }
 }

@@ -34,7 +34,9 @@ final class ReplayTotals {
   }
 
   /** Prints the totals, and returns the exit code: 1 if a record failed. */
-  int printTotals(Terminal terminal, boolean isJson) {
+  int printTotals(Terminal terminal, boolean isJson) { return printTotals(terminal, document, isJson); }
+
+static int printTotals(Terminal terminal, JsonNode document, boolean isJson) {
     if (isJson) {
       terminal.printJson(document);
     } else {
@@ -42,7 +44,7 @@ final class ReplayTotals {
           "Replayed %s record(s): %s output(s) delivered, %s failure(s)."
               .formatted(
                   document.path("records"), document.path("outputs"), document.path("failures")));
-      samples.forEach(sample ->
+      document.path("failureSamples").forEach(sample ->
           terminal.printLine(
               "  "
                   + sample.path("id").asString()

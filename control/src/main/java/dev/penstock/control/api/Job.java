@@ -20,4 +20,7 @@ public sealed interface Job {
       long requestNanos,
       boolean isLast)
       implements Job {}
+
+  /** Asks the server to run one part of a replay, unless it already does. */
+  record RunReplay(String replayId, int partIndex) implements Job {}
 }

@@ -1,5 +1,7 @@
 package dev.penstock.control.api;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls of a {@link ControlClient} that concern a {@link Job}. Thread-safe. */
@@ -8,4 +10,19 @@ public interface JobClient {
   CompletableFuture<CandidateFlows> planRevert(long revision);
 
   CompletableFuture<Void> reportSample(GuardSample sample);
+
+
+  /** Starts a planned replay, or returns the one that has its id. */
+  CompletableFuture<ReplayJob> startReplay(ReplayJob planned);
+
+  /** Cancels a replay, or continues one that has failed or is cancelled. */
+  CompletableFuture<ReplayJob> setReplayRunning(String replayId, boolean isRunning);
+
+  CompletableFuture<ReplayJob> getReplay(String replayId);
+
+  /** Returns the recent replays, newest first. */
+  CompletableFuture<List<ReplayJob>> listReplays();
+
+  /** Stores {@code progress}, unless it is null. Fails with a conflict if this server must not run the part. */
+  CompletableFuture<ReplayJob> reportReplay(Job.RunReplay job, @Nullable ReplayPart progress);
 }

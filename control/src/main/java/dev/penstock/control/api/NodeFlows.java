@@ -55,7 +55,10 @@ public record NodeFlows(
         .collect(Collectors.toSet());
   }
 
-  public boolean readsJunctionStream() {
+  /** Returns the latest revision that had the node in scope. */
+public long getChangedRevision() { return segments.stream() .mapToLong(segment -> Math.max(segment.openRevision(), segment.closeRevision())) .max() .orElse(0); }
+
+public boolean readsJunctionStream() {
     return segments.stream().anyMatch(segment -> segment.origin != StreamOrigin.INGESTOR);
   }
 

@@ -41,6 +41,7 @@ final class CallHandler {
   private final ServerHealth health;
   private final Reconciler reconciler;
   private final GuardMonitor guards;
+private final ReplayScheduler replays;
   private final Set<OpenCall> openCalls = new LinkedHashSet<>();
 
   CallHandler(
@@ -50,7 +51,8 @@ final class CallHandler {
       EmitterHolds holds,
       ServerHealth health,
       Reconciler reconciler,
-      GuardMonitor guards) {
+      GuardMonitor guards, ReplayScheduler replays) {
+this.replays = replays;
     this.guards = guards;
     this.context = context;
     this.state = context.state;
@@ -144,7 +146,11 @@ final class CallHandler {
         guards.handleSample(report.sample());
         callback.accept(new Result.Done());
       }
-      case Call.HandOver _ -> handOver(sender, callback);
+      case Call.StartReplay start -> replays.startReplay(start.planned(), callback);
+case Call.SetReplayRunning change -> replays.switchReplay(change, callback);
+case Call.GetReplays read -> callback.accept(replays.getReplays(read.replayId()));
+case Call.ReportReplay report -> replays.handleReport(sender, report, callback);
+case Call.HandOver _ -> handOver(sender, callback);
     }
   }
 

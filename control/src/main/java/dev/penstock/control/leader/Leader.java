@@ -39,7 +39,8 @@ final class Leader {
   private final EmitterHolds holds;
   private final BarrierHolds barrierHolds;
   private final GuardMonitor guards;
-  private final CallHandler calls;
+  private final ReplayScheduler replays;
+private final CallHandler calls;
 
   Leader(LeaderContext context, HolderAges holderAges) {
     this.context = context;
@@ -66,6 +67,7 @@ final class Leader {
     holds = new EmitterHolds(context, slices);
     JobServers jobServers = new JobServers(context, health);
     guards = new GuardMonitor(context, jobServers, changes);
+replays = new ReplayScheduler(context, jobServers);
     calls =
         new CallHandler(
             context,
@@ -73,8 +75,7 @@ final class Leader {
             changes,
             holds,
             health,
-            reconciler,
-            guards);
+            reconciler, guards, replays);
   }
 
   void start() {
@@ -87,6 +88,7 @@ final class Leader {
     detector.start();
     parents.scheduleCheck();
     guards.checkPeriodically();
+replays.checkPeriodically();
     context.schedule(TICK_NANOS, this::runTick);
   }
 

@@ -1,5 +1,8 @@
 package dev.penstock.control.protocol;
 
+import dev.penstock.control.api.Job;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ControlClient;
@@ -64,4 +67,13 @@ public sealed interface Call {
   record PlanRevert(long revision) implements Call {}
 
   record ReportSample(GuardSample sample) implements Call {}
+
+  record StartReplay(ReplayJob planned) implements Call {}
+
+  record SetReplayRunning(String replayId, boolean isRunning) implements Call {}
+
+  /** Asks for one replay, or for all if {@code replayId} is null. */
+  record GetReplays(@Nullable String replayId) implements Call {}
+
+  record ReportReplay(Job.RunReplay job, @Nullable ReplayPart progress) implements Call {}
 }

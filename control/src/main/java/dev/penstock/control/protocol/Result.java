@@ -1,5 +1,6 @@
 package dev.penstock.control.protocol;
 
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.ChangeView;
@@ -50,4 +51,6 @@ public sealed interface Result {
   record Tokens(List<Token> tokens) implements Result {}
 
   record UsedTables(List<String> hashes) implements Result {}
+
+  record Replays(List<ReplayJob> replays) implements Result {}
 }

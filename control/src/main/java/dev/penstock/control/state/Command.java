@@ -1,5 +1,8 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.Job;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.ServerInfo;
@@ -93,4 +96,13 @@ public sealed interface Command {
 
   /** Replaces the guard of a change, unless it has ended. */
   record UpdateGuard(long revision, Guard guard) implements Command {}
+
+  /** Starts a replay, unless its id is taken. */
+  record AddReplay(ReplayJob planned, long epochNanos) implements Command {}
+
+  /** Cancels or continues a replay. */
+  record SwitchReplay(String replayId, boolean isRunning, long epochNanos) implements Command {}
+
+  /** Stores the progress of one part of a running replay. */
+  record AdvanceReplay(Job.RunReplay job, ReplayPart part, long epochNanos) implements Command {}
 }

@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.slice.LogRecovery;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import dev.penstock.slice.StreamConversion;
@@ -18,7 +19,7 @@ public record StoredSnapshot(
     Map<Long, LogRecovery> recoveries,
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm,
     long decisionSequence,
-    Map<Long, StreamConversion> streamConversions) {
+    Map<Long, StreamConversion> streamConversions, List<ReplayJob> replays) {
   /** The first byte of the stored form. */
   public static final byte VERSION = 3;
 
@@ -45,7 +46,8 @@ public record StoredSnapshot(
     Map<Long, StreamConversion> streamConversions = new TreeMap<>(state.getStreamConversions());
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
     List<RemovedSource> removedSources = state.removedSources.copyAll();
-    int featureLevel = state.featureLevel;
+    List<ReplayJob> replays = state.replays.copyAll();
+int featureLevel = state.featureLevel;
     long historyId = state.historyId;
     Map<Long, LogRecovery> recoveries = new TreeMap<>(state.recoveries);
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm =
@@ -59,8 +61,7 @@ public record StoredSnapshot(
             historyId,
             recoveries,
             sequencesByTerm,
-            decisionSequence,
-            streamConversions);
+            decisionSequence, streamConversions, replays);
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -76,8 +77,7 @@ public record StoredSnapshot(
                   0,
                   Map.of(),
                   Map.of(),
-                  0,
-                  Map.of());
+                  0, Map.of(), List.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
             yield new StoredSnapshot(
@@ -88,8 +88,7 @@ public record StoredSnapshot(
                 0,
                 Map.of(),
                 Map.of(),
-                0,
-                Map.of());
+                0, Map.of(), List.of());
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
@@ -106,6 +105,7 @@ public record StoredSnapshot(
     state.recoveries.putAll(stored.recoveries);
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
+stored.replays.forEach(replay -> state.replays.setReplay(replay.id(), replay));
     stored.removedSources.forEach(source -> state.removedSources.update(source, true));
     return state;
   }

@@ -1,5 +1,8 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.Job;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.Token;
@@ -109,4 +112,8 @@ public sealed interface TableUpdate {
   record SetRemovedSource(RemovedSource source, boolean present) implements TableUpdate {}
 
   record SetGuard(long revision, Guard guard) implements TableUpdate {}
+
+  record SetReplay(String replayId, @Nullable ReplayJob replay) implements TableUpdate {}
+
+  record SetReplayPart(Job.RunReplay job, ReplayPart part) implements TableUpdate {}
 }

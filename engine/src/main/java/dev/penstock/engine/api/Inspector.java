@@ -56,7 +56,12 @@ public interface Inspector {
   /** Sends records to an emitter's sink from its primary, within {@link #DELIVERY_TIMEOUT}. */
   CompletableFuture<DeliveryResult> deliverRecords(String server, DeliveryRequest request);
 
-  /** What runs on one server. Counters start at 0 with each generation. */
+  /**
+ * Adds the entries of {@code delta} that a junction's log lacks, and completes once that is durable. It fails until the junction knows of {@code revision}, whose tables they are.
+ */
+CompletableFuture<Void> addState(String server, long logId, long revision, byte[] delta);
+
+/** What runs on one server. Counters start at 0 with each generation. */
   record ServerStatus(
       List<TaskStatus> tasks,
       List<LogUsage> logs,

@@ -43,7 +43,7 @@ public final class FlowEvaluator implements AutoCloseable {
   private static final long MAX_RECORD_BYTES = 96 << 20;
   private static final int MAX_FLUSH_ROW_COUNT = Short.MAX_VALUE;
 
-  /** Scratch state passes no barrier, so all windows have this revision. */
+  /** The revision of all windows, unless {@link #withStreamRevisions} sets another. */
   private static final long STREAM_REVISION = 1;
 
   private final List<UndoLog> undoLogs = new ArrayList<>();
@@ -51,6 +51,7 @@ public final class FlowEvaluator implements AutoCloseable {
   private final List<Program> programs = new ArrayList<>();
   private final Map<Long, StateStore> stores;
   private final Predicate<FlowNode> hasOtherIngestors;
+private Map<Long, Long> streamRevisions = Map.of();
 
   /**
    * Creates an evaluator.
@@ -127,14 +128,33 @@ public final class FlowEvaluator implements AutoCloseable {
   /** Emits the open windows as a barrier at {@code origin} would, and passes on their outputs. */
   public void flushWindows(Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
     for (Program program : programs) {
-      FlowNode node = program.getNode();
-      StateStore store = stores.get(node.nodeKey());
-      Holder holder = store == null ? null : junctions.apply(node).getHolder();
-      if (store != null && holder != null) {
-        drainHolder(node, holder, store, origin, consumer);
-      }
-    }
-  }
+      drainJunction(program.getNode(), origin, consumer); } }
+
+/** As {@link #flushWindows}, for one node. */
+public void drainJunction(FlowNode node, Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
+StateStore store = stores.get(node.nodeKey());
+Holder holder = store == null ? null : junctions.apply(node).getHolder();
+if (store != null && holder != null) { drainHolder(node, holder, store, origin, consumer); } }
+
+/** Runs one step of the sweep for due and idle rows of a junction that has had records. Returns whether it found any. */
+public boolean sweepJunction(FlowNode node, Holder.SweepRequest request, Consumer<Map<Long, Junction.Output>> consumer) {
+  StateStore store = Objects.requireNonNull(stores.get(node.nodeKey()));
+  Holder holder = Objects.requireNonNull(junctions.apply(node).getHolder());
+  Holder.Emission emission = holder.emitDue(request, new Junction.StateContext(store, node.stateId(), getStreamRevision(node)), request.rowCount());
+  boolean hasChanged = store.drainDelta().length > 0;
+  evaluateEmission(node, emission, request.inputOrigin(), consumer);
+  return hasChanged;
+}
+
+/** Makes each junction emit under the revision that {@code revisionsByNodeKey} has for it at the time. */
+public FlowEvaluator withStreamRevisions(Map<Long, Long> revisionsByNodeKey) {
+  streamRevisions = revisionsByNodeKey;
+  return this;
+}
+
+private long getStreamRevision(FlowNode node) {
+  return streamRevisions.getOrDefault(node.nodeKey(), STREAM_REVISION);
+}
 
   private void drainHolder(
       FlowNode node,
@@ -144,12 +164,8 @@ public final class FlowEvaluator implements AutoCloseable {
       Consumer<Map<Long, Junction.Output>> consumer) {
     PartSize size = new PartSize();
     size.shrinkFrom((long) MAX_FLUSH_ROW_COUNT * BatchLimit.DIVISOR);
-    Junction.StateContext state = new Junction.StateContext(store, node.stateId(), STREAM_REVISION);
-    Records noRecords =
-        Records.of(
-            origin,
-            Batch.fromRows(junctions.apply(node).getOutputSchema(), List.of()),
-            Column.createNulls(FieldType.STRING, 0));
+    Junction.StateContext state = new Junction.StateContext(store, node.stateId(), getStreamRevision(node));
+    
     while (true) {
       int rowCount = (int) size.getMaxCount();
       Holder.Emission emission;
@@ -167,14 +183,16 @@ public final class FlowEvaluator implements AutoCloseable {
       if (emission == null) {
         return;
       }
-      // With one stream revision, there is at most one run.
+      evaluateEmission(node, emission, origin, consumer); } }
+
+private void evaluateEmission(FlowNode node, Holder.Emission emission, Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
+Records noRecords = Records.of( origin, Batch.fromRows(junctions.apply(node).getOutputSchema(), List.of()), Column.createNulls(FieldType.STRING, 0));
+// Scratch state has no old parts, so there is at most one run.
       Junction.Output run =
           Iterables.getOnlyElement(
               emission.runs(), new Junction.Output(noRecords, null, List.of()));
       evaluateOutput(
-          node, new Junction.Output(run.records(), run.routes(), emission.failures()), consumer);
-    }
-  }
+          node, new Junction.Output(run.records(), run.routes(), emission.failures()), consumer); }
 
   @Override
   public void close() {
@@ -275,8 +293,7 @@ public final class FlowEvaluator implements AutoCloseable {
     Junction.StateContext state =
         new Junction.StateContext(
             store,
-            node.stateId(),
-            STREAM_REVISION,
+            node.stateId(), getStreamRevision(node),
             Long.MAX_VALUE,
             _ -> false,
             Set.of(),

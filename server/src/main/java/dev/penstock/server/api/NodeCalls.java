@@ -20,16 +20,17 @@ record NodeCalls(ControlClient control) {
 
   /** Like {@link #getNodeFlows}, and refuses any node but an emitter. */
   NodeFlows getEmitterFlows(Call call) {
-    return getFlowsOfKinds(call, "an emitter", NodeKind.EMITTER);
-  }
+    return getEmitterFlows(getNodeId(call)); }
+
+NodeFlows getEmitterFlows(String nodeId) { return getFlowsOfKinds(nodeId, "an emitter", NodeKind.EMITTER); }
 
   /** Like {@link #getNodeFlows}, and refuses any node but an emitter or a junction. */
   NodeFlows getRepairableFlows(Call call) {
-    return getFlowsOfKinds(call, "an emitter or a junction", NodeKind.EMITTER, NodeKind.JUNCTION);
+    return getFlowsOfKinds(getNodeId(call), "an emitter or a junction", NodeKind.EMITTER, NodeKind.JUNCTION);
   }
 
-  private NodeFlows getFlowsOfKinds(Call call, String description, NodeKind... kinds) {
-    NodeFlows flows = awaitResult(control.getNodeFlows(getNodeId(call), kinds));
+  private NodeFlows getFlowsOfKinds(String nodeId, String description, NodeKind... kinds) {
+    NodeFlows flows = awaitResult(control.getNodeFlows(nodeId, kinds));
     if (!Set.of(kinds).contains(flows.node().kind())) {
       throw new HttpProblem(
           400,
@@ -41,7 +42,10 @@ record NodeCalls(ControlClient control) {
 
   /** Returns the node id in the call's path, which must be in the token's scope. */
   static String getNodeId(Call call) {
-    String nodeId = call.context().pathParam("id");
+    return checkNodeId(call, call.context().pathParam("id")); }
+
+/** Returns {@code nodeId}, which must be valid and in the token's scope. */
+static String checkNodeId(Call call, String nodeId) {
     if (!NodeIds.isValidId(nodeId)) {
       throw new HttpProblem(
           400, "Expected a node id of the form pipeline.node, but found " + nodeId);
@@ -61,12 +65,8 @@ record NodeCalls(ControlClient control) {
   }
 
   static void requireUnchanged(AdminCommand.RepairLimits limits, NodeFlows flows) {
-    long changedRevision =
-        flows.segments().stream()
-            .mapToLong(segment -> Math.max(segment.openRevision(), segment.closeRevision()))
-            .max()
-            .orElse(0);
-    String conflict = limits.findConflict(flows.node().nodeId(), changedRevision);
+    
+    String conflict = limits.findConflict(flows.node().nodeId(), flows.getChangedRevision());
     if (conflict != null) {
       throw new HttpProblem(409, conflict);
     }

@@ -1,5 +1,16 @@
 package dev.penstock.server.api;
 
+import dev.penstock.control.api.JobClient;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.Durations;
+import dev.penstock.server.replay.ReplayContext;
+import dev.penstock.server.replay.ReplayDocuments;
+import dev.penstock.server.replay.ReplayPlanner;
+import dev.penstock.server.response.Futures;
+import java.util.UUID;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
@@ -47,7 +58,12 @@ final class ReplayEndpoints {
 
   List<Endpoint> getEndpoints() {
     return List.of(
-        Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
+        Endpoint.post("/v1/replays", Permission.CHANGE, this::startReplay),
+Endpoint.get("/v1/replays", Permission.READ, this::listReplays),
+Endpoint.get("/v1/replays/{id}", Permission.READ, call -> call.sendJson(renderReplay(call, getReplay(call)))),
+Endpoint.post("/v1/replays/{id}/cancel", Permission.CHANGE, call -> switchReplay(call, false)),
+Endpoint.post("/v1/replays/{id}/resume", Permission.CHANGE, call -> switchReplay(call, true)),
+Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
         Endpoint.post("/v1/nodes/{id}/dead-letters/replay", Permission.CHANGE, this::replayLetters),
         Endpoint.post("/v1/nodes/{id}/dead-letters/purge", Permission.CHANGE, this::purgeLetters));
   }
@@ -69,60 +85,101 @@ final class ReplayEndpoints {
             "idSuffix",
             "inputSuffixes",
             "next");
-    Replay.Request request = readRequest(body, flows.revision());
-    NodeCalls.checkLimits(call, body, flows);
-    Redelivery.requireRunning(flows);
-    flows.flows().forEach(flow -> Redelivery.requireStateless(flow.nodes()));
-    Redelivery.requireUnpaused(
-        services.control(), flows.flows().stream().flatMap(flow -> flow.nodes().stream()));
+    ReplayRequest request = readRequest(call, body, flows, DEFAULT_RECORDS_PER_SECOND);
+    ReplayContext context = new ReplayContext(services, flows, request, Duration.ZERO);
+    context.requireReplayable();
     String next = body.has("next") ? body.getString("next", MAX_BODY_BYTES) : null;
-    String action =
-        "replay "
-            + flows.node().nodeId()
-            + (body.has("fromTime")
-                ? " from " + Instant.ofEpochSecond(0, request.fromNanos())
-                : " from revision " + request.fromRevision())
-            + (body.has("beforeRevision")
-                ? " and before revision " + request.beforeRevision()
-                : "");
-    call.sendJson(
-        awaitResult(
-            pool.submit(() -> {
-              Replay replay = new Replay(services, flows, request);
-              if (next == null) {
-                replay.findRanges();
-              } else {
-                replay.restoreRanges(next);
-              }
-              if (!dryRun) {
-                nodeCalls.auditAction(call, body, action);
-                replay.runStep();
-              }
-              return replay.renderProgress();
-            })));
+    call.sendJson(awaitResult(pool.submit(() -> {
+      Replay replay = new Replay(context, new Redelivery(services), next);
+      if (!dryRun) {
+        nodeCalls.auditAction(call, body, describeReplay(request));
+        replay.runStep();
+      }
+      return replay.renderProgress();
+    })));
   }
 
-  private Replay.Request readRequest(RequestObject body, long currentRevision) {
-    if (body.has("fromRevision") == body.has("fromTime")) {
-      throw new HttpProblem(
-          400, "Expected exactly one of the properties 'fromRevision' and 'fromTime'");
+  private void startReplay(Call call) throws IOException {
+    call.allowParameters("dryRun");
+    boolean dryRun = call.getFlag("dryRun");
+    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "node", "revision", "fromRevision", "fromTime", "beforeRevision", "allowPartial", "recordsPerSecond", "idSuffix", "inputSuffixes", "rebuildState", "warmUp", "installState");
+    String nodeId = NodeCalls.checkNodeId(call, body.getString("node", CommandRequest.MAX_ID_LENGTH));
+    String id = body.has("id") ? body.getString("id", CommandRequest.MAX_ID_LENGTH) : UUID.randomUUID().toString();
+    if (!id.matches("[^\\p{Cc}/]+")) {
+      throw body.createProblem("id", "a non-empty string without '/' or control characters");
     }
-    long recordsPerSecond =
-        body.has("recordsPerSecond")
-            ? body.getNumber("recordsPerSecond", Integer.MAX_VALUE)
-            : DEFAULT_RECORDS_PER_SECOND;
+    NodeFlows flows = nodeCalls.getEmitterFlows(nodeId);
+    ReplayRequest request = readRequest(call, body, flows, ReplayRequest.UNLIMITED);
+    JobClient jobs = services.control().getJobs();
+    ReplayJob replay = dryRun ? null : Futures.awaitIfFound(jobs.getReplay(id)).orElse(null);
+    if (replay == null) {
+      replay = awaitResult(pool.submit(() -> ReplayPlanner.planReplay(id, call.token().name(), new ReplayContext(services, flows, request, Duration.ZERO))));
+      if (!dryRun) {
+        nodeCalls.auditAction(call, body, describeReplay(request));
+        replay = awaitResult(jobs.startReplay(replay));
+      }
+    }
+    if (!replay.request().withRevision(request.revision()).equals(request)) {
+      throw new HttpProblem(409, "The id was used for another replay: id=" + id);
+    }
+    call.sendJson(renderReplay(call, replay));
+  }
+
+  private void listReplays(Call call) {
+    call.allowParameters("node");
+    String nodeId = call.context().queryParam("node");
+    ObjectNode document = Documents.createObject();
+    ArrayNode replays = document.putArray("replays");
+    awaitResult(services.control().getJobs().listReplays()).stream().filter(replay -> nodeId == null || nodeId.equals(replay.request().nodeId())).forEach(replay -> replays.add(renderReplay(call, replay)));
+    call.sendJson(document);
+  }
+
+  private void switchReplay(Call call, boolean isRunning) throws IOException {
+    RequestObject body = call.readOptionalBody(MAX_BODY_BYTES);
+    ReplayJob replay = getReplay(call);
+    String nodeId = NodeCalls.checkNodeId(call, replay.request().nodeId());
+    nodeCalls.auditAction(call, body, "%s replay %s of %s".formatted(isRunning ? "resume" : "cancel", replay.id(), nodeId));
+    call.sendJson(renderReplay(call, awaitResult(services.control().getJobs().setReplayRunning(replay.id(), isRunning))));
+  }
+
+  private ReplayJob getReplay(Call call) {
+    return awaitResult(services.control().getJobs().getReplay(call.context().pathParam("id")));
+  }
+
+  private static ObjectNode renderReplay(Call call, ReplayJob replay) {
+    return ReplayDocuments.renderReplay(replay, call.isInScope(NodeIds.getPipeline(replay.request().nodeId())));
+  }
+
+  private static String describeReplay(ReplayRequest request) {
+    return "replay " + request.nodeId()
+        + (request.fromNanos() != 0 ? " from " + Instant.ofEpochSecond(0, request.fromNanos()) : " from revision " + request.fromRevision())
+        + (request.beforeRevision() != Long.MAX_VALUE ? " and before revision " + request.beforeRevision() : "")
+        + (request.installState() ? ", and install the rebuilt state" : "");
+  }
+
+  private ReplayRequest readRequest(Call call, RequestObject body, NodeFlows flows, long defaultRecordsPerSecond) {
+    if (body.has("fromRevision") == body.has("fromTime")) {
+      throw new HttpProblem(400, "Expected exactly one of the properties 'fromRevision' and 'fromTime'");
+    }
+    long recordsPerSecond = body.has("recordsPerSecond") ? body.getNumber("recordsPerSecond", Integer.MAX_VALUE) : defaultRecordsPerSecond;
     if (recordsPerSecond == 0) {
       throw body.createProblem("recordsPerSecond", "at least 1");
     }
-    return new Replay.Request(
-        body.has("fromRevision") ? body.getNumber("fromRevision", currentRevision) : 0,
+    if (!body.getFlag("rebuildState") && (body.has("warmUp") || body.getFlag("installState"))) {
+      throw body.createProblem("rebuildState", "true (--rebuild-state) with 'warmUp' or 'installState'");
+    }
+    if (body.getFlag("installState") && body.has("beforeRevision")) {
+      throw body.createProblem("beforeRevision", "none with 'installState', which replays up to the present");
+    }
+    return new ReplayRequest(flows.node().nodeId(),
+        body.has("revision") ? body.getNumber("revision", flows.revision()) : flows.revision(),
+        body.has("fromRevision") ? body.getNumber("fromRevision", flows.revision()) : 0,
         body.has("fromTime") ? readEpochNanos(body, "fromTime") : 0,
-        body.has("beforeRevision")
-            ? body.getNumber("beforeRevision", currentRevision)
-            : Long.MAX_VALUE,
-        body.getFlag("allowPartial"),
-        recordsPerSecond,
-        SuffixProperties.readSuffixes(body, services.control()));
+        body.has("beforeRevision") ? body.getNumber("beforeRevision", flows.revision()) : Long.MAX_VALUE,
+        body.getFlag("allowPartial"), recordsPerSecond, body.findIdSuffix(), SuffixProperties.readSuffixes(body, services.control()).suffixesByInput(),
+        body.getFlag("rebuildState"),
+        body.has("warmUp") ? Durations.parseNanos(body.getString("warmUp", MAX_TEXT_LENGTH)).orElseThrow(() -> body.createProblem("warmUp", "a duration, such as 1d")) : ReplayRequest.UNLIMITED,
+        body.getFlag("installState"), call.token().scopes());
   }
 
   private static long readEpochNanos(RequestObject body, String name) {

@@ -1,5 +1,14 @@
 package dev.penstock.server.replay;
 
+import java.util.Comparator;
+import java.util.TreeMap;
+import com.google.common.collect.Lists;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.control.api.ReplayPart;
+import dev.penstock.core.data.RecordFailure;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ControlClient;
@@ -28,20 +37,26 @@ import tools.jackson.databind.node.ObjectNode;
  * Confined to one thread.
  */
 public final class Redelivery {
-  private static final int MAX_SAMPLE_COUNT = 5;
+  
   private static final int MAX_QUEUED_BYTES = 1 << 20;
 
   private final ClusterServices services;
-  private final Map<FlowNode, List<byte[]>> recordsByEmitter = new LinkedHashMap<>();
-  private final ArrayNode failureSamples = Documents.createObject().arrayNode();
+  private final Duration retryTimeout;
+private final String preferredServer;
+private final List<ReplayPart.FailureSample> failureSamples = new ArrayList<>();
+
+/** Versions of one emitter share an entry, so that its outputs stay in order whatever their suffixes. */
+private Map<FlowNode, List<byte[]>> recordsByEmitter = new TreeMap<>(Comparator.comparingLong(FlowNode::nodeKey));
+private CompletableFuture<List<ReplayPart.FailureSample>> delivery = CompletableFuture.completedFuture(List.of());
   private long queuedBytes;
   private long inputCount;
   private long outputCount;
   private long failureCount;
 
-  public Redelivery(ClusterServices services) {
-    this.services = services;
-  }
+  public Redelivery(ClusterServices services) { this(services, Duration.ZERO, ""); }
+
+/** Repeats a delivery for {@code retryTimeout}, and uses the emitter's instance on {@code preferredServer} if there is one. */
+Redelivery(ClusterServices services, Duration retryTimeout, String preferredServer) { this.services = services; this.retryTimeout = retryTimeout; this.preferredServer = preferredServer; }
 
   /** Refuses a replay through {@code nodes} if one of them keeps state. */
   public static void requireStateless(Collection<FlowNode> nodes) {
@@ -113,50 +128,55 @@ public final class Redelivery {
    */
   void addFailures(String nodeId, String recordId, String error, long count) {
     failureCount += count;
-    if (failureSamples.size() < MAX_SAMPLE_COUNT) {
-      failureSamples.addObject().put("id", recordId).put("node", nodeId).put("error", error);
+    if (failureSamples.size() < ReplayPart.Counts.MAX_SAMPLE_COUNT) { failureSamples.add(new ReplayPart.FailureSample(recordId, nodeId, error));
     }
   }
 
   /** Delivers the queued outputs, and returns once their sinks have acknowledged them. */
   public void deliverOutputs() {
-    recordsByEmitter.forEach((emitter, records) -> {
-      String server =
-          awaitResult(services.control().getNode(emitter.nodeId()))
-              .instances()
-              .getFirst()
-              .primary();
-      Inspector.DeliveryResult result =
-          awaitResult(
-              services
-                  .inspector()
-                  .deliverRecords(
-                      server,
-                      new Inspector.DeliveryRequest(
-                          emitter.nodeKey(),
-                          Objects.requireNonNull(emitter.destination()),
-                          emitter.logicJson(),
-                          records,
-                          emitter.keyFields())));
-      if (result.error() != null) {
-        throw new HttpProblem(
-            503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());
-      }
-      outputCount -= result.rejected().size();
-      result
-          .rejected()
-          .forEach(failure -> addFailures(emitter.nodeId(), failure.id(), failure.error(), 1));
-    });
-    recordsByEmitter.clear();
+    startDelivery();
+    finishDelivery();
+  }
+
+  /** Waits for the previous delivery, and starts that of the queued outputs. */
+  void startDelivery() {
+    finishDelivery();
+    Map<FlowNode, List<byte[]>> queued = recordsByEmitter;
+    recordsByEmitter = new TreeMap<>(Comparator.comparingLong(FlowNode::nodeKey));
     queuedBytes = 0;
+    delivery = CompletableFuture.supplyAsync(() -> {
+      List<ReplayPart.FailureSample> rejected = new ArrayList<>();
+      queued.forEach((emitter, records) ->
+          ReplayContext.callWithRetries(retryTimeout, () -> sendRecords(emitter, records))
+              .forEach(failure -> rejected.add(new ReplayPart.FailureSample(failure.id(), emitter.nodeId(), failure.error()))));
+      return rejected;
+    }, Thread::startVirtualThread);
+  }
+
+  void finishDelivery() {
+    List<ReplayPart.FailureSample> rejected = awaitResult(delivery);
+    delivery = CompletableFuture.completedFuture(List.of());
+    outputCount -= rejected.size();
+    rejected.forEach(failure -> addFailures(failure.nodeId(), failure.id(), failure.error(), 1));
+  }
+
+  private List<RecordFailure> sendRecords(FlowNode emitter, List<byte[]> records) {
+    List<String> primaries = Lists.transform(awaitResult(services.control().getNode(emitter.nodeId())).instances(), NodePlacement.Instance::primary);
+    int index = Math.max(0, primaries.indexOf(preferredServer));
+    Inspector.DeliveryResult result = awaitResult(services.inspector().deliverRecords(primaries.get(index),
+        new Inspector.DeliveryRequest(emitter.nodeKey() + index, Objects.requireNonNull(emitter.destination()), emitter.logicJson(), records, emitter.keyFields())));
+    if (result.error() != null) {
+      throw new HttpProblem(503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());
+    }
+    return result.rejected();
+  }
+
+  ReplayPart.Counts getCounts() {
+    return new ReplayPart.Counts(inputCount, 0, 0, outputCount, failureCount, List.copyOf(failureSamples));
   }
 
   public ObjectNode renderCounts() {
-    return Documents.createObject()
-        .put("records", inputCount)
-        .put("outputs", outputCount)
-        .put("failures", failureCount)
-        .set("failureSamples", failureSamples);
+    return ReplayDocuments.renderCounts(getCounts());
   }
 
   /** Refuses a replay at a node that is removed or paused. */

@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import dev.penstock.control.api.ReplayRequest;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeView;
@@ -45,7 +46,7 @@ final class ReplayHistory {
 
   private final ControlClient control;
   private final NodeFlows flows;
-  private final Replay.Request request;
+  private final ReplayRequest request;
 
   /** The emitter and everything upstream of it, also under their former ids. */
   private final Set<String> nodeIds = new HashSet<>();
@@ -58,7 +59,7 @@ final class ReplayHistory {
 
   private final List<Departure> departures = new ArrayList<>();
 
-  ReplayHistory(ControlClient control, NodeFlows flows, Replay.Request request) {
+  ReplayHistory(ControlClient control, NodeFlows flows, ReplayRequest request) {
     this.control = control;
     this.flows = flows;
     this.request = request;

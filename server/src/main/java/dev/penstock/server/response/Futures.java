@@ -1,5 +1,6 @@
 package dev.penstock.server.response;
 
+import static dev.penstock.server.response.Futures.awaitResult;
 import dev.penstock.control.api.ControlException;
 import java.time.Duration;
 import java.util.Objects;
@@ -39,7 +40,7 @@ public final class Futures {
   }
 
   /** Like {@link #awaitResult}, but returns nothing instead of throwing a 404. */
-  static <T> Optional<T> awaitIfFound(CompletableFuture<T> future) {
+  public static <T> Optional<T> awaitIfFound(CompletableFuture<T> future) {
     try {
       return Optional.of(awaitResult(future));
     } catch (HttpProblem problem) {

@@ -1,0 +1,88 @@
+package dev.penstock.control.state;
+
+import dev.penstock.control.api.Job;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+/** The running replays, and the latest of the others. */
+public final class ReplayTable {
+  private static final int MAX_REPLAY_COUNT = 100;
+
+  private final UpdateRecorder recorder;
+  private final Map<String, ReplayJob> replaysById = new LinkedHashMap<>();
+
+  ReplayTable(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
+
+  public @Nullable ReplayJob findReplay(String replayId) {
+    return replaysById.get(replayId);
+  }
+
+  /** Returns the replays, oldest first. */
+  public List<ReplayJob> copyAll() {
+    return List.copyOf(replaysById.values());
+  }
+
+  public List<ReplayJob> listRunning() {
+    return replaysById.values().stream().filter(replay -> replay.state() == ReplayJob.State.RUNNING).toList();
+  }
+
+  void addReplay(Command.AddReplay command) {
+    ReplayJob planned = command.planned();
+    if (replaysById.containsKey(planned.id())) {
+      return;
+    }
+    if (replaysById.size() >= MAX_REPLAY_COUNT) {
+      replaysById.values().stream().filter(replay -> replay.state() != ReplayJob.State.RUNNING).findFirst().ifPresent(oldest -> setReplay(oldest.id(), null));
+    }
+    setReplay(planned.id(), planned.withState(planned.parts().isEmpty() ? ReplayJob.State.DONE : ReplayJob.State.RUNNING, command.epochNanos()));
+  }
+
+  /** A replay continues under {@code currentRevision}, unless it has state, whose warm-up was planned for one revision. */
+  void switchReplay(Command.SwitchReplay command, long currentRevision) {
+    ReplayJob replay = replaysById.get(command.replayId());
+    if (replay == null || replay.state() == ReplayJob.State.DONE || command.isRunning() == (replay.state() == ReplayJob.State.RUNNING)) {
+      return;
+    }
+    if (command.isRunning()) {
+      long revision = replay.hasState() ? replay.request().revision() : currentRevision;
+      setReplay(replay.id(), replay.withParts(revision, replay.parts().stream().map(part -> part.withError(null)).toList()).withState(ReplayJob.State.RUNNING, command.epochNanos()));
+    } else if (!replay.isInstalling()) {
+      setReplay(replay.id(), replay.withState(ReplayJob.State.CANCELLED, command.epochNanos()));
+    }
+  }
+
+  void advanceReplay(Command.AdvanceReplay command) {
+    ReplayJob before = replaysById.get(command.job().replayId());
+    if (before == null || before.state() != ReplayJob.State.RUNNING) {
+      return;
+    }
+    ReplayJob replay = setPart(command.job(), command.part());
+    if (command.part().error() != null) {
+      setReplay(replay.id(), replay.withState(ReplayJob.State.FAILED, command.epochNanos()));
+    } else if (replay.parts().stream().allMatch(part -> part.phase() == ReplayPart.Phase.DONE)) {
+      setReplay(replay.id(), replay.withState(ReplayJob.State.DONE, command.epochNanos()));
+    }
+  }
+
+  void setReplay(String replayId, @Nullable ReplayJob replay) {
+    recorder.recordUpdate(() -> new TableUpdate.SetReplay(replayId, replay));
+    replaysById.compute(replayId, (_, _) -> replay);
+  }
+
+  ReplayJob setPart(Job.RunReplay job, ReplayPart part) {
+    recorder.recordUpdate(() -> new TableUpdate.SetReplayPart(job, part));
+    ReplayJob before = Objects.requireNonNull(replaysById.get(job.replayId()));
+    List<ReplayPart> parts = new ArrayList<>(before.parts());
+    parts.set(job.partIndex(), part);
+    ReplayJob replay = before.withParts(before.request().revision(), List.copyOf(parts));
+    replaysById.put(job.replayId(), replay);
+    return replay;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.penstock.server.replay;
+
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Origin;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.server.inspection.LogReader;
+import dev.penstock.slice.Barrier;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import dev.penstock.server.replay.ReplayCursor.Range;
+
+/** Finds the requested records of a replay in the logs. Blocks; used once. */
+final class RangeFinder {
+  private final ReplayContext context;
+  private final NodeFlows flows;
+  private final ReplayRequest request;
+  private final List<Range> ranges = new ArrayList<>();
+
+  RangeFinder(ReplayContext context) {
+    this.context = context;
+    flows = context.flows;
+    request = context.request;
+  }
+
+  /** Returns a range for each partition that has some, parents before their children. */
+  List<Range> findRanges() {
+    new ReplayHistory(context.services.control(), flows, request).findGaps().forEach(context::reportGap);
+    for (FlowGraph flow : flows.flows()) {
+      for (FlowGraph.Layout layout : flow.layouts()) {
+        findRanges(flow, layout);
+      }
+    }
+    return ranges;
+  }
+
+  private void findRanges(FlowGraph flow, FlowGraph.Layout layout) {
+    for (FlowGraph.Partition partition : layout.partitions()) {
+      LogReader reader = context.createReader(partition);
+      Inspector.EntryPage bounds = reader.readBounds();
+      LogReader.Entry oldest = reader.findFirstEntry(bounds.startOffset(), bounds.endOffset());
+      if (oldest == null) {
+        if ((bounds.head().getRecordCount() > 0 || layout.lacksParent())
+            && bounds.head().ingestTimeNanos() >= request.fromNanos()) {
+          context.reportGap(flow, "it holds no record");
+        }
+        continue;
+      }
+      Origin origin = oldest.getOrigin();
+      if (oldest.getPrecedingRecordCount() > 0 && request.hasStarted(origin)) {
+        context.reportGap(
+            flow,
+            "its oldest record has revision %s and time %s"
+                .formatted(origin.revision(), Instant.ofEpochSecond(0, origin.ingestTimeNanos())));
+      } else if (layout.lacksParent()) {
+        checkDeletedParent(flow, oldest);
+      }
+      LogReader.Entry first = reader.searchEntry(bounds, request::hasStarted);
+      LogReader.Entry end =
+          request.beforeRevision() > flows.revision()
+              ? null
+              : reader.searchEntry(bounds, request::hasEnded);
+      if (hasDeletedRecords(reader, bounds, end == null ? bounds.endOffset() : end.getOffset())) {
+        context.reportGap(flow, "it has dropped records that follow an older backlog");
+      }
+      if (first != null && !request.hasEnded(first.getOrigin())) {
+        requireSuffixes(flow, reader, bounds, first.getOrigin());
+        long endRecordCount =
+            end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
+        ranges.add(
+            new Range(
+                partition.log().logId(),
+                first.getOffset(),
+                end == null ? bounds.endOffset() : end.getOffset(),
+                endRecordCount - first.getPrecedingRecordCount(),
+                0));
+      }
+    }
+  }
+
+  /**
+   * Refuses the replay before its first delivery if a later record of the partition needs a stated
+   * suffix.
+   */
+  private void requireSuffixes(
+      FlowGraph flow, LogReader reader, Inspector.EntryPage bounds, Origin first) {
+    long ingestorKey = FlowNode.getNodeKey(first.partitionId());
+    for (long revision : context.getIds(flow).listAmbiguousRevisions(ingestorKey, first.revision())) {
+      LogReader.Entry start =
+          reader.searchEntry(
+              bounds, origin -> origin.revision() >= revision && request.hasStarted(origin));
+      LogReader.Entry entry = start == null ? null : reader.searchRecordsFrom(bounds, start);
+      if (entry != null && !request.hasEnded(entry.getOrigin())) {
+        var _ = context.getIds(flow).restoreSuffixes(ingestorKey, entry.getOrigin().revision());
+      }
+    }
+  }
+
+  /** Reports a gap if the replay starts before {@code first}, the first entry of a child. */
+  private void checkDeletedParent(FlowGraph flow, LogReader.Entry first) {
+    Barrier barrier = EntryFormat.readBarrier(first.payload());
+    long revision = barrier == null ? first.getOrigin().revision() : barrier.revision();
+    if (revision > request.fromRevision()
+        && first.getOrigin().ingestTimeNanos() >= request.fromNanos()) {
+      context.reportGap(flow, "its partitions from before revision " + revision + " have been deleted");
+    }
+  }
+
+  /** Returns whether a deleted range below {@code endOffset} can have held requested records. */
+  private boolean hasDeletedRecords(LogReader reader, Inspector.EntryPage bounds, long endOffset) {
+    long gapEndOffset = bounds.findContiguousOffset(endOffset);
+    if (gapEndOffset == bounds.startOffset()) {
+      return false;
+    }
+    LogReader.Entry next = reader.findFirstEntry(gapEndOffset, bounds.endOffset());
+    return next == null
+        ? bounds.head().ingestTimeNanos() >= request.fromNanos()
+        : request.hasStarted(next.getOrigin());
+  }
+
+}

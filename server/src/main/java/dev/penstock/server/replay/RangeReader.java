@@ -1,0 +1,82 @@
+package dev.penstock.server.replay;
+
+import com.google.common.collect.Lists;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.operator.Junction;
+import dev.penstock.server.inspection.LogReader;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import static dev.penstock.server.response.Futures.awaitResult;
+/** Reads the entries of one range in order, one page ahead, and follows the log's primary. Blocks; confined to one thread. */
+final class RangeReader {
+  private final ReplayContext context;
+  private final ReplayedPartition partition;
+  private final int pageBytes;
+  private final LogReader decoder;
+  private final ArrayDeque<LogReader.Entry> entries = new ArrayDeque<>();
+
+  /** Used by one read at a time. Null after a failure. */
+  private @Nullable LogReader pages;
+
+  private @Nullable CompletableFuture<Inspector.EntryPage> nextPage;
+  private long nextOffset;
+  private long endOffset;
+
+  RangeReader(ReplayContext context, ReplayCursor.Range range, int pageBytes) {
+    this.context = context;
+    this.pageBytes = pageBytes;
+    partition = ReplayedPartition.findPartition(context.flows, range.partitionId());
+    decoder = context.createReader(partition.partition());
+    pages = context.createReader(partition.partition());
+    nextOffset = range.offset();
+    endOffset = range.endOffset();
+  }
+
+  ReplayedPartition getPartition() {
+    return partition;
+  }
+
+  /** Returns the next entry, or null at the end of the range. */
+  LogReader.@Nullable Entry peekEntry() {
+    while (entries.isEmpty() && nextOffset < endOffset) {
+      Inspector.EntryPage page = awaitResult(nextPage != null ? nextPage : startRead());
+      if (page.startOffset() > nextOffset) {
+        context.reportGap(partition.flow(), "it has dropped records that the replay had not reached");
+      }
+      nextOffset = page.nextOffset() > nextOffset ? Math.min(page.nextOffset(), endOffset) : endOffset;
+      nextPage = nextOffset < endOffset ? startRead() : null;
+      LogReader.getEntries(page).stream().filter(entry -> entry.getOffset() < endOffset).forEach(entries::add);
+    }
+    return entries.peek();
+  }
+
+  /** Removes the result of {@link #peekEntry}, and returns its records. */
+  List<Records> takeRecords() {
+    LogReader.Entry entry = entries.remove();
+    return entry.getRecordCount() == 0 ? List.of() : Lists.transform(decoder.decodeRecords(entry), Junction.Output::records);
+  }
+
+  /** Moves the end of the range to that of the committed entries. */
+  void extendRange() {
+    endOffset = Math.max(endOffset, readLog(LogReader::readBounds).endOffset());
+  }
+
+  private CompletableFuture<Inspector.EntryPage> startRead() {
+    long offset = nextOffset;
+    return CompletableFuture.supplyAsync(() -> readLog(reader -> reader.readPage(offset, pageBytes)), Thread::startVirtualThread);
+  }
+
+  private Inspector.EntryPage readLog(Function<LogReader, Inspector.EntryPage> read) {
+    return context.callWithRetries(() -> {
+      LogReader reader = pages != null ? pages : context.createReader(ReplayedPartition.findPartition(context.readCurrentFlows(), partition.getId()).partition());
+      pages = null;
+      Inspector.EntryPage page = read.apply(reader);
+      pages = reader;
+      return page;
+    });
+  }
+}

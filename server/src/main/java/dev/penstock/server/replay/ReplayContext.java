@@ -1,0 +1,145 @@
+package dev.penstock.server.replay;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
+import dev.penstock.engine.program.FlowEvaluator;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.Junction;
+import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.repair.StatedSuffixes;
+import dev.penstock.server.response.Futures;
+import dev.penstock.server.response.HttpProblem;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import static dev.penstock.server.response.Futures.awaitResult;
+/** What the planning and the evaluation of one replay share. Blocks; confined to one thread, unless a method says otherwise. */
+public final class ReplayContext {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  final ClusterServices services;
+  final NodeFlows flows;
+  final ReplayRequest request;
+  final Function<FlowNode, Junction> junctions;
+
+  /** What the replay has had to skip. */
+  final Set<String> gaps = new LinkedHashSet<>();
+
+  private final Duration retryTimeout;
+  private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
+
+  /** A request that is unavailable is repeated for {@code retryTimeout}. */
+  public ReplayContext(ClusterServices services, NodeFlows flows, ReplayRequest request, Duration retryTimeout) {
+    this.services = services;
+    this.flows = flows;
+    this.request = request;
+    this.retryTimeout = retryTimeout;
+    junctions = services.createJunctionCache();
+  }
+
+  /** Refuses the replay if a node is paused or has changed, or has state that the request does not rebuild. */
+  public void requireReplayable() {
+    String conflict = new AdminCommand.RepairLimits(request.revision(), List.of()).findConflict(request.nodeId(), flows.getChangedRevision());
+    if (conflict != null) {
+      throw new HttpProblem(409, conflict);
+    }
+    Redelivery.requireRunning(flows);
+    if (!request.rebuildState() && !listStatefulNodes().isEmpty()) {
+      throw new HttpProblem(409, "Cannot replay through the stateful junction %s with its live state. To replay on temporary state, set rebuildState in POST /v1/replays (--rebuild-state)".formatted(listStatefulNodes().getFirst().nodeId()));
+    }
+    Redelivery.requireUnpaused(services.control(), listNodes().stream());
+  }
+
+  /** Returns one version of the emitter and of each node upstream. */
+  List<FlowNode> listNodes() {
+    Map<Long, FlowNode> nodes = new LinkedHashMap<>();
+    flows.flows().forEach(flow -> flow.nodes().forEach(node -> nodes.putIfAbsent(node.nodeKey(), node)));
+    return List.copyOf(nodes.values());
+  }
+
+  List<FlowNode> listStatefulNodes() {
+    return listNodes().stream().filter(FlowEvaluator::isStateful).toList();
+  }
+
+  ReplayIds getIds(FlowGraph flow) {
+    return idsByIngestor.computeIfAbsent(flow.getIngestor().nodeKey(), key -> callWithRetries(() ->
+        new ReplayIds(services.control(), flow.nodes(), key, request.fromRevision(), new StatedSuffixes(request.idSuffix(), request.inputSuffixes()))));
+  }
+
+  LogReader createReader(FlowGraph.Partition partition) {
+    return new LogReader(services.inspector(), partition.log(), partition.replicas());
+  }
+
+  /** Thread-safe. */
+  NodeFlows readCurrentFlows() {
+    return awaitResult(services.control().getNodeFlows(request.nodeId(), NodeKind.EMITTER));
+  }
+
+  /** Thread-safe. */
+  <T> T callWithRetries(Supplier<T> call) {
+    return callWithRetries(retryTimeout, call);
+  }
+
+  /** Repeats {@code call} for {@code timeout} while it fails with status 503. */
+  static <T> T callWithRetries(Duration timeout, Supplier<T> call) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return call.get();
+      } catch (HttpProblem problem) {
+        if (problem.getStatus() != 503 || System.nanoTime() - startNanos >= timeout.toNanos()) {
+          throw problem;
+        }
+        Futures.awaitDelay(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Returns the records in the ingestor's current schema, or passes the reason to {@code onMismatch} and returns null. */
+  @Nullable Records projectRecords(FlowNode ingestor, Records records, Consumer<String> onMismatch) {
+    Schema schema = records.batch().schema();
+    if (schema.equals(ingestor.outputSchema())) {
+      return records;
+    }
+    String mismatch = schema.findMismatch(ingestor.outputSchema());
+    if (mismatch != null) {
+      onMismatch.accept("The record does not fit the current schema: " + mismatch);
+      return null;
+    }
+    String loss = schema.findPossibleRename(ingestor.outputSchema());
+    if (loss != null) {
+      reportGap("The schema of " + ingestor.nodeId() + " has changed: " + loss);
+    }
+    return records.withBatch(records.batch().project(ingestor.outputSchema()));
+  }
+
+  void reportGap(FlowGraph flow, String cause) {
+    reportGap(
+        "The log of "
+            + flow.getIngestor().nodeId()
+            + " no longer holds the start of the replay: "
+            + cause);
+  }
+
+  void reportGap(String detail) {
+    if (!request.allowPartial()) {
+      throw new HttpProblem(
+          409, detail + ". To replay the rest, set allowPartial (--allow-partial)");
+    }
+    gaps.add(detail);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.penstock.server.replay;
+
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.Job;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.operator.WorkMeter;
+import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.response.HttpProblem;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static dev.penstock.server.response.Futures.awaitResult;
+import dev.penstock.control.api.ReplayPart.Phase;
+
+/** Runs one part of a replay, and reports its progress every second. Blocks; used once. */
+final class ReplayRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplayRunner.class);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Progress waits this long for a control majority. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Stops a step that does not finish one entry. */
+  private static final long STEP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** The junctions are paused once reading the latest records takes less than this. */
+  private static final long MAX_CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long MAX_CATCH_UP_RECORD_COUNT = 10_000;
+
+  /** Ends the runner without a report. */
+  private static final class RevokedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RevokedException(HttpProblem cause) {
+      super(cause);
+    }
+  }
+
+  private final ClusterServices services;
+  private final Job.RunReplay job;
+  private final ReplayJob replay;
+  private final ReplayPart start;
+  private final Redelivery redelivery;
+  private final long maxStateBytes;
+  private ReplayPart reported;
+  private long reportNanos = System.nanoTime();
+  private boolean mayBePaused;
+
+  private ReplayRunner(ClusterServices services, String serverName, Job.RunReplay job, long maxStateBytes) {
+    this.services = services;
+    this.job = job;
+    this.maxStateBytes = maxStateBytes;
+    replay = sendReport(services, job, null);
+    start = replay.parts().get(job.partIndex());
+    reported = start;
+    mayBePaused = start.phase() == Phase.INSTALLING;
+    redelivery = new Redelivery(services, RETRY_TIMEOUT, serverName);
+  }
+
+  /** Returns when the part has ended, or when this server must no longer run it. */
+  static void runPart(ClusterServices services, String serverName, Job.RunReplay job, long maxStateBytes) {
+    try {
+      new ReplayRunner(services, serverName, job, maxStateBytes).runAndReport();
+    } catch (RevokedException e) {
+      LOG.debug("Not running a replay: job={}", job, e);
+    }
+  }
+
+  private void runAndReport() {
+    try {
+      new WorkMeter(_ -> System.nanoTime() - reportNanos > STEP_TIMEOUT_NANOS).runMetered(() -> {
+        ReplayContext context = createContext();
+        if (replay.hasState()) {
+          replayWithState(context);
+        } else {
+          replayWithoutState(context);
+        }
+        return context;
+      });
+    } catch (RevokedException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOG.warn("A replay failed: id={}", replay.id(), e);
+      sendReport(services, job, reported.withError(Objects.requireNonNullElse(e.getMessage(), e.toString())
+          + (mayBePaused ? ". The junctions stay paused, because their state is incomplete; resume the replay to finish it" : "")));
+    }
+  }
+
+  /** Throws a 409 if the emitter's flows no longer permit the replay. */
+  private ReplayContext createContext() {
+    return ReplayContext.callWithRetries(RETRY_TIMEOUT, () -> {
+      NodeFlows flows = awaitResult(services.control().getNodeFlows(replay.request().nodeId(), NodeKind.EMITTER));
+      ReplayContext context = new ReplayContext(services, flows, replay.request(), RETRY_TIMEOUT);
+      if (reported.phase() != Phase.INSTALLING) {
+        context.requireReplayable();
+      }
+      context.gaps.addAll(start.notes());
+      return context;
+    });
+  }
+
+  private void replayWithoutState(ReplayContext context) {
+    Redelivery.requireStateless(context.listNodes());
+    Replay steps = new Replay(context, redelivery, start.next());
+    while (!steps.isFinished()) {
+      steps.runStep();
+      ReplayPart.Counts counts = start.counts().addCounts(redelivery.getCounts());
+      reportProgress(new ReplayPart(start.server(), steps.isFinished() ? Phase.DONE : Phase.REPLAYING, steps.formatNext(), 0,
+          counts.withRecords(counts.recordCount(), 0, steps.countRemainingRecords()), List.copyOf(context.gaps), 0, null));
+    }
+  }
+
+  private void replayWithState(ReplayContext context) {
+    try (StatefulReplay steps = new StatefulReplay(context, redelivery, start)) {
+      runSteps(context, steps, true);
+      long installedRevision = 0;
+      if (replay.request().installState()) {
+        installedRevision = installState(context, steps);
+      } else {
+        steps.finishHolders(replay.startedNanos());
+      }
+      reportProgress(context, steps, Phase.DONE, steps.flushOutputs(), installedRevision);
+    }
+  }
+
+  /** The order of the entries beyond the planned ranges depends on timing, so their progress is not {@code isRepeatable}. */
+  private void runSteps(ReplayContext context, StatefulReplay steps, boolean isRepeatable) {
+    while (steps.runStep()) {
+      if (steps.getScratch().getMemoryBytes() > maxStateBytes) {
+        throw new HttpProblem(409, "The temporary state exceeds maxBytes=%d; raise -Xmx, or shorten warmUp (--warm-up)".formatted(maxStateBytes));
+      }
+      Phase phase = steps.getRecordCount() == 0 ? Phase.WARMING_UP : Phase.REPLAYING;
+      long deliveredCount = steps.flushOutputs();
+      reportProgress(context, steps, reported.phase() == Phase.INSTALLING ? Phase.INSTALLING : phase, isRepeatable ? deliveredCount : reported.deliveredCount(), 0);
+    }
+  }
+
+  private long installState(ReplayContext context, StatefulReplay steps) {
+    // A successor does not catch up first, because it could pass the barriers of its predecessor's change.
+    while (reported.phase() != Phase.INSTALLING) {
+      long startNanos = System.nanoTime();
+      long startCount = steps.getRecordCount();
+      steps.extendRanges();
+      runSteps(context, steps, false);
+      steps.flushOutputs();
+      if (System.nanoTime() - startNanos < MAX_CATCH_UP_NANOS || steps.getRecordCount() - startCount < MAX_CATCH_UP_RECORD_COUNT) {
+        createContext();
+        reportProgress(context, steps, Phase.INSTALLING, reported.deliveredCount(), 0);
+      }
+    }
+    StateInstaller installer = new StateInstaller(context, replay);
+    mayBePaused = true;
+    ChangeView change = installer.resetState();
+    if (change.refusal() != null) {
+      mayBePaused = false;
+      throw new HttpProblem(409, "The state was not installed, so start the replay again: " + change.refusal().detail());
+    }
+    steps.endAtChange(change);
+    steps.withholdOutputs();
+    steps.extendRanges();
+    while (steps.runStep()) {
+      reportNanos = System.nanoTime();
+    }
+    installer.copyState(steps.getScratch(), change.revision());
+    mayBePaused = false;
+    installer.waitForOriginals(change.revision());
+    return change.revision();
+  }
+
+  private void reportProgress(ReplayContext context, StatefulReplay steps, Phase phase, long deliveredCount, long installedRevision) {
+    reportProgress(new ReplayPart(start.server(), phase, start.next(), deliveredCount, steps.addRecordCounts(start.counts().addCounts(redelivery.getCounts()), phase == Phase.DONE),
+        List.copyOf(context.gaps), installedRevision, null));
+  }
+
+  private void reportProgress(ReplayPart progress) {
+    sendReport(services, job, progress);
+    reported = progress;
+    reportNanos = System.nanoTime();
+    if (progress.phase() == Phase.WARMING_UP || progress.phase() == Phase.REPLAYING) {
+      createContext();
+    }
+  }
+
+  private static ReplayJob sendReport(ClusterServices services, Job.RunReplay job, @Nullable ReplayPart progress) {
+    try {
+      return ReplayContext.callWithRetries(REPORT_TIMEOUT, () -> awaitResult(services.control().getJobs().reportReplay(job, progress)));
+    } catch (HttpProblem problem) {
+      throw new RevokedException(problem);
+    }
+  }
+}

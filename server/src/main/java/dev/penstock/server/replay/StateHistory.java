@@ -1,0 +1,146 @@
+package dev.penstock.server.replay;
+
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphJson;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.StreamChange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import static dev.penstock.server.response.Futures.awaitResult;
+import tools.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+
+/** What the changes have done to the state on a replay's paths, back to where that state starts. Blocks; used once. */
+final class StateHistory {
+  private static final int PAGE_SIZE = 100;
+
+  /**
+   * The effect of one change on one junction.
+   *
+   * @param ingestorIds those whose partitions have the barrier
+   * @param startedNames the state that is empty after the change
+   * @param stream set if the junction holds rows
+   * @param changesInput whether the junction itself was in scope
+   */
+  record Boundary(long revision, long timeNanos, FlowNode node, Set<String> ingestorIds, Set<String> startedNames, @Nullable StreamChange stream, boolean changesInput) {}
+
+  private final ReplayContext context;
+
+  /** The nodes by the id that they have at the revision being read. */
+  private Map<String, FlowNode> nodesById = new HashMap<>();
+
+  /** By node key, the state whose start has not been found. */
+  private final SetMultimap<Long, String> olderNames = HashMultimap.create();
+
+  private final List<Boundary> boundaries = new ArrayList<>();
+  private final Map<String, Long> firstRevisionsByIngestor = new HashMap<>();
+  private final Set<Long> editRevisions = new TreeSet<>();
+
+  /** Reads the changes up to {@code lastRevision}. */
+  StateHistory(ReplayContext context, long lastRevision) {
+    this(context);
+    context.listStatefulNodes().forEach(node -> olderNames.putAll(node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
+    for (long revision = lastRevision; revision > 0 && !olderNames.isEmpty(); ) {
+      long beforeRevision = revision + 1;
+      List<ChangeView> page = context.callWithRetries(() -> awaitResult(context.services.control().getHistory(beforeRevision, PAGE_SIZE)));
+      page.forEach(this::readChange);
+      revision = page.isEmpty() ? 0 : page.getLast().revision() - 1;
+    }
+  }
+
+  private StateHistory(ReplayContext context) {
+    this.context = context;
+    context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
+  }
+
+  /** Returns the boundaries of a change that follows the replay's revision, for the junctions that hold rows. */
+  static List<Boundary> listStreamBoundaries(ReplayContext context, ChangeView change) {
+    StateHistory history = new StateHistory(context);
+    context.listNodes().stream().filter(FlowNode::holdsRows).forEach(node -> history.olderNames.putAll(node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
+    history.readChange(change);
+    return history.boundaries;
+  }
+
+  /** Returns them in the order of their revisions, and upstream first. */
+  List<Boundary> getBoundaries() {
+    return boundaries;
+  }
+
+  /** Returns the revision from which the ingestor's records are in the state; {@link Long#MAX_VALUE} if none is. */
+  long getFirstRevision(FlowGraph flow) {
+    return flow.nodes().stream().anyMatch(node -> olderNames.containsKey(node.nodeKey()))
+        ? 0 : firstRevisionsByIngestor.getOrDefault(flow.getIngestor().nodeId(), Long.MAX_VALUE);
+  }
+
+  /** Returns the revisions that have edited steps, routes or inputs before state that they kept, ascending. */
+  Set<Long> getEditRevisions() {
+    return editRevisions;
+  }
+
+  private void readChange(ChangeView change) {
+    PlanSummary plan = Objects.requireNonNull(change.plan());
+    Map<String, PlanSummary.Gate> gates = Maps.uniqueIndex(plan.gates(), PlanSummary.Gate::node);
+    Set<String> ingestorIds = plan.gates().stream().flatMap(gate -> gate.ingestors().stream()).collect(Collectors.toSet());
+    List<Boundary> added = new ArrayList<>();
+    Map<String, FlowNode> nodesByFormerId = new HashMap<>();
+    nodesById.forEach((nodeId, node) -> {
+      String formerId = plan.renames().getOrDefault(nodeId, nodeId);
+      nodesByFormerId.put(formerId, node);
+      if (!olderNames.containsKey(node.nodeKey())) {
+        return;
+      }
+      PlanSummary.Gate gate = gates.get(nodeId);
+      Set<String> startedNames = olderNames.get(node.nodeKey()).stream().filter(name -> startsState(plan, nodeId, formerId, name)).collect(Collectors.toSet());
+      olderNames.get(node.nodeKey()).removeAll(startedNames);
+      if (gate != null) {
+        gate.ingestors().forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));
+        if (olderNames.containsKey(node.nodeKey()) && node.getLogic().hasKeyedState() && plan.diff().stream().anyMatch(this::editsJunction)) {
+          editRevisions.add(change.revision());
+        }
+      }
+      StreamChange stream = plan.streams().stream().filter(candidate -> candidate.node().equals(formerId) && node.holdsRows()).findFirst().orElse(null);
+      if (stream != null || !startedNames.isEmpty()) {
+        added.add(new Boundary(change.revision(), Math.max(change.committedNanos(), change.activeNanos()), node, ingestorIds, startedNames, stream, gate != null));
+      }
+    });
+    added.sort(Comparator.comparingInt(boundary -> boundary.stream == null ? Integer.MAX_VALUE : plan.streams().indexOf(boundary.stream)));
+    boundaries.addAll(0, added);
+    nodesById = nodesByFormerId;
+  }
+
+  private boolean editsJunction(PlanSummary.NodeDiff diff) {
+    FlowNode node = nodesById.get(diff.node());
+    return node != null && node.kind() == NodeKind.JUNCTION;
+  }
+
+  private static boolean startsState(PlanSummary plan, String nodeId, String formerId, String stateName) {
+    return plan.discards().stream().anyMatch(discard -> (discard.node().equals(nodeId) || discard.node().equals(formerId)) && discard.reason() == PlanSummary.Discard.Reason.RESET)
+        || plan.diff().stream().anyMatch(diff -> diff.node().equals(formerId)
+            && ((diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId)) || diff.beforeJson() == null || !declaresState(diff.beforeJson(), stateName)));
+  }
+
+  /** {@code stateName} is a step's type, and for some types a dot and a name. */
+  private static boolean declaresState(String definitionJson, String stateName) {
+    String[] parts = stateName.split("\\.", 2);
+    String name = parts.length == 2 ? parts[1] : "";
+    return GraphJson.MAPPER.readTree(definitionJson).path("steps").valueStream().map(step -> step.path(parts[0])).filter(JsonNode::isObject)
+        .anyMatch(step -> switch (parts[0]) {
+          case "state" -> step.has(name);
+          case "deduplicate" -> step.path("name").asString("").equals(name);
+          default -> true;
+        });
+  }
+}

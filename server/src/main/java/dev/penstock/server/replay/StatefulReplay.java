@@ -1,0 +1,310 @@
+package dev.penstock.server.replay;
+
+import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ReplayPart;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
+import dev.penstock.server.inspection.LogReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import com.google.common.math.LongMath;
+
+/**
+ * Runs one part of a replay through temporary state. It merges its partitions by ingest time, and aligns them at each change that
+ * has affected the state. The order is a function of the logs, so a successor repeats it and skips what was delivered. Blocks; confined to one thread.
+ */
+final class StatefulReplay implements AutoCloseable {
+  private static final int READ_BUFFER_BYTES = 8 << 20;
+private static final long MAX_WITHHELD_BYTES = 32 << 20;
+
+  /** One partition. Its records in {@code [startNumber, endNumber)} are requested. */
+  private static final class Input {
+    final RangeReader reader;
+    final ReplayedPartition partition;
+
+    /** The inputs of the previous layout that are not finished. */
+    final ArrayDeque<Input> parents = new ArrayDeque<>();
+
+    long startNumber = Long.MAX_VALUE;
+    long endNumber = Long.MAX_VALUE;
+    boolean hadRecords;
+
+    Input(RangeReader reader) {
+      this.reader = reader;
+      partition = reader.getPartition();
+    }
+
+    boolean waitsForParent() {
+      while (!parents.isEmpty() && parents.getFirst().reader.peekEntry() == null) {
+        parents.removeFirst();
+      }
+      return !parents.isEmpty();
+    }
+  }
+
+  private final ReplayContext context;
+  private final ReplayRequest request;
+  private final Redelivery redelivery;
+  private final DeliveryPacer pacer;
+  private final ScratchJunctions scratch;
+  private final List<FlowNode> nodes;
+  private final FlowNode emitter;
+  private final List<FlowNode> holders;
+  private final long holdingNanos;
+  private final Map<Long, Input> inputs = new LinkedHashMap<>();
+  private final ArrayDeque<StateHistory.Boundary> boundaries;
+  private final long plannedCount;
+
+  /** The junctions that may still hold requested records. */
+  private final Set<Long> unreleasedKeys = new HashSet<>();
+
+  /** The outputs of this many steps have been delivered by a predecessor. */
+  private final long skippedStepCount;
+
+  /** The entries and boundaries passed. */
+  private long stepCount;
+
+  private long recordCount;
+  private long warmUpCount;
+  private long lastRequestedNanos;
+  private long endRevision = Long.MAX_VALUE;
+  private final ArrayDeque<Records> withheldOutputs = new ArrayDeque<>();
+private long withheldBytes;
+private long maxWithheldBytes;
+
+  StatefulReplay(ReplayContext context, Redelivery redelivery, ReplayPart part) {
+    this.context = context;
+    this.redelivery = redelivery;
+    request = context.request;
+    pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
+    scratch = new ScratchJunctions(context, this::addOutputs);
+    nodes = context.listNodes();
+    emitter = context.flows.flows().getFirst().nodes().getLast();
+    holders = nodes.stream().filter(FlowNode::holdsRows).toList();
+    holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
+    holdingNanos = WarmUpPlanner.computeHorizonNanos(context, holders);
+    boundaries = new ArrayDeque<>(new StateHistory(context, request.revision()).getBoundaries());
+    List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
+    for (ReplayCursor.Range range : ranges) {
+      Input input = new Input(new RangeReader(context, range, READ_BUFFER_BYTES / ranges.size()));
+      inputs.values().stream().filter(other -> other.partition.layoutIndex() < input.partition.layoutIndex() && other.partition.getIngestorId().equals(input.partition.getIngestorId())).forEach(input.parents::add);
+      inputs.put(range.partitionId(), input);
+    }
+    plannedCount = ranges.stream().mapToLong(ReplayCursor.Range::recordCount).sum();
+    skippedStepCount = part.deliveredCount();
+  }
+
+  /** Evaluates for about a second. Returns false once nothing remains. */
+  boolean runStep() {
+    long startNanos = System.nanoTime();
+    while (passNext()) {
+      if (System.nanoTime() - startNanos >= Replay.STEP_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Emits the rows whose keys have been idle up to {@code nowNanos}, and reports the windows that remain open. */
+  void finishHolders(long nowNanos) {
+    if (inputs.values().stream().anyMatch(input -> input.reader.peekEntry() != null)) {
+      return;
+    }
+    stepCount++;
+    for (FlowNode node : holders) {
+      scratch.emitIdleRows(node, nowNanos);
+      if (node.getLogic().hasWindow() && unreleasedKeys.contains(node.nodeKey()) && request.beforeRevision() != Long.MAX_VALUE && scratch.holdsRows(node)) {
+        context.gaps.add("%s has windows that are still open, and these are not corrected. Replay again once they have closed".formatted(node.nodeId()));
+      }
+    }
+  }
+
+  /** Returns the value for {@link ReplayPart#deliveredCount}, once the sink has acknowledged all outputs. */
+  long flushOutputs() {
+    releaseOutputs(0);
+    pacer.flushRecords();
+    return Math.max(stepCount, skippedStepCount);
+  }
+
+  /** Keeps the newest outputs in memory until {@link #flushOutputs}. */
+  void withholdOutputs() {
+    maxWithheldBytes = MAX_WITHHELD_BYTES;
+  }
+
+  /** Adds the records that have been committed since the ranges were planned or last extended. */
+  void extendRanges() {
+    inputs.values().forEach(input -> input.reader.extendRange());
+  }
+
+  /** Makes the replay end with the barriers of {@code change}. */
+  void endAtChange(ChangeView change) {
+    endRevision = change.revision();
+    boundaries.addAll(StateHistory.listStreamBoundaries(context, change));
+  }
+
+  ScratchJunctions getScratch() {
+    return scratch;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns {@code deliveries} with the counts of the records read. */
+  ReplayPart.Counts addRecordCounts(ReplayPart.Counts deliveries, boolean isFinished) {
+    return deliveries.withRecords(recordCount, warmUpCount, isFinished ? 0 : Math.max(0, plannedCount - recordCount - warmUpCount));
+  }
+
+  @Override
+  public void close() {
+    scratch.close();
+  }
+
+  /** Passes one entry or boundary, and returns false if there is none. */
+  private boolean passNext() {
+    StateHistory.Boundary boundary = boundaries.peek();
+    boolean isAligned = true;
+    boolean hasRequestedEntries = false;
+    Input earliest = null;
+    long earliestNanos = Long.MAX_VALUE;
+    for (Input input : inputs.values()) {
+      LogReader.Entry entry = input.reader.peekEntry();
+      if (entry == null || entry.getOrigin().revision() >= endRevision) {
+        continue;
+      }
+      Origin origin = entry.getOrigin();
+      hasRequestedEntries |= !request.hasEnded(origin);
+      if ((boundary != null && origin.revision() >= boundary.revision()) || input.waitsForParent()) {
+        continue;
+      }
+      isAligned &= boundary == null || !boundary.ingestorIds().contains(input.partition.getIngestorId());
+      if (origin.ingestTimeNanos() < earliestNanos) {
+        earliest = input;
+        earliestNanos = origin.ingestTimeNanos();
+      }
+    }
+    if (!hasRequestedEntries && unreleasedKeys.isEmpty() && !request.installState()) {
+      return false;
+    }
+    if (boundary != null && isAligned && boundary.timeNanos() <= earliestNanos) {
+      passBoundary(boundaries.remove());
+      return true;
+    }
+    if (earliest != null && !hasRequestedEntries && earliestNanos > LongMath.saturatedAdd(lastRequestedNanos, holdingNanos)) {
+      stepCount++;
+      for (FlowNode node : holders) {
+        scratch.emitIdleRows(node, earliestNanos);
+      }
+      unreleasedKeys.clear();
+    } else if (earliest != null) {
+      passEntry(earliest, Objects.requireNonNull(earliest.reader.peekEntry()));
+    }
+    return earliest != null;
+  }
+
+  private void passBoundary(StateHistory.Boundary boundary) {
+    stepCount++;
+    scratch.passBoundary(boundary, inputs.values().stream().filter(input -> boundary.ingestorIds().contains(input.partition.getIngestorId())).anyMatch(input -> {
+      LogReader.Entry next = input.reader.peekEntry();
+      return input.hadRecords || (next != null && next.getPrecedingRecordCount() > 0);
+    }));
+    if (boundary.revision() >= request.beforeRevision() && ScratchJunctions.releasesRows(boundary)) {
+      unreleasedKeys.remove(boundary.node().nodeKey());
+    }
+    boolean isLastOfChange = boundaries.isEmpty() || boundaries.element().revision() > boundary.revision();
+    if (isLastOfChange && !unreleasedKeys.isEmpty()) {
+      // A junction that still holds requested records can pass them to the others.
+      holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
+    }
+  }
+
+  private void passEntry(Input input, LogReader.Entry entry) {
+    stepCount++;
+    Origin origin = entry.getOrigin();
+    boolean isRequested = request.hasStarted(origin) && !request.hasEnded(origin);
+    if (isRequested) {
+      input.startNumber = Math.min(input.startNumber, origin.firstRecordNumber());
+      lastRequestedNanos = Math.max(lastRequestedNanos, origin.ingestTimeNanos());
+      recordCount += entry.getRecordCount();
+    } else {
+      input.endNumber = request.hasEnded(origin) ? Math.min(input.endNumber, origin.firstRecordNumber()) : input.endNumber;
+      warmUpCount += entry.getRecordCount();
+    }
+    FlowNode ingestor = input.partition.flow().getIngestor();
+    for (Records records : input.reader.takeRecords()) {
+      input.hadRecords = true;
+      Records projected = context.projectRecords(ingestor, records, error -> {
+        if (!isRequested) {
+          context.reportGap("The warm-up lacks records of " + ingestor.nodeId() + ". " + error);
+        } else if (stepCount > skippedStepCount) {
+          redelivery.addFailures(ingestor.nodeId(), records.getId(0), error, records.getRowCount());
+        }
+      });
+      if (projected != null) {
+        scratch.evaluateRecords(input.partition.flow(), projected, Math.max(origin.revision(), request.fromRevision()));
+      }
+    }
+  }
+
+  private void addOutputs(Map<Long, Junction.Output> outputs) {
+    if (recordCount == 0 || stepCount <= skippedStepCount) {
+      return;
+    }
+    for (FlowNode node : nodes) {
+      Junction.Output output = outputs.get(node.nodeKey());
+      for (RecordFailure failure : output == null ? List.<RecordFailure>of() : output.failures()) {
+        if (failure.revision() >= request.fromRevision() && failure.revision() < request.beforeRevision()) {
+          redelivery.addFailures(node.nodeId(), failure.id(), failure.error(), 1);
+        }
+      }
+    }
+    Junction.Output output = outputs.get(emitter.nodeKey());
+    if (output != null) {
+ withheldOutputs.add(selectRequestedRows(output.records()));
+ withheldBytes += withheldOutputs.getLast().getSizeBytes();
+ releaseOutputs(maxWithheldBytes);
+} }
+
+private void releaseOutputs(long maxBytes) {
+ while (!withheldOutputs.isEmpty() && withheldBytes >= maxBytes) {
+  withheldBytes -= withheldOutputs.getFirst().getSizeBytes();
+  queueRecords(withheldOutputs.remove());
+ }
+}
+
+  private void queueRecords(Records records) {
+    for (int row = 0; row < records.getRowCount(); ) {
+      Records part = pacer.selectRows(records, row);
+      redelivery.addOutputs(List.of(emitter), Map.of(emitter.nodeKey(), new Junction.Output(part, null, List.of())));
+      pacer.addRecords(part.getRowCount());
+      row += part.getRowCount();
+    }
+  }
+
+  /** A window that began before the range and was still open in it can have requested records. */
+  private Records selectRequestedRows(Records records) {
+    int[] rows = new int[records.getRowCount()];
+    int count = 0;
+    Input input = null;
+    for (int row = 0; row < rows.length; row++) {
+      if (input == null || input.partition.getId() != records.getPartitionId(row)) {
+        input = Objects.requireNonNull(inputs.get(records.getPartitionId(row)));
+      }
+      long number = records.getRecordNumber(row);
+      if (number < input.endNumber && (number >= input.startNumber || records.getSuffix(row).indexOf(Records.WINDOW_SEPARATOR) >= 0)) {
+        rows[count++] = row;
+      }
+    }
+    return count == rows.length ? records : records.selectRows(rows, count);
+  }
+}
