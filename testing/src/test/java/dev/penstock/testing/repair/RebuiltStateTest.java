@@ -1,4 +1,8 @@
 package dev.penstock.testing.repair;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
+import static dev.penstock.testing.repair.RepairTest.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +25,7 @@ import dev.penstock.cli.local.LocalCluster;
 
 /** Replays through stateful junctions on one cluster of real processes. */
 @SuppressWarnings("NullAway.Init")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RebuiltStateTest {
   private static final String PASS = "{filter: value >= 0}, ";
   private static final String DROP_ODD = "{filter: value % 2 == 0}, ";
@@ -123,8 +128,10 @@ class RebuiltStateTest {
     assertThat(originals).filteredOn(line -> line.contains("\"_revision\":" + revision + ",")).isNotEmpty().hasSize(replay.path("outputs").asInt());
   }
 
-  @Test
-  void continuesAfterACancellationAndOnAnotherServer() throws IOException {
+  /** Runs last, because it leaves a server down. */
+@Test
+@Order(Integer.MAX_VALUE)
+void continuesAfterACancellationAndOnAnotherServer() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "moved");
     String badRevision = pipeline.applyGraph("{filter: value < 0}, " + COUNT, "moved");
     for (int first = 0; first < 140; first += 14) {
@@ -148,7 +155,7 @@ class RebuiltStateTest {
 
     assertThat(pipeline.runJson("replays", id).path("outputs").asInt()).isEqualTo(140);
     assertThat(sink.getRecords("moved")).hasSize(140).allSatisfy(record -> assertThat(record.path("count").asLong()).isEqualTo(record.path("value").asLong() / 7 + 1));
-    LocalCluster.restart(directory, server);
+    
   }
 
   private static Map<String, JsonNode> getLatestById(String path) {
