@@ -1,6 +1,5 @@
 package dev.penstock.cli;
 
-import dev.penstock.cli.repair.ReplaysCommand;
 import dev.penstock.cli.admin.AdministrationCommand;
 import dev.penstock.cli.admin.TokenCommand;
 import dev.penstock.cli.bench.BenchCommand;
@@ -20,6 +19,7 @@ import dev.penstock.cli.repair.BacklogCommand;
 import dev.penstock.cli.repair.DeadLettersCommand;
 import dev.penstock.cli.repair.PauseCommand;
 import dev.penstock.cli.repair.ReplayCommand;
+import dev.penstock.cli.repair.ReplaysCommand;
 import dev.penstock.cli.repair.TapCommand;
 import dev.penstock.cli.setup.ClusterCommand;
 import dev.penstock.cli.sink.SinkCommand;
@@ -73,7 +73,7 @@ public final class Main {
     subcommands.put("resume", () -> new PauseCommand.Resume());
     subcommands.put("backlog", () -> new BacklogCommand());
     subcommands.put("replay", () -> new ReplayCommand());
-subcommands.put("replays", () -> new ReplaysCommand());
+    subcommands.put("replays", () -> new ReplaysCommand());
     subcommands.put("dead-letters", () -> new DeadLettersCommand());
 
     // Sources.

@@ -1,6 +1,5 @@
 package dev.penstock.engine;
 
-import java.util.Objects;
 import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.owner.ServingLog;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -91,11 +91,12 @@ public final class InspectorClient implements Inspector {
   }
 
   @Override
-public CompletableFuture<Void> addState(String server, long logId, long revision, byte[] delta) {
- return call(server, id -> new InspectionMessage.StateRequest(id, logId, revision, delta)).thenRun(() -> {});
-}
+  public CompletableFuture<Void> addState(String server, long logId, long revision, byte[] delta) {
+    return call(server, id -> new InspectionMessage.StateRequest(id, logId, revision, delta))
+        .thenRun(() -> {});
+  }
 
-@Override
+  @Override
   public CompletableFuture<EntryPage> readEntries(
       String server, long logId, long offset, int maxBytes) {
     return requestEntries(
@@ -169,8 +170,18 @@ public CompletableFuture<Void> addState(String server, long logId, long revision
               log ->
                   log.fenceCursors(
                       request.claims(), () -> send(server, new InspectionMessage.Done(id))));
-      case InspectionMessage.StateRequest request -> useLog(server, id, request.logId(), log -> RebuiltState.addEntries(log, Objects.requireNonNull(dataPlane).getTasks(), request, answer -> send(server, answer)));
-case InspectionMessage.LettersQuery query ->
+      case InspectionMessage.StateRequest request ->
+          useLog(
+              server,
+              id,
+              request.logId(),
+              log ->
+                  RebuiltState.addEntries(
+                      log,
+                      Objects.requireNonNull(dataPlane).getTasks(),
+                      request,
+                      answer -> send(server, answer)));
+      case InspectionMessage.LettersQuery query ->
           useLog(
               server,
               id,

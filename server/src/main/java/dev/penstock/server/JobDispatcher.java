@@ -1,11 +1,11 @@
 package dev.penstock.server;
 
-import dev.penstock.server.replay.ReplayService;
 import dev.penstock.control.api.Job;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.system.ThreadPriority;
 import dev.penstock.server.guard.GuardService;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.replay.ReplayService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
@@ -15,10 +15,10 @@ final class JobDispatcher implements Consumer<Job> {
   private static final int NICE_VALUE = 5;
 
   private final GuardService guards;
-private final ReplayService replays;
+  private final ReplayService replays;
 
   JobDispatcher(ClusterServices services, String serverName, EventLoop loop) {
-replays = new ReplayService(services, serverName, createThreads("replay"));
+    replays = new ReplayService(services, serverName, createThreads("replay"));
     guards =
         new GuardService(services, loop, Executors.newSingleThreadExecutor(createThreads("guard")));
   }
@@ -27,7 +27,7 @@ replays = new ReplayService(services, serverName, createThreads("replay"));
   public void accept(Job job) {
     switch (job) {
       case Job.WatchChange watch -> guards.requestSample(watch);
-case Job.RunReplay part -> replays.startPart(part);
+      case Job.RunReplay part -> replays.startPart(part);
     }
   }
 

@@ -414,7 +414,9 @@ public final class Server {
     Objects.requireNonNull(agent)
         .setJobListener(
             new JobDispatcher(
-                new ClusterServices(getControl(), inspector, compiler, connectors), config.name(), loops.supervisor));
+                new ClusterServices(getControl(), inspector, compiler, connectors),
+                config.name(),
+                loops.supervisor));
   }
 
   /** A control server counts as up only once it can stand in for another one. */

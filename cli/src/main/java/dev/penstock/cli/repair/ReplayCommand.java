@@ -48,7 +48,8 @@ public final class ReplayCommand extends NodeCommand {
 
   @Option(
       names = "--allow-partial",
-      description = "Replay although the log no longer holds the start, or the warm-up is too short.")
+      description =
+          "Replay although the log no longer holds the start, or the warm-up is too short.")
   private boolean allowPartial;
 
   @Option(
@@ -57,24 +58,39 @@ public final class ReplayCommand extends NodeCommand {
       description = "The most records per second. Default: no limit.")
   private @Nullable Long recordsPerSecond;
 
-  @Option(names = "--rebuild-state", description = "Run stateful steps on temporary state, built from the preceding records.")
+  @Option(
+      names = "--rebuild-state",
+      description = "Run stateful steps on temporary state, built from the preceding records.")
   private boolean rebuildState;
 
-  @Option(names = "--warm-up", paramLabel = "DURATION", description = "Build that state from only this much time, such as 1d. Default: all that is retained.")
+  @Option(
+      names = "--warm-up",
+      paramLabel = "DURATION",
+      description =
+          "Build that state from only this much time, such as 1d. Default: all that is retained.")
   private @Nullable String warmUp;
 
-  @Option(names = "--install-state", description = "Replay up to the present, and replace the live keyed state by the rebuilt one.")
+  @Option(
+      names = "--install-state",
+      description =
+          "Replay up to the present, and replace the live keyed state by the rebuilt one.")
   private boolean installState;
 
   @Option(names = "--detach", description = "Return once the cluster has started the replay.")
   private boolean detach;
 
-  @Option(names = "--resume", paramLabel = "ID", description = "Continue the replay with this id, which has failed or is cancelled.")
+  @Option(
+      names = "--resume",
+      paramLabel = "ID",
+      description = "Continue the replay with this id, which has failed or is cancelled.")
   private @Nullable String resumedId;
 
   @Override
   protected int runCommand(ApiClient api, Terminal terminal) throws IOException {
-    JsonNode replay = resumedId == null ? startReplay(api, terminal) : resumeReplay(api, terminal, ReplaysCommand.getPath(resumedId));
+    JsonNode replay =
+        resumedId == null
+            ? startReplay(api, terminal)
+            : resumeReplay(api, terminal, ReplaysCommand.getPath(resumedId));
     if (detach) {
       ReplaysCommand.printReplays(terminal, replay, isJson());
       return 0;
@@ -83,19 +99,35 @@ public final class ReplayCommand extends NodeCommand {
   }
 
   private JsonNode startReplay(ApiClient api, Terminal terminal) throws IOException {
-    ObjectNode body = ApiClient.createCommandBody().put("node", nodeId).put("fromRevision", start.revision).put("fromTime", start.time).put("beforeRevision", beforeRevision)
-        .put("allowPartial", allowPartial).put("recordsPerSecond", recordsPerSecond).put("rebuildState", rebuildState).put("warmUp", warmUp).put("installState", installState);
+    ObjectNode body =
+        ApiClient.createCommandBody()
+            .put("node", nodeId)
+            .put("fromRevision", start.revision)
+            .put("fromTime", start.time)
+            .put("beforeRevision", beforeRevision)
+            .put("allowPartial", allowPartial)
+            .put("recordsPerSecond", recordsPerSecond)
+            .put("rebuildState", rebuildState)
+            .put("warmUp", warmUp)
+            .put("installState", installState);
     idSuffix.addToBody(body);
     inputSuffixes.addToBody(body);
     JsonNode plan = api.post("/v1/replays?dryRun=true", body);
     plan.path("notes").forEach(note -> terminal.printError(note.asString()));
-    confirmation.requireConfirmation(terminal, "Replay %s record(s)%s under revision %s? The sink of %s may receive ids that it already has."
-        .formatted(plan.path("remainingRecords"), rebuildState ? ", warm-up included," : "", plan.path("revision"), nodeId));
+    confirmation.requireConfirmation(
+        terminal,
+        "Replay %s record(s)%s under revision %s? The sink of %s may receive ids that it already has."
+            .formatted(
+                plan.path("remainingRecords"),
+                rebuildState ? ", warm-up included," : "",
+                plan.path("revision"),
+                nodeId));
     return api.post("/v1/replays", body.set("revision", plan.path("revision")));
   }
 
   private JsonNode resumeReplay(ApiClient api, Terminal terminal, String path) throws IOException {
-    confirmation.requireConfirmation(terminal, "Continue replay " + resumedId + " with its original options?");
+    confirmation.requireConfirmation(
+        terminal, "Continue replay " + resumedId + " with its original options?");
     return api.post(path + "/resume", ApiClient.createCommandBody());
   }
 }

@@ -34,9 +34,11 @@ final class ReplayTotals {
   }
 
   /** Prints the totals, and returns the exit code: 1 if a record failed. */
-  int printTotals(Terminal terminal, boolean isJson) { return printTotals(terminal, document, isJson); }
+  int printTotals(Terminal terminal, boolean isJson) {
+    return printTotals(terminal, document, isJson);
+  }
 
-static int printTotals(Terminal terminal, JsonNode document, boolean isJson) {
+  static int printTotals(Terminal terminal, JsonNode document, boolean isJson) {
     if (isJson) {
       terminal.printJson(document);
     } else {
@@ -44,14 +46,16 @@ static int printTotals(Terminal terminal, JsonNode document, boolean isJson) {
           "Replayed %s record(s): %s output(s) delivered, %s failure(s)."
               .formatted(
                   document.path("records"), document.path("outputs"), document.path("failures")));
-      document.path("failureSamples").forEach(sample ->
-          terminal.printLine(
-              "  "
-                  + sample.path("id").asString()
-                  + " at "
-                  + sample.path("node").asString()
-                  + ": "
-                  + sample.path("error").asString()));
+      document
+          .path("failureSamples")
+          .forEach(sample ->
+              terminal.printLine(
+                  "  "
+                      + sample.path("id").asString()
+                      + " at "
+                      + sample.path("node").asString()
+                      + ": "
+                      + sample.path("error").asString()));
     }
     return document.path("failures").asLong() == 0 ? 0 : 1;
   }

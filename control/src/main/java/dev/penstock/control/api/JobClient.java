@@ -1,8 +1,8 @@
 package dev.penstock.control.api;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of a {@link ControlClient} that concern a {@link Job}. Thread-safe. */
 public interface JobClient {
@@ -10,7 +10,6 @@ public interface JobClient {
   CompletableFuture<CandidateFlows> planRevert(long revision);
 
   CompletableFuture<Void> reportSample(GuardSample sample);
-
 
   /** Starts a planned replay, or returns the one that has its id. */
   CompletableFuture<ReplayJob> startReplay(ReplayJob planned);
@@ -23,6 +22,9 @@ public interface JobClient {
   /** Returns the recent replays, newest first. */
   CompletableFuture<List<ReplayJob>> listReplays();
 
-  /** Stores {@code progress}, unless it is null. Fails with a conflict if this server must not run the part. */
+  /**
+   * Stores {@code progress}, unless it is null. Fails with a conflict if this server must not run
+   * the part.
+   */
   CompletableFuture<ReplayJob> reportReplay(Job.RunReplay job, @Nullable ReplayPart progress);
 }

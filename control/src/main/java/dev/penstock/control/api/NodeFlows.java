@@ -56,9 +56,14 @@ public record NodeFlows(
   }
 
   /** Returns the latest revision that had the node in scope. */
-public long getChangedRevision() { return segments.stream() .mapToLong(segment -> Math.max(segment.openRevision(), segment.closeRevision())) .max() .orElse(0); }
+  public long getChangedRevision() {
+    return segments.stream()
+        .mapToLong(segment -> Math.max(segment.openRevision(), segment.closeRevision()))
+        .max()
+        .orElse(0);
+  }
 
-public boolean readsJunctionStream() {
+  public boolean readsJunctionStream() {
     return segments.stream().anyMatch(segment -> segment.origin != StreamOrigin.INGESTOR);
   }
 

@@ -1,13 +1,24 @@
 package dev.penstock.control.api;
 
 import java.util.List;
+
 /**
  * A replay that the cluster runs. Times are epoch nanoseconds, and 0 until the event has happened.
  *
  * @param isExact false if the logs or the warm-up lack records that the result needs
  * @param hasState whether it passes a stateful junction
  */
-public record ReplayJob(String id, String author, ReplayRequest request, State state, long startedNanos, long finishedNanos, boolean isExact, boolean hasState, List<String> notes, List<ReplayPart> parts) {
+public record ReplayJob(
+    String id,
+    String author,
+    ReplayRequest request,
+    State state,
+    long startedNanos,
+    long finishedNanos,
+    boolean isExact,
+    boolean hasState,
+    List<String> notes,
+    List<ReplayPart> parts) {
   /** A replay that has failed or is cancelled can run again. */
   public enum State {
     PLANNED,
@@ -22,10 +33,30 @@ public record ReplayJob(String id, String author, ReplayRequest request, State s
   }
 
   public ReplayJob withState(State newState, long nowNanos) {
-    return new ReplayJob(id, author, request, newState, startedNanos == 0 ? nowNanos : startedNanos, newState == State.RUNNING ? 0 : nowNanos, isExact, hasState, notes, parts);
+    return new ReplayJob(
+        id,
+        author,
+        request,
+        newState,
+        startedNanos == 0 ? nowNanos : startedNanos,
+        newState == State.RUNNING ? 0 : nowNanos,
+        isExact,
+        hasState,
+        notes,
+        parts);
   }
 
   public ReplayJob withParts(long revision, List<ReplayPart> newParts) {
-    return new ReplayJob(id, author, request.withRevision(revision), state, startedNanos, finishedNanos, isExact, hasState, notes, newParts);
+    return new ReplayJob(
+        id,
+        author,
+        request.withRevision(revision),
+        state,
+        startedNanos,
+        finishedNanos,
+        isExact,
+        hasState,
+        notes,
+        newParts);
   }
 }

@@ -3,15 +3,25 @@ package dev.penstock.control.api;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The partitions of a replay that one server reads, and how far it has come.
  *
  * @param next the ranges to read. Without state, only what remains of them
- * @param deliveredCount with state, the number of entries and changes passed whose outputs the sink has acknowledged
+ * @param deliveredCount with state, the number of entries and changes passed whose outputs the sink
+ *     has acknowledged
  * @param installedRevision the revision from which the rebuilt state is in use, or 0
  * @param error why the part has failed
  */
-public record ReplayPart(String server, Phase phase, String next, long deliveredCount, Counts counts, List<String> notes, long installedRevision, @Nullable String error) {
+public record ReplayPart(
+    String server,
+    Phase phase,
+    String next,
+    long deliveredCount,
+    Counts counts,
+    List<String> notes,
+    long installedRevision,
+    @Nullable String error) {
   /** A restart can return to {@code WARMING_UP}, but not from {@code INSTALLING}. */
   public enum Phase {
     WARMING_UP,
@@ -24,25 +34,39 @@ public record ReplayPart(String server, Phase phase, String next, long delivered
   public record FailureSample(String id, String nodeId, String error) {}
 
   /** {@code warmUpCount} counts the records outside the range, which are read only for state. */
-  public record Counts(long recordCount, long warmUpCount, long remainingCount, long outputCount, long failureCount, List<FailureSample> samples) {
+  public record Counts(
+      long recordCount,
+      long warmUpCount,
+      long remainingCount,
+      long outputCount,
+      long failureCount,
+      List<FailureSample> samples) {
     public static final int MAX_SAMPLE_COUNT = 5;
     public static final Counts NONE = new Counts(0, 0, 0, 0, 0, List.of());
 
     public Counts addCounts(Counts other) {
-      return new Counts(recordCount + other.recordCount, warmUpCount + other.warmUpCount, remainingCount + other.remainingCount, outputCount + other.outputCount, failureCount + other.failureCount,
+      return new Counts(
+          recordCount + other.recordCount,
+          warmUpCount + other.warmUpCount,
+          remainingCount + other.remainingCount,
+          outputCount + other.outputCount,
+          failureCount + other.failureCount,
           Stream.concat(samples.stream(), other.samples.stream()).limit(MAX_SAMPLE_COUNT).toList());
     }
 
     public Counts withRecords(long newRecordCount, long newWarmUpCount, long newRemainingCount) {
-      return new Counts(newRecordCount, newWarmUpCount, newRemainingCount, outputCount, failureCount, samples);
+      return new Counts(
+          newRecordCount, newWarmUpCount, newRemainingCount, outputCount, failureCount, samples);
     }
   }
 
   public ReplayPart withServer(String newServer) {
-    return new ReplayPart(newServer, phase, next, deliveredCount, counts, notes, installedRevision, error);
+    return new ReplayPart(
+        newServer, phase, next, deliveredCount, counts, notes, installedRevision, error);
   }
 
   public ReplayPart withError(@Nullable String newError) {
-    return new ReplayPart(server, phase, next, deliveredCount, counts, notes, installedRevision, newError);
+    return new ReplayPart(
+        server, phase, next, deliveredCount, counts, notes, installedRevision, newError);
   }
 }

@@ -4,17 +4,31 @@ import dev.penstock.core.data.Origin;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Which records to replay to an emitter, and how.
  *
- * @param revision the one whose logic runs. A later change with the emitter in scope stops the replay
+ * @param revision the one whose logic runs. A later change with the emitter in scope stops the
+ *     replay
  * @param allowPartial whether to skip, instead of refusing, what the logs no longer hold
  * @param recordsPerSecond {@link #UNLIMITED} for no limit
  * @param warmUpNanos how much ingest time before the range builds the state, or {@link #UNLIMITED}
  * @param scopes the pipelines to which the author is limited; empty for no limit
  */
-public record ReplayRequest(String nodeId, long revision, long fromRevision, long fromNanos, long beforeRevision, boolean allowPartial, long recordsPerSecond,
-    @Nullable String idSuffix, Map<String, String> inputSuffixes, boolean rebuildState, long warmUpNanos, boolean installState, List<String> scopes) {
+public record ReplayRequest(
+    String nodeId,
+    long revision,
+    long fromRevision,
+    long fromNanos,
+    long beforeRevision,
+    boolean allowPartial,
+    long recordsPerSecond,
+    @Nullable String idSuffix,
+    Map<String, String> inputSuffixes,
+    boolean rebuildState,
+    long warmUpNanos,
+    boolean installState,
+    List<String> scopes) {
   public static final long UNLIMITED = Long.MAX_VALUE;
 
   public boolean hasStarted(Origin origin) {
@@ -26,6 +40,19 @@ public record ReplayRequest(String nodeId, long revision, long fromRevision, lon
   }
 
   public ReplayRequest withRevision(long newRevision) {
-    return new ReplayRequest(nodeId, newRevision, fromRevision, fromNanos, beforeRevision, allowPartial, recordsPerSecond, idSuffix, inputSuffixes, rebuildState, warmUpNanos, installState, scopes);
+    return new ReplayRequest(
+        nodeId,
+        newRevision,
+        fromRevision,
+        fromNanos,
+        beforeRevision,
+        allowPartial,
+        recordsPerSecond,
+        idSuffix,
+        inputSuffixes,
+        rebuildState,
+        warmUpNanos,
+        installState,
+        scopes);
   }
 }

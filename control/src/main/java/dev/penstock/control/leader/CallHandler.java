@@ -41,7 +41,7 @@ final class CallHandler {
   private final ServerHealth health;
   private final Reconciler reconciler;
   private final GuardMonitor guards;
-private final ReplayScheduler replays;
+  private final ReplayScheduler replays;
   private final Set<OpenCall> openCalls = new LinkedHashSet<>();
 
   CallHandler(
@@ -51,8 +51,9 @@ private final ReplayScheduler replays;
       EmitterHolds holds,
       ServerHealth health,
       Reconciler reconciler,
-      GuardMonitor guards, ReplayScheduler replays) {
-this.replays = replays;
+      GuardMonitor guards,
+      ReplayScheduler replays) {
+    this.replays = replays;
     this.guards = guards;
     this.context = context;
     this.state = context.state;
@@ -147,10 +148,10 @@ this.replays = replays;
         callback.accept(new Result.Done());
       }
       case Call.StartReplay start -> replays.startReplay(start.planned(), callback);
-case Call.SetReplayRunning change -> replays.switchReplay(change, callback);
-case Call.GetReplays read -> callback.accept(replays.getReplays(read.replayId()));
-case Call.ReportReplay report -> replays.handleReport(sender, report, callback);
-case Call.HandOver _ -> handOver(sender, callback);
+      case Call.SetReplayRunning change -> replays.switchReplay(change, callback);
+      case Call.GetReplays read -> callback.accept(replays.getReplays(read.replayId()));
+      case Call.ReportReplay report -> replays.handleReport(sender, report, callback);
+      case Call.HandOver _ -> handOver(sender, callback);
     }
   }
 

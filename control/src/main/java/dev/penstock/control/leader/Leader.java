@@ -40,7 +40,7 @@ final class Leader {
   private final BarrierHolds barrierHolds;
   private final GuardMonitor guards;
   private final ReplayScheduler replays;
-private final CallHandler calls;
+  private final CallHandler calls;
 
   Leader(LeaderContext context, HolderAges holderAges) {
     this.context = context;
@@ -67,7 +67,7 @@ private final CallHandler calls;
     holds = new EmitterHolds(context, slices);
     JobServers jobServers = new JobServers(context, health);
     guards = new GuardMonitor(context, jobServers, changes);
-replays = new ReplayScheduler(context, jobServers);
+    replays = new ReplayScheduler(context, jobServers);
     calls =
         new CallHandler(
             context,
@@ -75,7 +75,9 @@ replays = new ReplayScheduler(context, jobServers);
             changes,
             holds,
             health,
-            reconciler, guards, replays);
+            reconciler,
+            guards,
+            replays);
   }
 
   void start() {
@@ -88,7 +90,7 @@ replays = new ReplayScheduler(context, jobServers);
     detector.start();
     parents.scheduleCheck();
     guards.checkPeriodically();
-replays.checkPeriodically();
+    replays.checkPeriodically();
     context.schedule(TICK_NANOS, this::runTick);
   }
 

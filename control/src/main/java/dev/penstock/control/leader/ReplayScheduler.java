@@ -4,6 +4,9 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
+import dev.penstock.control.protocol.Call;
+import dev.penstock.control.protocol.Result;
+import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ReplayTable;
 import dev.penstock.control.state.ServerRecord;
 import java.util.LinkedHashMap;
@@ -13,11 +16,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import dev.penstock.control.protocol.Call;
-import dev.penstock.control.protocol.Result;
-import dev.penstock.control.state.Command;
 
-/** Gives each unfinished part of a replay to one data server, and commits the progress that it reports. */
+/**
+ * Gives each unfinished part of a replay to one data server, and commits the progress that it
+ * reports.
+ */
 final class ReplayScheduler {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_RUNNING_COUNT = 16;
@@ -43,14 +46,21 @@ final class ReplayScheduler {
       return new Result.Replays(replays.copyAll().reversed());
     }
     ReplayJob replay = replays.findReplay(replayId);
-    return replay == null ? Queries.createNotFound("Unknown replay: id=" + replayId) : new Result.Replays(List.of(replay));
+    return replay == null
+        ? Queries.createNotFound("Unknown replay: id=" + replayId)
+        : new Result.Replays(List.of(replay));
   }
 
   void startReplay(ReplayJob planned, Consumer<Result> callback) {
-    if (replays.findReplay(planned.id()) == null && replays.listRunning().size() >= MAX_RUNNING_COUNT) {
+    if (replays.findReplay(planned.id()) == null
+        && replays.listRunning().size() >= MAX_RUNNING_COUNT) {
       callback.accept(createConflict("Too many running replays: limit=" + MAX_RUNNING_COUNT));
     } else {
-      proposeCommand(new Command.AddReplay(planned, context.getEpochNanos()), planned.id(), _ -> true, callback);
+      proposeCommand(
+          new Command.AddReplay(planned, context.getEpochNanos()),
+          planned.id(),
+          _ -> true,
+          callback);
     }
   }
 
@@ -59,32 +69,49 @@ final class ReplayScheduler {
     if (replay == null || replay.state() == ReplayJob.State.DONE) {
       callback.accept(getReplays(call.replayId()));
     } else if (!call.isRunning() && replay.isInstalling()) {
-      callback.accept(createConflict("The replay is installing its state, and cannot be cancelled: id=" + replay.id()));
+      callback.accept(
+          createConflict(
+              "The replay is installing its state, and cannot be cancelled: id=" + replay.id()));
     } else {
-      proposeCommand(new Command.SwitchReplay(replay.id(), call.isRunning(), context.getEpochNanos()), replay.id(),
-          result -> call.isRunning() == (result.state() == ReplayJob.State.RUNNING), callback);
+      proposeCommand(
+          new Command.SwitchReplay(replay.id(), call.isRunning(), context.getEpochNanos()),
+          replay.id(),
+          result -> call.isRunning() == (result.state() == ReplayJob.State.RUNNING),
+          callback);
     }
   }
 
   void handleReport(String sender, Call.ReportReplay report, Consumer<Result> callback) {
     Job.RunReplay job = report.job();
     if (!sender.equals(serversByJob.get(job))) {
-      callback.accept(createConflict("The replay has ended, or runs on another server: id=" + job.replayId()));
+      callback.accept(
+          createConflict("The replay has ended, or runs on another server: id=" + job.replayId()));
     } else if (report.progress() == null) {
       callback.accept(getReplays(job.replayId()));
     } else {
       ReplayPart part = report.progress().withServer(sender);
-      proposeCommand(new Command.AdvanceReplay(job, part, context.getEpochNanos()), job.replayId(), result -> result.parts().get(job.partIndex()).equals(part), callback);
+      proposeCommand(
+          new Command.AdvanceReplay(job, part, context.getEpochNanos()),
+          job.replayId(),
+          result -> result.parts().get(job.partIndex()).equals(part),
+          callback);
     }
   }
 
-  private void proposeCommand(Command command, String replayId, Predicate<ReplayJob> hasEffect, Consumer<Result> callback) {
-    context.propose(command, () -> {
-      assignParts();
-      ReplayJob replay = replays.findReplay(replayId);
-      callback.accept(replay != null && hasEffect.test(replay) ? getReplays(replayId)
-          : new Result.Failure(ControlException.Code.UNAVAILABLE, "The control servers did not confirm the command"));
-    });
+  private void proposeCommand(
+      Command command, String replayId, Predicate<ReplayJob> hasEffect, Consumer<Result> callback) {
+    context.propose(
+        command,
+        () -> {
+          assignParts();
+          ReplayJob replay = replays.findReplay(replayId);
+          callback.accept(
+              replay != null && hasEffect.test(replay)
+                  ? getReplays(replayId)
+                  : new Result.Failure(
+                      ControlException.Code.UNAVAILABLE,
+                      "The control servers did not confirm the command"));
+        });
   }
 
   /** A part stays on its server until that is down, because its temporary state is there. */

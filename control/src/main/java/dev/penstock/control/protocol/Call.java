@@ -1,13 +1,13 @@
 package dev.penstock.control.protocol;
 
-import dev.penstock.control.api.Job;
-import dev.penstock.control.api.ReplayJob;
-import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.GuardSample;
 import dev.penstock.control.api.HistoryFilter;
+import dev.penstock.control.api.Job;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;
 import java.util.List;

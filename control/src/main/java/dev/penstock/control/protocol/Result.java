@@ -1,6 +1,5 @@
 package dev.penstock.control.protocol;
 
-import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.ChangeView;
@@ -11,6 +10,7 @@ import dev.penstock.control.api.IdPeriod;
 import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;

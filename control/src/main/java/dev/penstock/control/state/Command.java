@@ -1,10 +1,10 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
-import dev.penstock.control.api.AdminCommand;
-import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.Report;

@@ -50,9 +50,10 @@ public final class CommandApplier {
       case Command.UpdateGuard(long revision, var guard) ->
           Guards.updateGuard(state.history, revision, guard);
       case Command.AddReplay addition -> state.replays.addReplay(addition);
-case Command.SwitchReplay change -> state.replays.switchReplay(change, state.history.getRevision());
-case Command.AdvanceReplay progress -> state.replays.advanceReplay(progress);
-case Command.RecordLoss loss -> applier.recordLoss(loss);
+      case Command.SwitchReplay change ->
+          state.replays.switchReplay(change, state.history.getRevision());
+      case Command.AdvanceReplay progress -> state.replays.advanceReplay(progress);
+      case Command.RecordLoss loss -> applier.recordLoss(loss);
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);

@@ -45,7 +45,7 @@ public final class ControlState {
   final ReceiptHolders receiptHolders = new ReceiptHolders(recorder);
   final ChangeHistory history = new ChangeHistory(recorder);
   final AccessTable access = new AccessTable(recorder);
-final ReplayTable replays = new ReplayTable(recorder);
+  final ReplayTable replays = new ReplayTable(recorder);
   private final List<PlainIdClaim> plainIdClaims = new ArrayList<>();
   private final Map<Long, StreamConversion> streamConversions = new TreeMap<>();
   final AppliedEntries appliedEntries = new AppliedEntries();
@@ -129,9 +129,11 @@ final ReplayTable replays = new ReplayTable(recorder);
     return history;
   }
 
-  public ReplayTable getReplays() { return replays; }
+  public ReplayTable getReplays() {
+    return replays;
+  }
 
-public AccessTable getAccess() {
+  public AccessTable getAccess() {
     return access;
   }
 

@@ -84,8 +84,8 @@ public final class DecisionApplier {
       case TableUpdate.SetGuard(long revision, var guard) ->
           state.history.setGuard(revision, guard);
       case TableUpdate.SetReplay(String id, var replay) -> state.replays.setReplay(id, replay);
-case TableUpdate.SetReplayPart(var job, var part) -> state.replays.setPart(job, part);
-case TableUpdate.AddGateTime(var gate) -> state.history.addGateTime(gate);
+      case TableUpdate.SetReplayPart(var job, var part) -> state.replays.setPart(job, part);
+      case TableUpdate.AddGateTime(var gate) -> state.history.addGateTime(gate);
       case TableUpdate.SetToken(String secretHash, var token) ->
           state.access.setToken(secretHash, token);
       case TableUpdate.AddAuditRecord(long commandId, var auditRecord) ->

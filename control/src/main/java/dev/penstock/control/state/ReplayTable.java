@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** The running replays, and the latest of the others. */
 public final class ReplayTable {
   private static final int MAX_REPLAY_COUNT = 100;
@@ -30,7 +31,9 @@ public final class ReplayTable {
   }
 
   public List<ReplayJob> listRunning() {
-    return replaysById.values().stream().filter(replay -> replay.state() == ReplayJob.State.RUNNING).toList();
+    return replaysById.values().stream()
+        .filter(replay -> replay.state() == ReplayJob.State.RUNNING)
+        .toList();
   }
 
   void addReplay(Command.AddReplay command) {
@@ -39,20 +42,37 @@ public final class ReplayTable {
       return;
     }
     if (replaysById.size() >= MAX_REPLAY_COUNT) {
-      replaysById.values().stream().filter(replay -> replay.state() != ReplayJob.State.RUNNING).findFirst().ifPresent(oldest -> setReplay(oldest.id(), null));
+      replaysById.values().stream()
+          .filter(replay -> replay.state() != ReplayJob.State.RUNNING)
+          .findFirst()
+          .ifPresent(oldest -> setReplay(oldest.id(), null));
     }
-    setReplay(planned.id(), planned.withState(planned.parts().isEmpty() ? ReplayJob.State.DONE : ReplayJob.State.RUNNING, command.epochNanos()));
+    setReplay(
+        planned.id(),
+        planned.withState(
+            planned.parts().isEmpty() ? ReplayJob.State.DONE : ReplayJob.State.RUNNING,
+            command.epochNanos()));
   }
 
-  /** A replay continues under {@code currentRevision}, unless it has state, whose warm-up was planned for one revision. */
+  /**
+   * A replay continues under {@code currentRevision}, unless it has state, whose warm-up was
+   * planned for one revision.
+   */
   void switchReplay(Command.SwitchReplay command, long currentRevision) {
     ReplayJob replay = replaysById.get(command.replayId());
-    if (replay == null || replay.state() == ReplayJob.State.DONE || command.isRunning() == (replay.state() == ReplayJob.State.RUNNING)) {
+    if (replay == null
+        || replay.state() == ReplayJob.State.DONE
+        || command.isRunning() == (replay.state() == ReplayJob.State.RUNNING)) {
       return;
     }
     if (command.isRunning()) {
       long revision = replay.hasState() ? replay.request().revision() : currentRevision;
-      setReplay(replay.id(), replay.withParts(revision, replay.parts().stream().map(part -> part.withError(null)).toList()).withState(ReplayJob.State.RUNNING, command.epochNanos()));
+      setReplay(
+          replay.id(),
+          replay
+              .withParts(
+                  revision, replay.parts().stream().map(part -> part.withError(null)).toList())
+              .withState(ReplayJob.State.RUNNING, command.epochNanos()));
     } else if (!replay.isInstalling()) {
       setReplay(replay.id(), replay.withState(ReplayJob.State.CANCELLED, command.epochNanos()));
     }

@@ -19,7 +19,8 @@ public record StoredSnapshot(
     Map<Long, LogRecovery> recoveries,
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm,
     long decisionSequence,
-    Map<Long, StreamConversion> streamConversions, List<ReplayJob> replays) {
+    Map<Long, StreamConversion> streamConversions,
+    List<ReplayJob> replays) {
   /** The first byte of the stored form. */
   public static final byte VERSION = 3;
 
@@ -47,7 +48,7 @@ public record StoredSnapshot(
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
     List<RemovedSource> removedSources = state.removedSources.copyAll();
     List<ReplayJob> replays = state.replays.copyAll();
-int featureLevel = state.featureLevel;
+    int featureLevel = state.featureLevel;
     long historyId = state.historyId;
     Map<Long, LogRecovery> recoveries = new TreeMap<>(state.recoveries);
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm =
@@ -61,7 +62,9 @@ int featureLevel = state.featureLevel;
             historyId,
             recoveries,
             sequencesByTerm,
-            decisionSequence, streamConversions, replays);
+            decisionSequence,
+            streamConversions,
+            replays);
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -77,7 +80,9 @@ int featureLevel = state.featureLevel;
                   0,
                   Map.of(),
                   Map.of(),
-                  0, Map.of(), List.of());
+                  0,
+                  Map.of(),
+                  List.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
             yield new StoredSnapshot(
@@ -88,7 +93,9 @@ int featureLevel = state.featureLevel;
                 0,
                 Map.of(),
                 Map.of(),
-                0, Map.of(), List.of());
+                0,
+                Map.of(),
+                List.of());
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
         };
@@ -105,7 +112,7 @@ int featureLevel = state.featureLevel;
     state.recoveries.putAll(stored.recoveries);
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
-stored.replays.forEach(replay -> state.replays.setReplay(replay.id(), replay));
+    stored.replays.forEach(replay -> state.replays.setReplay(replay.id(), replay));
     stored.removedSources.forEach(source -> state.removedSources.update(source, true));
     return state;
   }

@@ -1,10 +1,10 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
-import dev.penstock.control.api.AuditRecord;
-import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;

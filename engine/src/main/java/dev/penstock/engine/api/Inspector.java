@@ -57,11 +57,12 @@ public interface Inspector {
   CompletableFuture<DeliveryResult> deliverRecords(String server, DeliveryRequest request);
 
   /**
- * Adds the entries of {@code delta} that a junction's log lacks, and completes once that is durable. It fails until the junction knows of {@code revision}, whose tables they are.
- */
-CompletableFuture<Void> addState(String server, long logId, long revision, byte[] delta);
+   * Adds the entries of {@code delta} that a junction's log lacks, and completes once that is
+   * durable. It fails until the junction knows of {@code revision}, whose tables they are.
+   */
+  CompletableFuture<Void> addState(String server, long logId, long revision, byte[] delta);
 
-/** What runs on one server. Counters start at 0 with each generation. */
+  /** What runs on one server. Counters start at 0 with each generation. */
   record ServerStatus(
       List<TaskStatus> tasks,
       List<LogUsage> logs,

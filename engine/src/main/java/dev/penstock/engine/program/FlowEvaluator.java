@@ -43,7 +43,7 @@ public final class FlowEvaluator implements AutoCloseable {
   private static final long MAX_RECORD_BYTES = 96 << 20;
   private static final int MAX_FLUSH_ROW_COUNT = Short.MAX_VALUE;
 
-  /** The revision of all windows, unless {@link #withStreamRevisions} sets another. */
+  /** The revision of all windows, unless {@link #withStreams} sets another. */
   private static final long STREAM_REVISION = 1;
 
   private final List<UndoLog> undoLogs = new ArrayList<>();
@@ -51,7 +51,7 @@ public final class FlowEvaluator implements AutoCloseable {
   private final List<Program> programs = new ArrayList<>();
   private final Map<Long, StateStore> stores;
   private final Predicate<FlowNode> hasOtherIngestors;
-private Map<Long, Long> streamRevisions = Map.of();
+  private Map<Long, ScratchStream> streams = Map.of();
 
   /**
    * Creates an evaluator.
@@ -128,33 +128,57 @@ private Map<Long, Long> streamRevisions = Map.of();
   /** Emits the open windows as a barrier at {@code origin} would, and passes on their outputs. */
   public void flushWindows(Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
     for (Program program : programs) {
-      drainJunction(program.getNode(), origin, consumer); } }
+      drainJunction(program.getNode(), origin, consumer);
+    }
+  }
 
-/** As {@link #flushWindows}, for one node. */
-public void drainJunction(FlowNode node, Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
-StateStore store = stores.get(node.nodeKey());
-Holder holder = store == null ? null : junctions.apply(node).getHolder();
-if (store != null && holder != null) { drainHolder(node, holder, store, origin, consumer); } }
+  /** As {@link #flushWindows}, for one node. */
+  public void drainJunction(
+      FlowNode node, Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
+    StateStore store = stores.get(node.nodeKey());
+    Holder holder = store == null ? null : junctions.apply(node).getHolder();
+    if (store != null && holder != null) {
+      drainHolder(node, holder, store, origin, consumer);
+    }
+  }
 
-/** Runs one step of the sweep for due and idle rows of a junction that has had records. Returns whether it found any. */
-public boolean sweepJunction(FlowNode node, Holder.SweepRequest request, Consumer<Map<Long, Junction.Output>> consumer) {
-  StateStore store = Objects.requireNonNull(stores.get(node.nodeKey()));
-  Holder holder = Objects.requireNonNull(junctions.apply(node).getHolder());
-  Holder.Emission emission = holder.emitDue(request, new Junction.StateContext(store, node.stateId(), getStreamRevision(node)), request.rowCount());
-  boolean hasChanged = store.drainDelta().length > 0;
-  evaluateEmission(node, emission, request.inputOrigin(), consumer);
-  return hasChanged;
-}
+  /**
+   * Runs one step of the sweep for due and idle rows of a junction that has had records. Returns
+   * whether it found any.
+   */
+  public boolean sweepJunction(
+      FlowNode node, Holder.SweepRequest request, Consumer<Map<Long, Junction.Output>> consumer) {
+    StateStore store = Objects.requireNonNull(stores.get(node.nodeKey()));
+    Holder holder = Objects.requireNonNull(junctions.apply(node).getHolder());
+    Holder.Emission emission =
+        holder.emitDue(
+            request,
+            new Junction.StateContext(store, node.stateId(), getStreamRevision(node)),
+            request.rowCount());
+    boolean hasChanged = store.drainDelta().length > 0;
+    evaluateEmission(node, emission, request.inputOrigin(), consumer);
+    return hasChanged;
+  }
 
-/** Makes each junction emit under the revision that {@code revisionsByNodeKey} has for it at the time. */
-public FlowEvaluator withStreamRevisions(Map<Long, Long> revisionsByNodeKey) {
-  streamRevisions = revisionsByNodeKey;
-  return this;
-}
+  /**
+   * Makes each junction emit as in the stream that {@code streamsByNodeKey} has for it at the time.
+   */
+  public FlowEvaluator withStreams(Map<Long, ScratchStream> streamsByNodeKey) {
+    streams = streamsByNodeKey;
+    return this;
+  }
 
-private long getStreamRevision(FlowNode node) {
-  return streamRevisions.getOrDefault(node.nodeKey(), STREAM_REVISION);
-}
+  private long getStreamRevision(FlowNode node) {
+    ScratchStream stream = streams.get(node.nodeKey());
+    return stream == null ? STREAM_REVISION : stream.revision();
+  }
+
+  private Junction.Output restoreWindowIds(FlowNode node, Junction.Output output) {
+    ScratchStream stream = streams.get(node.nodeKey());
+    return stream == null || !node.getLogic().hasWindow()
+        ? output
+        : stream.restoreWindowIds(output);
+  }
 
   private void drainHolder(
       FlowNode node,
@@ -164,8 +188,9 @@ private long getStreamRevision(FlowNode node) {
       Consumer<Map<Long, Junction.Output>> consumer) {
     PartSize size = new PartSize();
     size.shrinkFrom((long) MAX_FLUSH_ROW_COUNT * BatchLimit.DIVISOR);
-    Junction.StateContext state = new Junction.StateContext(store, node.stateId(), getStreamRevision(node));
-    
+    Junction.StateContext state =
+        new Junction.StateContext(store, node.stateId(), getStreamRevision(node));
+
     while (true) {
       int rowCount = (int) size.getMaxCount();
       Holder.Emission emission;
@@ -183,16 +208,29 @@ private long getStreamRevision(FlowNode node) {
       if (emission == null) {
         return;
       }
-      evaluateEmission(node, emission, origin, consumer); } }
+      evaluateEmission(node, emission, origin, consumer);
+    }
+  }
 
-private void evaluateEmission(FlowNode node, Holder.Emission emission, Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
-Records noRecords = Records.of( origin, Batch.fromRows(junctions.apply(node).getOutputSchema(), List.of()), Column.createNulls(FieldType.STRING, 0));
-// Scratch state has no old parts, so there is at most one run.
-      Junction.Output run =
-          Iterables.getOnlyElement(
-              emission.runs(), new Junction.Output(noRecords, null, List.of()));
-      evaluateOutput(
-          node, new Junction.Output(run.records(), run.routes(), emission.failures()), consumer); }
+  private void evaluateEmission(
+      FlowNode node,
+      Holder.Emission emission,
+      Origin origin,
+      Consumer<Map<Long, Junction.Output>> consumer) {
+    Records noRecords =
+        Records.of(
+            origin,
+            Batch.fromRows(junctions.apply(node).getOutputSchema(), List.of()),
+            Column.createNulls(FieldType.STRING, 0));
+    // Scratch state has no old parts, so there is at most one run.
+    Junction.Output run =
+        Iterables.getOnlyElement(emission.runs(), new Junction.Output(noRecords, null, List.of()));
+    evaluateOutput(
+        node,
+        restoreWindowIds(
+            node, new Junction.Output(run.records(), run.routes(), emission.failures())),
+        consumer);
+  }
 
   @Override
   public void close() {
@@ -293,13 +331,15 @@ Records noRecords = Records.of( origin, Batch.fromRows(junctions.apply(node).get
     Junction.StateContext state =
         new Junction.StateContext(
             store,
-            node.stateId(), getStreamRevision(node),
+            node.stateId(),
+            getStreamRevision(node),
             Long.MAX_VALUE,
             _ -> false,
             Set.of(),
             otherIngestorsNanos,
             0,
             InputLineage.NONE);
-    return runWithUndoLog(store, () -> junction.process(input.records(), state));
+    return restoreWindowIds(
+        node, runWithUndoLog(store, () -> junction.process(input.records(), state)));
   }
 }

@@ -54,5 +54,6 @@ public sealed interface InspectionMessage {
   /** The server cannot answer. */
   record Failure(long requestId, String detail) implements InspectionMessage {}
 
-record StateRequest(long requestId, long logId, long revision, byte[] delta) implements InspectionMessage {}
+  record StateRequest(long requestId, long logId, long revision, byte[] delta)
+      implements InspectionMessage {}
 }

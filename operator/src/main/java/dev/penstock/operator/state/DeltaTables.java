@@ -1,6 +1,7 @@
 package dev.penstock.operator.state;
 
 import java.nio.charset.StandardCharsets;
+
 /** Moves the entries of a delta to the tables of another state id. */
 public final class DeltaTables {
   private DeltaTables() {}
@@ -14,7 +15,9 @@ public final class DeltaTables {
       int operation = input.readByte();
       if (operation == DeltaWriter.SELECT) {
         String name = new String(input.readSizedBytes(), StandardCharsets.UTF_8);
-        byte[] newName = (Long.toString(stateId, Character.MAX_RADIX) + name.substring(name.indexOf('/'))).getBytes(StandardCharsets.UTF_8);
+        byte[] newName =
+            (Long.toString(stateId, Character.MAX_RADIX) + name.substring(name.indexOf('/')))
+                .getBytes(StandardCharsets.UTF_8);
         output.writeByte(operation);
         output.writeSizedBytes(newName, 0, newName.length);
       } else if (operation == DeltaWriter.PUT) {

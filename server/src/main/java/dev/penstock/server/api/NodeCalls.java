@@ -20,13 +20,17 @@ record NodeCalls(ControlClient control) {
 
   /** Like {@link #getNodeFlows}, and refuses any node but an emitter. */
   NodeFlows getEmitterFlows(Call call) {
-    return getEmitterFlows(getNodeId(call)); }
+    return getEmitterFlows(getNodeId(call));
+  }
 
-NodeFlows getEmitterFlows(String nodeId) { return getFlowsOfKinds(nodeId, "an emitter", NodeKind.EMITTER); }
+  NodeFlows getEmitterFlows(String nodeId) {
+    return getFlowsOfKinds(nodeId, "an emitter", NodeKind.EMITTER);
+  }
 
   /** Like {@link #getNodeFlows}, and refuses any node but an emitter or a junction. */
   NodeFlows getRepairableFlows(Call call) {
-    return getFlowsOfKinds(getNodeId(call), "an emitter or a junction", NodeKind.EMITTER, NodeKind.JUNCTION);
+    return getFlowsOfKinds(
+        getNodeId(call), "an emitter or a junction", NodeKind.EMITTER, NodeKind.JUNCTION);
   }
 
   private NodeFlows getFlowsOfKinds(String nodeId, String description, NodeKind... kinds) {
@@ -42,10 +46,11 @@ NodeFlows getEmitterFlows(String nodeId) { return getFlowsOfKinds(nodeId, "an em
 
   /** Returns the node id in the call's path, which must be in the token's scope. */
   static String getNodeId(Call call) {
-    return checkNodeId(call, call.context().pathParam("id")); }
+    return checkNodeId(call, call.context().pathParam("id"));
+  }
 
-/** Returns {@code nodeId}, which must be valid and in the token's scope. */
-static String checkNodeId(Call call, String nodeId) {
+  /** Returns {@code nodeId}, which must be valid and in the token's scope. */
+  static String checkNodeId(Call call, String nodeId) {
     if (!NodeIds.isValidId(nodeId)) {
       throw new HttpProblem(
           400, "Expected a node id of the form pipeline.node, but found " + nodeId);
@@ -65,7 +70,7 @@ static String checkNodeId(Call call, String nodeId) {
   }
 
   static void requireUnchanged(AdminCommand.RepairLimits limits, NodeFlows flows) {
-    
+
     String conflict = limits.findConflict(flows.node().nodeId(), flows.getChangedRevision());
     if (conflict != null) {
       throw new HttpProblem(409, conflict);

@@ -1,20 +1,13 @@
 package dev.penstock.server.api;
 
-import dev.penstock.control.api.JobClient;
-import dev.penstock.control.api.ReplayJob;
-import dev.penstock.control.api.ReplayRequest;
-import dev.penstock.core.Durations;
-import dev.penstock.server.replay.ReplayContext;
-import dev.penstock.server.replay.ReplayDocuments;
-import dev.penstock.server.replay.ReplayPlanner;
-import dev.penstock.server.response.Futures;
-import java.util.UUID;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.JobClient;
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.Durations;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.server.inspection.ClusterServices;
@@ -23,8 +16,12 @@ import dev.penstock.server.repair.StatedSuffixes;
 import dev.penstock.server.replay.LetterPages;
 import dev.penstock.server.replay.Redelivery;
 import dev.penstock.server.replay.Replay;
+import dev.penstock.server.replay.ReplayContext;
 import dev.penstock.server.replay.ReplayDecoders;
+import dev.penstock.server.replay.ReplayDocuments;
+import dev.penstock.server.replay.ReplayPlanner;
 import dev.penstock.server.response.Documents;
+import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,7 +30,10 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Replays retained records and dead letters, and purges dead letters. */
 final class ReplayEndpoints {
@@ -59,11 +59,16 @@ final class ReplayEndpoints {
   List<Endpoint> getEndpoints() {
     return List.of(
         Endpoint.post("/v1/replays", Permission.CHANGE, this::startReplay),
-Endpoint.get("/v1/replays", Permission.READ, this::listReplays),
-Endpoint.get("/v1/replays/{id}", Permission.READ, call -> call.sendJson(renderReplay(call, getReplay(call)))),
-Endpoint.post("/v1/replays/{id}/cancel", Permission.CHANGE, call -> switchReplay(call, false)),
-Endpoint.post("/v1/replays/{id}/resume", Permission.CHANGE, call -> switchReplay(call, true)),
-Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
+        Endpoint.get("/v1/replays", Permission.READ, this::listReplays),
+        Endpoint.get(
+            "/v1/replays/{id}",
+            Permission.READ,
+            call -> call.sendJson(renderReplay(call, getReplay(call)))),
+        Endpoint.post(
+            "/v1/replays/{id}/cancel", Permission.CHANGE, call -> switchReplay(call, false)),
+        Endpoint.post(
+            "/v1/replays/{id}/resume", Permission.CHANGE, call -> switchReplay(call, true)),
+        Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
         Endpoint.post("/v1/nodes/{id}/dead-letters/replay", Permission.CHANGE, this::replayLetters),
         Endpoint.post("/v1/nodes/{id}/dead-letters/purge", Permission.CHANGE, this::purgeLetters));
   }
@@ -89,22 +94,43 @@ Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
     ReplayContext context = new ReplayContext(services, flows, request, Duration.ZERO);
     context.requireReplayable();
     String next = body.has("next") ? body.getString("next", MAX_BODY_BYTES) : null;
-    call.sendJson(awaitResult(pool.submit(() -> {
-      Replay replay = new Replay(context, new Redelivery(services), next);
-      if (!dryRun) {
-        nodeCalls.auditAction(call, body, describeReplay(request));
-        replay.runStep();
-      }
-      return replay.renderProgress();
-    })));
+    call.sendJson(
+        awaitResult(
+            pool.submit(() -> {
+              Replay replay = new Replay(context, new Redelivery(services), next);
+              if (!dryRun) {
+                nodeCalls.auditAction(call, body, describeReplay(request));
+                replay.runStep();
+              }
+              return replay.renderProgress();
+            })));
   }
 
   private void startReplay(Call call) throws IOException {
     call.allowParameters("dryRun");
     boolean dryRun = call.getFlag("dryRun");
-    RequestObject body = call.readBody(MAX_BODY_BYTES, "id", "node", "revision", "fromRevision", "fromTime", "beforeRevision", "allowPartial", "recordsPerSecond", "idSuffix", "inputSuffixes", "rebuildState", "warmUp", "installState");
-    String nodeId = NodeCalls.checkNodeId(call, body.getString("node", CommandRequest.MAX_ID_LENGTH));
-    String id = body.has("id") ? body.getString("id", CommandRequest.MAX_ID_LENGTH) : UUID.randomUUID().toString();
+    RequestObject body =
+        call.readBody(
+            MAX_BODY_BYTES,
+            "id",
+            "node",
+            "revision",
+            "fromRevision",
+            "fromTime",
+            "beforeRevision",
+            "allowPartial",
+            "recordsPerSecond",
+            "idSuffix",
+            "inputSuffixes",
+            "rebuildState",
+            "warmUp",
+            "installState");
+    String nodeId =
+        NodeCalls.checkNodeId(call, body.getString("node", CommandRequest.MAX_ID_LENGTH));
+    String id =
+        body.has("id")
+            ? body.getString("id", CommandRequest.MAX_ID_LENGTH)
+            : UUID.randomUUID().toString();
     if (!id.matches("[^\\p{Cc}/]+")) {
       throw body.createProblem("id", "a non-empty string without '/' or control characters");
     }
@@ -113,7 +139,13 @@ Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
     JobClient jobs = services.control().getJobs();
     ReplayJob replay = dryRun ? null : Futures.awaitIfFound(jobs.getReplay(id)).orElse(null);
     if (replay == null) {
-      replay = awaitResult(pool.submit(() -> ReplayPlanner.planReplay(id, call.token().name(), new ReplayContext(services, flows, request, Duration.ZERO))));
+      replay =
+          awaitResult(
+              pool.submit(() ->
+                  ReplayPlanner.planReplay(
+                      id,
+                      call.token().name(),
+                      new ReplayContext(services, flows, request, Duration.ZERO))));
       if (!dryRun) {
         nodeCalls.auditAction(call, body, describeReplay(request));
         replay = awaitResult(jobs.startReplay(replay));
@@ -130,7 +162,9 @@ Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
     String nodeId = call.context().queryParam("node");
     ObjectNode document = Documents.createObject();
     ArrayNode replays = document.putArray("replays");
-    awaitResult(services.control().getJobs().listReplays()).stream().filter(replay -> nodeId == null || nodeId.equals(replay.request().nodeId())).forEach(replay -> replays.add(renderReplay(call, replay)));
+    awaitResult(services.control().getJobs().listReplays()).stream()
+        .filter(replay -> nodeId == null || nodeId.equals(replay.request().nodeId()))
+        .forEach(replay -> replays.add(renderReplay(call, replay)));
     call.sendJson(document);
   }
 
@@ -138,8 +172,14 @@ Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
     RequestObject body = call.readOptionalBody(MAX_BODY_BYTES);
     ReplayJob replay = getReplay(call);
     String nodeId = NodeCalls.checkNodeId(call, replay.request().nodeId());
-    nodeCalls.auditAction(call, body, "%s replay %s of %s".formatted(isRunning ? "resume" : "cancel", replay.id(), nodeId));
-    call.sendJson(renderReplay(call, awaitResult(services.control().getJobs().setReplayRunning(replay.id(), isRunning))));
+    nodeCalls.auditAction(
+        call,
+        body,
+        "%s replay %s of %s".formatted(isRunning ? "resume" : "cancel", replay.id(), nodeId));
+    call.sendJson(
+        renderReplay(
+            call,
+            awaitResult(services.control().getJobs().setReplayRunning(replay.id(), isRunning))));
   }
 
   private ReplayJob getReplay(Call call) {
@@ -147,39 +187,62 @@ Endpoint.post("/v1/nodes/{id}/replay", Permission.CHANGE, this::replayRecords),
   }
 
   private static ObjectNode renderReplay(Call call, ReplayJob replay) {
-    return ReplayDocuments.renderReplay(replay, call.isInScope(NodeIds.getPipeline(replay.request().nodeId())));
+    return ReplayDocuments.renderReplay(
+        replay, call.isInScope(NodeIds.getPipeline(replay.request().nodeId())));
   }
 
   private static String describeReplay(ReplayRequest request) {
-    return "replay " + request.nodeId()
-        + (request.fromNanos() != 0 ? " from " + Instant.ofEpochSecond(0, request.fromNanos()) : " from revision " + request.fromRevision())
-        + (request.beforeRevision() != Long.MAX_VALUE ? " and before revision " + request.beforeRevision() : "")
+    return "replay "
+        + request.nodeId()
+        + (request.fromNanos() != 0
+            ? " from " + Instant.ofEpochSecond(0, request.fromNanos())
+            : " from revision " + request.fromRevision())
+        + (request.beforeRevision() != Long.MAX_VALUE
+            ? " and before revision " + request.beforeRevision()
+            : "")
         + (request.installState() ? ", and install the rebuilt state" : "");
   }
 
-  private ReplayRequest readRequest(Call call, RequestObject body, NodeFlows flows, long defaultRecordsPerSecond) {
+  private ReplayRequest readRequest(
+      Call call, RequestObject body, NodeFlows flows, long defaultRecordsPerSecond) {
     if (body.has("fromRevision") == body.has("fromTime")) {
-      throw new HttpProblem(400, "Expected exactly one of the properties 'fromRevision' and 'fromTime'");
+      throw new HttpProblem(
+          400, "Expected exactly one of the properties 'fromRevision' and 'fromTime'");
     }
-    long recordsPerSecond = body.has("recordsPerSecond") ? body.getNumber("recordsPerSecond", Integer.MAX_VALUE) : defaultRecordsPerSecond;
+    long recordsPerSecond =
+        body.has("recordsPerSecond")
+            ? body.getNumber("recordsPerSecond", Integer.MAX_VALUE)
+            : defaultRecordsPerSecond;
     if (recordsPerSecond == 0) {
       throw body.createProblem("recordsPerSecond", "at least 1");
     }
     if (!body.getFlag("rebuildState") && (body.has("warmUp") || body.getFlag("installState"))) {
-      throw body.createProblem("rebuildState", "true (--rebuild-state) with 'warmUp' or 'installState'");
+      throw body.createProblem(
+          "rebuildState", "true (--rebuild-state) with 'warmUp' or 'installState'");
     }
     if (body.getFlag("installState") && body.has("beforeRevision")) {
-      throw body.createProblem("beforeRevision", "none with 'installState', which replays up to the present");
+      throw body.createProblem(
+          "beforeRevision", "none with 'installState', which replays up to the present");
     }
-    return new ReplayRequest(flows.node().nodeId(),
+    return new ReplayRequest(
+        flows.node().nodeId(),
         body.has("revision") ? body.getNumber("revision", flows.revision()) : flows.revision(),
         body.has("fromRevision") ? body.getNumber("fromRevision", flows.revision()) : 0,
         body.has("fromTime") ? readEpochNanos(body, "fromTime") : 0,
-        body.has("beforeRevision") ? body.getNumber("beforeRevision", flows.revision()) : Long.MAX_VALUE,
-        body.getFlag("allowPartial"), recordsPerSecond, body.findIdSuffix(), SuffixProperties.readSuffixes(body, services.control()).suffixesByInput(),
+        body.has("beforeRevision")
+            ? body.getNumber("beforeRevision", flows.revision())
+            : Long.MAX_VALUE,
+        body.getFlag("allowPartial"),
+        recordsPerSecond,
+        body.findIdSuffix(),
+        SuffixProperties.readSuffixes(body, services.control()).suffixesByInput(),
         body.getFlag("rebuildState"),
-        body.has("warmUp") ? Durations.parseNanos(body.getString("warmUp", MAX_TEXT_LENGTH)).orElseThrow(() -> body.createProblem("warmUp", "a duration, such as 1d")) : ReplayRequest.UNLIMITED,
-        body.getFlag("installState"), call.token().scopes());
+        body.has("warmUp")
+            ? Durations.parseNanos(body.getString("warmUp", MAX_TEXT_LENGTH))
+                .orElseThrow(() -> body.createProblem("warmUp", "a duration, such as 1d"))
+            : ReplayRequest.UNLIMITED,
+        body.getFlag("installState"),
+        call.token().scopes());
   }
 
   private static long readEpochNanos(RequestObject body, String name) {

@@ -73,7 +73,9 @@ public final class LogReader {
     return pages.readPage(offset, PAGE_BYTES);
   }
 
-public Inspector.EntryPage readPage(long offset, int maxBytes) { return pages.readPage(offset, Math.clamp(maxBytes, PROBE_BYTES, PAGE_BYTES)); }
+  public Inspector.EntryPage readPage(long offset, int maxBytes) {
+    return pages.readPage(offset, Math.clamp(maxBytes, PROBE_BYTES, PAGE_BYTES));
+  }
 
   /** Returns the entry's records, divided as for a task so that the same size limits apply. */
   public List<Junction.Output> decodeRecords(Entry entry) {

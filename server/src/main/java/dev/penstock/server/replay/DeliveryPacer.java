@@ -6,7 +6,11 @@ import dev.penstock.server.response.Futures;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-/** Divides a replay into deliveries that suit the sink's speed and the requested rate. Blocks; confined to one thread. */
+
+/**
+ * Divides a replay into deliveries that suit the sink's speed and the requested rate. Blocks;
+ * confined to one thread.
+ */
 final class DeliveryPacer {
   private static final int MIN_DELIVERIES_PER_SECOND = 4;
   private static final long FIRST_DELIVERY_RECORD_COUNT = 100;
@@ -21,7 +25,9 @@ final class DeliveryPacer {
   /** The records that have been evaluated since the last delivery started. */
   private long queuedRecordCount;
 
-  /** Those of the delivery in flight, if it has outputs and is as large as permitted; otherwise 0. */
+  /**
+   * Those of the delivery in flight, if it has outputs and is as large as permitted; otherwise 0.
+   */
   private long sentRecordCount;
 
   private long sentNanos = System.nanoTime();
@@ -38,8 +44,11 @@ final class DeliveryPacer {
 
   /** Returns the rows from {@code firstRow} on that fit in the next delivery, and at least one. */
   Records selectRows(Records records, int firstRow) {
-    int count = Math.clamp(getDeliveryLimit() - queuedRecordCount, 1, records.getRowCount() - firstRow);
-    return count == records.getRowCount() ? records : records.selectRows(IntStream.range(firstRow, firstRow + count).toArray(), count);
+    int count =
+        Math.clamp(getDeliveryLimit() - queuedRecordCount, 1, records.getRowCount() - firstRow);
+    return count == records.getRowCount()
+        ? records
+        : records.selectRows(IntStream.range(firstRow, firstRow + count).toArray(), count);
   }
 
   /** Counts queued records, and starts a delivery if one is due. */
@@ -64,7 +73,8 @@ final class DeliveryPacer {
     long recordCount = queuedRecordCount;
     boolean isLargest = redelivery.hasOutputs() && recordCount >= getDeliveryLimit();
     finishDelivery();
-    long delayNanos = TimeUnit.SECONDS.toNanos(recordCount) / recordsPerSecond - (System.nanoTime() - sentNanos);
+    long delayNanos =
+        TimeUnit.SECONDS.toNanos(recordCount) / recordsPerSecond - (System.nanoTime() - sentNanos);
     if (delayNanos > 0) {
       Futures.awaitDelay(Duration.ofNanos(delayNanos));
     }
@@ -78,7 +88,10 @@ final class DeliveryPacer {
     redelivery.finishDelivery();
     if (sentRecordCount > 0) {
       double growth = Inspector.DELIVERY_TIMEOUT.toNanos() / 2.0 / (System.nanoTime() - sentNanos);
-      deliveryRecordCount = Math.max(FIRST_DELIVERY_RECORD_COUNT, (long) (sentRecordCount * Math.min(growth, MAX_DELIVERY_GROWTH)));
+      deliveryRecordCount =
+          Math.max(
+              FIRST_DELIVERY_RECORD_COUNT,
+              (long) (sentRecordCount * Math.min(growth, MAX_DELIVERY_GROWTH)));
       sentRecordCount = 0;
     }
   }

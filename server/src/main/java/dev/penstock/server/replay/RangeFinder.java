@@ -8,11 +8,11 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.slice.Barrier;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import dev.penstock.server.replay.ReplayCursor.Range;
 
 /** Finds the requested records of a replay in the logs. Blocks; used once. */
 final class RangeFinder {
@@ -29,7 +29,9 @@ final class RangeFinder {
 
   /** Returns a range for each partition that has some, parents before their children. */
   List<Range> findRanges() {
-    new ReplayHistory(context.services.control(), flows, request).findGaps().forEach(context::reportGap);
+    new ReplayHistory(context.services.control(), flows, request)
+        .findGaps()
+        .forEach(context::reportGap);
     for (FlowGraph flow : flows.flows()) {
       for (FlowGraph.Layout layout : flow.layouts()) {
         findRanges(flow, layout);
@@ -89,7 +91,8 @@ final class RangeFinder {
   private void requireSuffixes(
       FlowGraph flow, LogReader reader, Inspector.EntryPage bounds, Origin first) {
     long ingestorKey = FlowNode.getNodeKey(first.partitionId());
-    for (long revision : context.getIds(flow).listAmbiguousRevisions(ingestorKey, first.revision())) {
+    for (long revision :
+        context.getIds(flow).listAmbiguousRevisions(ingestorKey, first.revision())) {
       LogReader.Entry start =
           reader.searchEntry(
               bounds, origin -> origin.revision() >= revision && request.hasStarted(origin));
@@ -106,7 +109,8 @@ final class RangeFinder {
     long revision = barrier == null ? first.getOrigin().revision() : barrier.revision();
     if (revision > request.fromRevision()
         && first.getOrigin().ingestTimeNanos() >= request.fromNanos()) {
-      context.reportGap(flow, "its partitions from before revision " + revision + " have been deleted");
+      context.reportGap(
+          flow, "its partitions from before revision " + revision + " have been deleted");
     }
   }
 
@@ -121,5 +125,4 @@ final class RangeFinder {
         ? bounds.head().ingestTimeNanos() >= request.fromNanos()
         : request.hasStarted(next.getOrigin());
   }
-
 }

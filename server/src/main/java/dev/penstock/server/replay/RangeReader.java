@@ -1,5 +1,7 @@
 package dev.penstock.server.replay;
 
+import static dev.penstock.server.response.Futures.awaitResult;
+
 import com.google.common.collect.Lists;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
@@ -10,8 +12,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static dev.penstock.server.response.Futures.awaitResult;
-/** Reads the entries of one range in order, one page ahead, and follows the log's primary. Blocks; confined to one thread. */
+
+/**
+ * Reads the entries of one range in order, one page ahead, and follows the log's primary. Blocks;
+ * confined to one thread.
+ */
 final class RangeReader {
   private final ReplayContext context;
   private final ReplayedPartition partition;
@@ -45,11 +50,15 @@ final class RangeReader {
     while (entries.isEmpty() && nextOffset < endOffset) {
       Inspector.EntryPage page = awaitResult(nextPage != null ? nextPage : startRead());
       if (page.startOffset() > nextOffset) {
-        context.reportGap(partition.flow(), "it has dropped records that the replay had not reached");
+        context.reportGap(
+            partition.flow(), "it has dropped records that the replay had not reached");
       }
-      nextOffset = page.nextOffset() > nextOffset ? Math.min(page.nextOffset(), endOffset) : endOffset;
+      nextOffset =
+          page.nextOffset() > nextOffset ? Math.min(page.nextOffset(), endOffset) : endOffset;
       nextPage = nextOffset < endOffset ? startRead() : null;
-      LogReader.getEntries(page).stream().filter(entry -> entry.getOffset() < endOffset).forEach(entries::add);
+      LogReader.getEntries(page).stream()
+          .filter(entry -> entry.getOffset() < endOffset)
+          .forEach(entries::add);
     }
     return entries.peek();
   }
@@ -57,7 +66,9 @@ final class RangeReader {
   /** Removes the result of {@link #peekEntry}, and returns its records. */
   List<Records> takeRecords() {
     LogReader.Entry entry = entries.remove();
-    return entry.getRecordCount() == 0 ? List.of() : Lists.transform(decoder.decodeRecords(entry), Junction.Output::records);
+    return entry.getRecordCount() == 0
+        ? List.of()
+        : Lists.transform(decoder.decodeRecords(entry), Junction.Output::records);
   }
 
   /** Moves the end of the range to that of the committed entries. */
@@ -67,12 +78,18 @@ final class RangeReader {
 
   private CompletableFuture<Inspector.EntryPage> startRead() {
     long offset = nextOffset;
-    return CompletableFuture.supplyAsync(() -> readLog(reader -> reader.readPage(offset, pageBytes)), Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(
+        () -> readLog(reader -> reader.readPage(offset, pageBytes)), Thread::startVirtualThread);
   }
 
   private Inspector.EntryPage readLog(Function<LogReader, Inspector.EntryPage> read) {
     return context.callWithRetries(() -> {
-      LogReader reader = pages != null ? pages : context.createReader(ReplayedPartition.findPartition(context.readCurrentFlows(), partition.getId()).partition());
+      LogReader reader =
+          pages != null
+              ? pages
+              : context.createReader(
+                  ReplayedPartition.findPartition(context.readCurrentFlows(), partition.getId())
+                      .partition());
       pages = null;
       Inspector.EntryPage page = read.apply(reader);
       pages = reader;

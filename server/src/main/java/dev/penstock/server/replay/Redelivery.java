@@ -1,18 +1,13 @@
 package dev.penstock.server.replay;
 
-import java.util.Comparator;
-import java.util.TreeMap;
+import static dev.penstock.server.response.Futures.awaitResult;
+
 import com.google.common.collect.Lists;
+import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.core.data.RecordFailure;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
-import static dev.penstock.server.response.Futures.awaitResult;
-
-import dev.penstock.control.api.ControlClient;
-import dev.penstock.control.api.NodeFlows;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.program.FlowEvaluator;
@@ -20,16 +15,17 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.ClusterServices;
-import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -37,26 +33,41 @@ import tools.jackson.databind.node.ObjectNode;
  * Confined to one thread.
  */
 public final class Redelivery {
-  
+
   private static final int MAX_QUEUED_BYTES = 1 << 20;
 
   private final ClusterServices services;
   private final Duration retryTimeout;
-private final String preferredServer;
-private final List<ReplayPart.FailureSample> failureSamples = new ArrayList<>();
+  private final String preferredServer;
+  private final List<ReplayPart.FailureSample> failureSamples = new ArrayList<>();
 
-/** Versions of one emitter share an entry, so that its outputs stay in order whatever their suffixes. */
-private Map<FlowNode, List<byte[]>> recordsByEmitter = new TreeMap<>(Comparator.comparingLong(FlowNode::nodeKey));
-private CompletableFuture<List<ReplayPart.FailureSample>> delivery = CompletableFuture.completedFuture(List.of());
+  /**
+   * Versions of one emitter share an entry, so that its outputs stay in order whatever their
+   * suffixes.
+   */
+  private Map<FlowNode, List<byte[]>> recordsByEmitter =
+      new TreeMap<>(Comparator.comparingLong(FlowNode::nodeKey));
+
+  private CompletableFuture<List<ReplayPart.FailureSample>> delivery =
+      CompletableFuture.completedFuture(List.of());
   private long queuedBytes;
   private long inputCount;
   private long outputCount;
   private long failureCount;
 
-  public Redelivery(ClusterServices services) { this(services, Duration.ZERO, ""); }
+  public Redelivery(ClusterServices services) {
+    this(services, Duration.ZERO, "");
+  }
 
-/** Repeats a delivery for {@code retryTimeout}, and uses the emitter's instance on {@code preferredServer} if there is one. */
-Redelivery(ClusterServices services, Duration retryTimeout, String preferredServer) { this.services = services; this.retryTimeout = retryTimeout; this.preferredServer = preferredServer; }
+  /**
+   * Repeats a delivery for {@code retryTimeout}, and uses the emitter's instance on {@code
+   * preferredServer} if there is one.
+   */
+  Redelivery(ClusterServices services, Duration retryTimeout, String preferredServer) {
+    this.services = services;
+    this.retryTimeout = retryTimeout;
+    this.preferredServer = preferredServer;
+  }
 
   /** Refuses a replay through {@code nodes} if one of them keeps state. */
   public static void requireStateless(Collection<FlowNode> nodes) {
@@ -128,7 +139,8 @@ Redelivery(ClusterServices services, Duration retryTimeout, String preferredServ
    */
   void addFailures(String nodeId, String recordId, String error, long count) {
     failureCount += count;
-    if (failureSamples.size() < ReplayPart.Counts.MAX_SAMPLE_COUNT) { failureSamples.add(new ReplayPart.FailureSample(recordId, nodeId, error));
+    if (failureSamples.size() < ReplayPart.Counts.MAX_SAMPLE_COUNT) {
+      failureSamples.add(new ReplayPart.FailureSample(recordId, nodeId, error));
     }
   }
 
@@ -144,13 +156,19 @@ Redelivery(ClusterServices services, Duration retryTimeout, String preferredServ
     Map<FlowNode, List<byte[]>> queued = recordsByEmitter;
     recordsByEmitter = new TreeMap<>(Comparator.comparingLong(FlowNode::nodeKey));
     queuedBytes = 0;
-    delivery = CompletableFuture.supplyAsync(() -> {
-      List<ReplayPart.FailureSample> rejected = new ArrayList<>();
-      queued.forEach((emitter, records) ->
-          ReplayContext.callWithRetries(retryTimeout, () -> sendRecords(emitter, records))
-              .forEach(failure -> rejected.add(new ReplayPart.FailureSample(failure.id(), emitter.nodeId(), failure.error()))));
-      return rejected;
-    }, Thread::startVirtualThread);
+    delivery =
+        CompletableFuture.supplyAsync(
+            () -> {
+              List<ReplayPart.FailureSample> rejected = new ArrayList<>();
+              queued.forEach((emitter, records) ->
+                  ReplayContext.callWithRetries(retryTimeout, () -> sendRecords(emitter, records))
+                      .forEach(failure ->
+                          rejected.add(
+                              new ReplayPart.FailureSample(
+                                  failure.id(), emitter.nodeId(), failure.error()))));
+              return rejected;
+            },
+            Thread::startVirtualThread);
   }
 
   void finishDelivery() {
@@ -161,18 +179,33 @@ Redelivery(ClusterServices services, Duration retryTimeout, String preferredServ
   }
 
   private List<RecordFailure> sendRecords(FlowNode emitter, List<byte[]> records) {
-    List<String> primaries = Lists.transform(awaitResult(services.control().getNode(emitter.nodeId())).instances(), NodePlacement.Instance::primary);
+    List<String> primaries =
+        Lists.transform(
+            awaitResult(services.control().getNode(emitter.nodeId())).instances(),
+            NodePlacement.Instance::primary);
     int index = Math.max(0, primaries.indexOf(preferredServer));
-    Inspector.DeliveryResult result = awaitResult(services.inspector().deliverRecords(primaries.get(index),
-        new Inspector.DeliveryRequest(emitter.nodeKey() + index, Objects.requireNonNull(emitter.destination()), emitter.logicJson(), records, emitter.keyFields())));
+    Inspector.DeliveryResult result =
+        awaitResult(
+            services
+                .inspector()
+                .deliverRecords(
+                    primaries.get(index),
+                    new Inspector.DeliveryRequest(
+                        emitter.nodeKey() + index,
+                        Objects.requireNonNull(emitter.destination()),
+                        emitter.logicJson(),
+                        records,
+                        emitter.keyFields())));
     if (result.error() != null) {
-      throw new HttpProblem(503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());
+      throw new HttpProblem(
+          503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());
     }
     return result.rejected();
   }
 
   ReplayPart.Counts getCounts() {
-    return new ReplayPart.Counts(inputCount, 0, 0, outputCount, failureCount, List.copyOf(failureSamples));
+    return new ReplayPart.Counts(
+        inputCount, 0, 0, outputCount, failureCount, List.copyOf(failureSamples));
   }
 
   public ObjectNode renderCounts() {

@@ -6,6 +6,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.server.response.Documents;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -14,11 +15,11 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
-import dev.penstock.server.replay.ReplayCursor.Range;
 
 /**
- * Evaluates an emitter's retained input with the current stateless nodes, and delivers it again, in steps of about a second.
- * All progress is in the text {@code next}, so any server can run the following step. Confined to one thread.
+ * Evaluates an emitter's retained input with the current stateless nodes, and delivers it again, in
+ * steps of about a second. All progress is in the text {@code next}, so any server can run the
+ * following step. Confined to one thread.
  */
 public final class Replay {
   static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,13 +31,21 @@ public final class Replay {
   private long startNanos;
   private long startCount;
 
-  /** Continues after the step that returned {@code next}, or finds the requested records if that is null. */
+  /**
+   * Continues after the step that returned {@code next}, or finds the requested records if that is
+   * null.
+   */
   public Replay(ReplayContext context, Redelivery redelivery, @Nullable String next) {
     this.context = context;
     this.redelivery = redelivery;
-    ReplayCursor cursor = next == null ? new ReplayCursor(new RangeFinder(context).findRanges(), 0) : ReplayCursor.parse(next);
+    ReplayCursor cursor =
+        next == null
+            ? new ReplayCursor(new RangeFinder(context).findRanges(), 0)
+            : ReplayCursor.parse(next);
     ranges = new ArrayDeque<>(cursor.ranges());
-    pacer = new DeliveryPacer(redelivery, context.request.recordsPerSecond(), cursor.deliveryRecordCount());
+    pacer =
+        new DeliveryPacer(
+            redelivery, context.request.recordsPerSecond(), cursor.deliveryRecordCount());
   }
 
   /** Returns once the sink has acknowledged the step's outputs. */
@@ -53,7 +62,11 @@ public final class Replay {
   }
 
   public ObjectNode renderProgress() {
-    ObjectNode document = redelivery.renderCounts().put("revision", context.flows.revision()).put("remainingRecords", countRemainingRecords());
+    ObjectNode document =
+        redelivery
+            .renderCounts()
+            .put("revision", context.flows.revision())
+            .put("remainingRecords", countRemainingRecords());
     Documents.putStrings(document, "notes", context.gaps);
     return isFinished() ? document : document.put("next", formatNext());
   }
@@ -83,17 +96,33 @@ public final class Replay {
     for (LogReader.Entry entry = reader.peekEntry(); entry != null; entry = reader.peekEntry()) {
       Origin origin = entry.getOrigin();
       List<Records> inputs = reader.takeRecords();
-      if (inputs.isEmpty() || !context.request.hasStarted(origin) || context.request.hasEnded(origin)) {
+      if (inputs.isEmpty()
+          || !context.request.hasStarted(origin)
+          || context.request.hasEnded(origin)) {
         continue;
       }
-      FlowEvaluator evaluator = evaluatorsByRevision.computeIfAbsent(origin.revision(),
-          revision -> new FlowEvaluator(context.junctions, context.getIds(flow).restoreSuffixes(FlowNode.getNodeKey(range.partitionId()), revision)));
+      FlowEvaluator evaluator =
+          evaluatorsByRevision.computeIfAbsent(
+              origin.revision(),
+              revision ->
+                  new FlowEvaluator(
+                      context.junctions,
+                      context
+                          .getIds(flow)
+                          .restoreSuffixes(FlowNode.getNodeKey(range.partitionId()), revision)));
       long number = origin.firstRecordNumber();
       for (Records input : inputs) {
-        for (int row = Math.clamp(range.firstNumber() - number, 0, input.getRowCount()); row < input.getRowCount(); ) {
+        for (int row = Math.clamp(range.firstNumber() - number, 0, input.getRowCount());
+            row < input.getRowCount(); ) {
           if (isStepOver()) {
-            long remainingCount = Math.max(0, range.recordCount() - (redelivery.getInputCount() - firstCount));
-            return new Range(range.partitionId(), entry.getOffset(), range.endOffset(), remainingCount, number + row);
+            long remainingCount =
+                Math.max(0, range.recordCount() - (redelivery.getInputCount() - firstCount));
+            return new Range(
+                range.partitionId(),
+                entry.getOffset(),
+                range.endOffset(),
+                remainingCount,
+                number + row);
           }
           Records part = pacer.selectRows(input, row);
           evaluateRecords(flow, evaluator, part);
@@ -107,12 +136,21 @@ public final class Replay {
 
   private void evaluateRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {
     FlowNode ingestor = flow.getIngestor();
-    Records projected = context.projectRecords(ingestor, records, error -> redelivery.addFailures(ingestor.nodeId(), records.getId(0), error, records.getRowCount()));
+    Records projected =
+        context.projectRecords(
+            ingestor,
+            records,
+            error ->
+                redelivery.addFailures(
+                    ingestor.nodeId(), records.getId(0), error, records.getRowCount()));
     if (projected != null) {
-      evaluator.evaluateInput(ingestor, projected, outputs -> {
-        redelivery.addOutputs(flow.nodes(), outputs);
-        pacer.addRecords(0);
-      });
+      evaluator.evaluateInput(
+          ingestor,
+          projected,
+          outputs -> {
+            redelivery.addOutputs(flow.nodes(), outputs);
+            pacer.addRecords(0);
+          });
     }
     redelivery.addInputCount(records.getRowCount());
     pacer.addRecords(records.getRowCount());

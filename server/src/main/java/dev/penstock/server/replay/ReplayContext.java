@@ -1,5 +1,7 @@
 package dev.penstock.server.replay;
 
+import static dev.penstock.server.response.Futures.awaitResult;
+
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
@@ -26,8 +28,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static dev.penstock.server.response.Futures.awaitResult;
-/** What the planning and the evaluation of one replay share. Blocks; confined to one thread, unless a method says otherwise. */
+
+/**
+ * What the planning and the evaluation of one replay share. Blocks; confined to one thread, unless
+ * a method says otherwise.
+ */
 public final class ReplayContext {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -43,7 +48,8 @@ public final class ReplayContext {
   private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
 
   /** A request that is unavailable is repeated for {@code retryTimeout}. */
-  public ReplayContext(ClusterServices services, NodeFlows flows, ReplayRequest request, Duration retryTimeout) {
+  public ReplayContext(
+      ClusterServices services, NodeFlows flows, ReplayRequest request, Duration retryTimeout) {
     this.services = services;
     this.flows = flows;
     this.request = request;
@@ -51,15 +57,23 @@ public final class ReplayContext {
     junctions = services.createJunctionCache();
   }
 
-  /** Refuses the replay if a node is paused or has changed, or has state that the request does not rebuild. */
+  /**
+   * Refuses the replay if a node is paused or has changed, or has state that the request does not
+   * rebuild.
+   */
   public void requireReplayable() {
-    String conflict = new AdminCommand.RepairLimits(request.revision(), List.of()).findConflict(request.nodeId(), flows.getChangedRevision());
+    String conflict =
+        new AdminCommand.RepairLimits(request.revision(), List.of())
+            .findConflict(request.nodeId(), flows.getChangedRevision());
     if (conflict != null) {
       throw new HttpProblem(409, conflict);
     }
     Redelivery.requireRunning(flows);
     if (!request.rebuildState() && !listStatefulNodes().isEmpty()) {
-      throw new HttpProblem(409, "Cannot replay through the stateful junction %s with its live state. To replay on temporary state, set rebuildState in POST /v1/replays (--rebuild-state)".formatted(listStatefulNodes().getFirst().nodeId()));
+      throw new HttpProblem(
+          409,
+          "Cannot replay through the stateful junction %s with its live state. To replay on temporary state, set rebuildState in POST /v1/replays (--rebuild-state)"
+              .formatted(listStatefulNodes().getFirst().nodeId()));
     }
     Redelivery.requireUnpaused(services.control(), listNodes().stream());
   }
@@ -67,7 +81,9 @@ public final class ReplayContext {
   /** Returns one version of the emitter and of each node upstream. */
   List<FlowNode> listNodes() {
     Map<Long, FlowNode> nodes = new LinkedHashMap<>();
-    flows.flows().forEach(flow -> flow.nodes().forEach(node -> nodes.putIfAbsent(node.nodeKey(), node)));
+    flows
+        .flows()
+        .forEach(flow -> flow.nodes().forEach(node -> nodes.putIfAbsent(node.nodeKey(), node)));
     return List.copyOf(nodes.values());
   }
 
@@ -76,8 +92,16 @@ public final class ReplayContext {
   }
 
   ReplayIds getIds(FlowGraph flow) {
-    return idsByIngestor.computeIfAbsent(flow.getIngestor().nodeKey(), key -> callWithRetries(() ->
-        new ReplayIds(services.control(), flow.nodes(), key, request.fromRevision(), new StatedSuffixes(request.idSuffix(), request.inputSuffixes()))));
+    return idsByIngestor.computeIfAbsent(
+        flow.getIngestor().nodeKey(),
+        key ->
+            callWithRetries(() ->
+                new ReplayIds(
+                    services.control(),
+                    flow.nodes(),
+                    key,
+                    request.fromRevision(),
+                    new StatedSuffixes(request.idSuffix(), request.inputSuffixes()))));
   }
 
   LogReader createReader(FlowGraph.Partition partition) {
@@ -109,8 +133,12 @@ public final class ReplayContext {
     }
   }
 
-  /** Returns the records in the ingestor's current schema, or passes the reason to {@code onMismatch} and returns null. */
-  @Nullable Records projectRecords(FlowNode ingestor, Records records, Consumer<String> onMismatch) {
+  /**
+   * Returns the records in the ingestor's current schema, or passes the reason to {@code
+   * onMismatch} and returns null.
+   */
+  @Nullable Records projectRecords(
+      FlowNode ingestor, Records records, Consumer<String> onMismatch) {
     Schema schema = records.batch().schema();
     if (schema.equals(ingestor.outputSchema())) {
       return records;

@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import com.google.common.base.CaseFormat;
 
 /** The JSON forms of replays. */
 public final class ReplayDocuments {
@@ -20,10 +20,18 @@ public final class ReplayDocuments {
   public static ObjectNode renderReplay(ReplayJob replay, boolean mayReadRecords) {
     ReplayRequest request = replay.request();
     List<ReplayPart> parts = replay.parts();
-    ReplayPart.Counts counts = parts.stream().map(ReplayPart::counts).reduce(ReplayPart.Counts.NONE, ReplayPart.Counts::addCounts);
+    ReplayPart.Counts counts =
+        parts.stream()
+            .map(ReplayPart::counts)
+            .reduce(ReplayPart.Counts.NONE, ReplayPart.Counts::addCounts);
     List<String> gaps = parts.stream().flatMap(part -> part.notes().stream()).toList();
-    ObjectNode document = Documents.createObject().put("id", replay.id()).put("node", request.nodeId()).put("author", replay.author())
-        .put("state", Documents.formatEnum(replay.state())).put("revision", request.revision());
+    ObjectNode document =
+        Documents.createObject()
+            .put("id", replay.id())
+            .put("node", request.nodeId())
+            .put("author", replay.author())
+            .put("state", Documents.formatEnum(replay.state()))
+            .put("revision", request.revision());
     if (replay.state() == ReplayJob.State.RUNNING) {
       ReplayPart.Phase phase = Collections.min(Lists.transform(parts, ReplayPart::phase));
       document.put("phase", CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_CAMEL, phase.name()));
@@ -37,13 +45,23 @@ public final class ReplayDocuments {
     }
     Documents.putTime(document, "startedAt", replay.startedNanos());
     Documents.putTime(document, "finishedAt", replay.finishedNanos());
-    document.put("rebuildState", request.rebuildState()).put("installState", request.installState()).setAll(renderCounts(counts));
+    document
+        .put("rebuildState", request.rebuildState())
+        .put("installState", request.installState())
+        .setAll(renderCounts(counts));
     if (!mayReadRecords) {
       document.putArray("failureSamples");
     }
-    document.put("warmUpRecords", counts.warmUpCount()).put("remainingRecords", counts.remainingCount()).put("exact", replay.isExact() && gaps.isEmpty());
-    Documents.putStrings(document, "notes", Stream.concat(replay.notes().stream(), gaps.stream()).distinct().toList());
-    Documents.putStrings(document, "servers", parts.stream().map(ReplayPart::server).distinct().toList());
+    document
+        .put("warmUpRecords", counts.warmUpCount())
+        .put("remainingRecords", counts.remainingCount())
+        .put("exact", replay.isExact() && gaps.isEmpty());
+    Documents.putStrings(
+        document,
+        "notes",
+        Stream.concat(replay.notes().stream(), gaps.stream()).distinct().toList());
+    Documents.putStrings(
+        document, "servers", parts.stream().map(ReplayPart::server).distinct().toList());
     for (ReplayPart part : parts) {
       if (part.error() != null) {
         document.put("error", part.error());
@@ -56,9 +74,20 @@ public final class ReplayDocuments {
   }
 
   static ObjectNode renderCounts(ReplayPart.Counts counts) {
-    ObjectNode document = Documents.createObject().put("records", counts.recordCount()).put("outputs", counts.outputCount()).put("failures", counts.failureCount());
+    ObjectNode document =
+        Documents.createObject()
+            .put("records", counts.recordCount())
+            .put("outputs", counts.outputCount())
+            .put("failures", counts.failureCount());
     ArrayNode samples = document.putArray("failureSamples");
-    counts.samples().forEach(sample -> samples.addObject().put("id", sample.id()).put("node", sample.nodeId()).put("error", sample.error()));
+    counts
+        .samples()
+        .forEach(sample ->
+            samples
+                .addObject()
+                .put("id", sample.id())
+                .put("node", sample.nodeId())
+                .put("error", sample.error()));
     return document;
   }
 }

@@ -1,12 +1,12 @@
 package dev.penstock.server.replay;
 
-import dev.penstock.control.api.ReplayRequest;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.PlanSummary;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -93,10 +93,15 @@ final class ReplayIds {
     return restoration.nodes;
   }
 
-  /** Like {@link #restoreSuffixes}, but keeps the current suffix where the stored one is missing or ambiguous. */
-List<FlowNode> findSuffixes(long ingestorKey, long revision) { return getRestoration(ingestorKey, revision).nodes; }
+  /**
+   * Like {@link #restoreSuffixes}, but keeps the current suffix where the stored one is missing or
+   * ambiguous.
+   */
+  List<FlowNode> findSuffixes(long ingestorKey, long revision) {
+    return getRestoration(ingestorKey, revision).nodes;
+  }
 
-private Restoration getRestoration(long ingestorKey, long revision) {
+  private Restoration getRestoration(long ingestorKey, long revision) {
     return restorationsByIngestorAndRevision.computeIfAbsent(
         List.of(ingestorKey, revision), _ -> restoreNodes(ingestorKey, revision));
   }

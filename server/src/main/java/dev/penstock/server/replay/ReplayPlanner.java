@@ -1,9 +1,11 @@
 package dev.penstock.server.replay;
 
+import com.google.common.math.IntMath;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.server.replay.ReplayCursor.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import com.google.common.math.IntMath;
-import dev.penstock.server.replay.ReplayCursor.Range;
 
 /** Finds what a replay reads, and divides that among the primaries of its partitions. Blocks. */
 public final class ReplayPlanner {
@@ -26,32 +26,69 @@ public final class ReplayPlanner {
     if (request.installState()) {
       notes.add(StateInstaller.describeInstallation(context));
     }
+    if (context.listNodes().stream().anyMatch(node -> node.getLogic().hasWindow())) {
+      notes.add(
+          "A corrected window has a new id if its first record differs from that of the delivered one. Replace windows at the sink by key, windowStart and _revision");
+    }
     List<Range> ranges = new RangeFinder(context).findRanges();
     boolean hasState = !context.listStatefulNodes().isEmpty();
     if (hasState && (!ranges.isEmpty() || request.installState())) {
       ranges = new WarmUpPlanner(context, notes).extendRanges(ranges);
     }
-    Map<Long, ReplayedPartition> partitions = ReplayedPartition.listPartitions(context.flows).stream().collect(Collectors.toMap(ReplayedPartition::getId, partition -> partition));
+    Map<Long, ReplayedPartition> partitions =
+        ReplayedPartition.listPartitions(context.flows).stream()
+            .collect(Collectors.toMap(ReplayedPartition::getId, partition -> partition));
     int divisor = countIndependentGroups(context);
     Map<Long, String> serversByGroup = new HashMap<>();
     Map<String, List<Range>> rangesByServer = new TreeMap<>();
     for (Range range : ranges) {
       ReplayedPartition partition = Objects.requireNonNull(partitions.get(range.partitionId()));
-      String server = serversByGroup.computeIfAbsent(selectGroup(partition, divisor), _ -> partition.partition().log().primary());
+      String server =
+          serversByGroup.computeIfAbsent(
+              selectGroup(partition, divisor), _ -> partition.partition().log().primary());
       rangesByServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(range);
     }
     List<ReplayPart> parts = new ArrayList<>();
-    rangesByServer.forEach((server, own) -> parts.add(new ReplayPart(server, hasState ? ReplayPart.Phase.WARMING_UP : ReplayPart.Phase.REPLAYING, new ReplayCursor(own, 0).format(), 0,
-        ReplayPart.Counts.NONE.withRecords(0, 0, own.stream().mapToLong(Range::recordCount).sum()), List.of(), 0, null)));
+    rangesByServer.forEach((server, own) ->
+        parts.add(
+            new ReplayPart(
+                server,
+                hasState ? ReplayPart.Phase.WARMING_UP : ReplayPart.Phase.REPLAYING,
+                new ReplayCursor(own, 0).format(),
+                0,
+                ReplayPart.Counts.NONE.withRecords(
+                    0, 0, own.stream().mapToLong(Range::recordCount).sum()),
+                List.of(),
+                0,
+                null)));
     notes.addAll(0, context.gaps);
-    return new ReplayJob(replayId, author, request, ReplayJob.State.PLANNED, 0, 0, context.gaps.isEmpty(), hasState, notes, parts);
+    return new ReplayJob(
+        replayId,
+        author,
+        request,
+        ReplayJob.State.PLANNED,
+        0,
+        0,
+        context.gaps.isEmpty(),
+        hasState,
+        notes,
+        parts);
   }
 
-  /** Returns the n for which partitions share state only if their indexes are equal modulo n, or 0 if none do. */
+  /**
+   * Returns the n for which partitions share state only if their indexes are equal modulo n, or 0
+   * if none do.
+   */
   private static int countIndependentGroups(ReplayContext context) {
-    int divisor = context.listStatefulNodes().stream().mapToInt(FlowNode::logCount).reduce(0, IntMath::gcd);
-    boolean needsOnePart = context.request.recordsPerSecond() != ReplayRequest.UNLIMITED || context.request.installState()
-        || (divisor != 0 && (context.flows.flows().stream().anyMatch(flow -> flow.layouts().size() > 1) || context.listNodes().stream().anyMatch(node -> node.getLogic().relayKey() != null)));
+    int divisor =
+        context.listStatefulNodes().stream().mapToInt(FlowNode::logCount).reduce(0, IntMath::gcd);
+    boolean needsOnePart =
+        context.request.recordsPerSecond() != ReplayRequest.UNLIMITED
+            || context.request.installState()
+            || (divisor != 0
+                && (context.flows.flows().stream().anyMatch(flow -> flow.layouts().size() > 1)
+                    || context.listNodes().stream()
+                        .anyMatch(node -> node.getLogic().relayKey() != null)));
     return needsOnePart ? 1 : divisor;
   }
 
@@ -60,6 +97,8 @@ public final class ReplayPlanner {
     if (divisor != 0) {
       return (partition.getId() - FlowNode.getNodeKey(partition.getId())) % divisor;
     }
-    return partition.flow().layouts().size() > 1 ? partition.flow().getIngestor().nodeKey() : partition.getId();
+    return partition.flow().layouts().size() > 1
+        ? partition.flow().getIngestor().nodeKey()
+        : partition.getId();
   }
 }

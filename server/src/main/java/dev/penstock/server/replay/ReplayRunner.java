@@ -1,10 +1,13 @@
 package dev.penstock.server.replay;
 
+import static dev.penstock.server.response.Futures.awaitResult;
+
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
+import dev.penstock.control.api.ReplayPart.Phase;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.server.inspection.ClusterServices;
@@ -16,8 +19,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static dev.penstock.server.response.Futures.awaitResult;
-import dev.penstock.control.api.ReplayPart.Phase;
 
 /** Runs one part of a replay, and reports its progress every second. Blocks; used once. */
 final class ReplayRunner {
@@ -54,7 +55,8 @@ final class ReplayRunner {
   private long reportNanos = System.nanoTime();
   private boolean mayBePaused;
 
-  private ReplayRunner(ClusterServices services, String serverName, Job.RunReplay job, long maxStateBytes) {
+  private ReplayRunner(
+      ClusterServices services, String serverName, Job.RunReplay job, long maxStateBytes) {
     this.services = services;
     this.job = job;
     this.maxStateBytes = maxStateBytes;
@@ -66,7 +68,8 @@ final class ReplayRunner {
   }
 
   /** Returns when the part has ended, or when this server must no longer run it. */
-  static void runPart(ClusterServices services, String serverName, Job.RunReplay job, long maxStateBytes) {
+  static void runPart(
+      ClusterServices services, String serverName, Job.RunReplay job, long maxStateBytes) {
     try {
       new ReplayRunner(services, serverName, job, maxStateBytes).runAndReport();
     } catch (RevokedException e) {
@@ -76,35 +79,47 @@ final class ReplayRunner {
 
   private void runAndReport() {
     try {
-      new WorkMeter(_ -> System.nanoTime() - reportNanos > STEP_TIMEOUT_NANOS).runMetered(() -> {
-        ReplayContext context = createContext();
-        if (replay.hasState()) {
-          replayWithState(context);
-        } else {
-          replayWithoutState(context);
-        }
-        return context;
-      });
+      new WorkMeter(_ -> System.nanoTime() - reportNanos > STEP_TIMEOUT_NANOS)
+          .runMetered(() -> {
+            ReplayContext context = createContext();
+            if (replay.hasState()) {
+              replayWithState(context);
+            } else {
+              replayWithoutState(context);
+            }
+            return context;
+          });
     } catch (RevokedException e) {
       throw e;
     } catch (RuntimeException e) {
       LOG.warn("A replay failed: id={}", replay.id(), e);
-      sendReport(services, job, reported.withError(Objects.requireNonNullElse(e.getMessage(), e.toString())
-          + (mayBePaused ? ". The junctions stay paused, because their state is incomplete; resume the replay to finish it" : "")));
+      sendReport(
+          services,
+          job,
+          reported.withError(
+              Objects.requireNonNullElse(e.getMessage(), e.toString())
+                  + (mayBePaused
+                      ? ". The junctions stay paused, because their state is incomplete; resume the replay to finish it"
+                      : "")));
     }
   }
 
   /** Throws a 409 if the emitter's flows no longer permit the replay. */
   private ReplayContext createContext() {
-    return ReplayContext.callWithRetries(RETRY_TIMEOUT, () -> {
-      NodeFlows flows = awaitResult(services.control().getNodeFlows(replay.request().nodeId(), NodeKind.EMITTER));
-      ReplayContext context = new ReplayContext(services, flows, replay.request(), RETRY_TIMEOUT);
-      if (reported.phase() != Phase.INSTALLING) {
-        context.requireReplayable();
-      }
-      context.gaps.addAll(start.notes());
-      return context;
-    });
+    return ReplayContext.callWithRetries(
+        RETRY_TIMEOUT,
+        () -> {
+          NodeFlows flows =
+              awaitResult(
+                  services.control().getNodeFlows(replay.request().nodeId(), NodeKind.EMITTER));
+          ReplayContext context =
+              new ReplayContext(services, flows, replay.request(), RETRY_TIMEOUT);
+          if (reported.phase() != Phase.INSTALLING) {
+            context.requireReplayable();
+          }
+          context.gaps.addAll(start.notes());
+          return context;
+        });
   }
 
   private void replayWithoutState(ReplayContext context) {
@@ -113,8 +128,16 @@ final class ReplayRunner {
     while (!steps.isFinished()) {
       steps.runStep();
       ReplayPart.Counts counts = start.counts().addCounts(redelivery.getCounts());
-      reportProgress(new ReplayPart(start.server(), steps.isFinished() ? Phase.DONE : Phase.REPLAYING, steps.formatNext(), 0,
-          counts.withRecords(counts.recordCount(), 0, steps.countRemainingRecords()), List.copyOf(context.gaps), 0, null));
+      reportProgress(
+          new ReplayPart(
+              start.server(),
+              steps.isFinished() ? Phase.DONE : Phase.REPLAYING,
+              steps.formatNext(),
+              0,
+              counts.withRecords(counts.recordCount(), 0, steps.countRemainingRecords()),
+              List.copyOf(context.gaps),
+              0,
+              null));
     }
   }
 
@@ -131,27 +154,40 @@ final class ReplayRunner {
     }
   }
 
-  /** The order of the entries beyond the planned ranges depends on timing, so their progress is not {@code isRepeatable}. */
+  /**
+   * The order of the entries beyond the planned ranges depends on timing, so their progress is not
+   * {@code isRepeatable}.
+   */
   private void runSteps(ReplayContext context, StatefulReplay steps, boolean isRepeatable) {
     while (steps.runStep()) {
       if (steps.getScratch().getMemoryBytes() > maxStateBytes) {
-        throw new HttpProblem(409, "The temporary state exceeds maxBytes=%d; raise -Xmx, or shorten warmUp (--warm-up)".formatted(maxStateBytes));
+        throw new HttpProblem(
+            409,
+            "The temporary state exceeds maxBytes=%d; raise -Xmx, or shorten warmUp (--warm-up)"
+                .formatted(maxStateBytes));
       }
       Phase phase = steps.getRecordCount() == 0 ? Phase.WARMING_UP : Phase.REPLAYING;
       long deliveredCount = steps.flushOutputs();
-      reportProgress(context, steps, reported.phase() == Phase.INSTALLING ? Phase.INSTALLING : phase, isRepeatable ? deliveredCount : reported.deliveredCount(), 0);
+      reportProgress(
+          context,
+          steps,
+          reported.phase() == Phase.INSTALLING ? Phase.INSTALLING : phase,
+          isRepeatable ? deliveredCount : reported.deliveredCount(),
+          0);
     }
   }
 
   private long installState(ReplayContext context, StatefulReplay steps) {
-    // A successor does not catch up first, because it could pass the barriers of its predecessor's change.
+    // A successor does not catch up first, because it could pass the barriers of its predecessor's
+    // change.
     while (reported.phase() != Phase.INSTALLING) {
       long startNanos = System.nanoTime();
       long startCount = steps.getRecordCount();
       steps.extendRanges();
       runSteps(context, steps, false);
       steps.flushOutputs();
-      if (System.nanoTime() - startNanos < MAX_CATCH_UP_NANOS || steps.getRecordCount() - startCount < MAX_CATCH_UP_RECORD_COUNT) {
+      if (System.nanoTime() - startNanos < MAX_CATCH_UP_NANOS
+          || steps.getRecordCount() - startCount < MAX_CATCH_UP_RECORD_COUNT) {
         createContext();
         reportProgress(context, steps, Phase.INSTALLING, reported.deliveredCount(), 0);
       }
@@ -161,7 +197,9 @@ final class ReplayRunner {
     ChangeView change = installer.resetState();
     if (change.refusal() != null) {
       mayBePaused = false;
-      throw new HttpProblem(409, "The state was not installed, so start the replay again: " + change.refusal().detail());
+      throw new HttpProblem(
+          409,
+          "The state was not installed, so start the replay again: " + change.refusal().detail());
     }
     steps.endAtChange(change);
     steps.withholdOutputs();
@@ -175,9 +213,23 @@ final class ReplayRunner {
     return change.revision();
   }
 
-  private void reportProgress(ReplayContext context, StatefulReplay steps, Phase phase, long deliveredCount, long installedRevision) {
-    reportProgress(new ReplayPart(start.server(), phase, start.next(), deliveredCount, steps.addRecordCounts(start.counts().addCounts(redelivery.getCounts()), phase == Phase.DONE),
-        List.copyOf(context.gaps), installedRevision, null));
+  private void reportProgress(
+      ReplayContext context,
+      StatefulReplay steps,
+      Phase phase,
+      long deliveredCount,
+      long installedRevision) {
+    reportProgress(
+        new ReplayPart(
+            start.server(),
+            phase,
+            start.next(),
+            deliveredCount,
+            steps.addRecordCounts(
+                start.counts().addCounts(redelivery.getCounts()), phase == Phase.DONE),
+            List.copyOf(context.gaps),
+            installedRevision,
+            null));
   }
 
   private void reportProgress(ReplayPart progress) {
@@ -189,9 +241,12 @@ final class ReplayRunner {
     }
   }
 
-  private static ReplayJob sendReport(ClusterServices services, Job.RunReplay job, @Nullable ReplayPart progress) {
+  private static ReplayJob sendReport(
+      ClusterServices services, Job.RunReplay job, @Nullable ReplayPart progress) {
     try {
-      return ReplayContext.callWithRetries(REPORT_TIMEOUT, () -> awaitResult(services.control().getJobs().reportReplay(job, progress)));
+      return ReplayContext.callWithRetries(
+          REPORT_TIMEOUT,
+          () -> awaitResult(services.control().getJobs().reportReplay(job, progress)));
     } catch (HttpProblem problem) {
       throw new RevokedException(problem);
     }

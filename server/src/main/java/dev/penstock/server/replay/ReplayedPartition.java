@@ -5,6 +5,7 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.server.response.HttpProblem;
 import java.util.ArrayList;
 import java.util.List;
+
 /** A partition that a replay reads. {@code layoutIndex} is that in {@link FlowGraph#layouts}. */
 record ReplayedPartition(FlowGraph flow, int layoutIndex, FlowGraph.Partition partition) {
   /** Returns the partitions of all flows, parents before their children. */
@@ -22,8 +23,15 @@ record ReplayedPartition(FlowGraph flow, int layoutIndex, FlowGraph.Partition pa
 
   /** Throws a 409 unless the flows have the partition. */
   static ReplayedPartition findPartition(NodeFlows flows, long partitionId) {
-    return listPartitions(flows).stream().filter(partition -> partition.getId() == partitionId).findFirst()
-        .orElseThrow(() -> new HttpProblem(409, "An ingestor of the replay no longer reaches " + flows.node().nodeId() + "; start the replay again"));
+    return listPartitions(flows).stream()
+        .filter(partition -> partition.getId() == partitionId)
+        .findFirst()
+        .orElseThrow(() ->
+            new HttpProblem(
+                409,
+                "An ingestor of the replay no longer reaches "
+                    + flows.node().nodeId()
+                    + "; start the replay again"));
   }
 
   long getId() {

@@ -1,7 +1,13 @@
 package dev.penstock.server.replay;
 
+import static dev.penstock.server.response.Futures.awaitResult;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.engine.program.ScratchStream;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeKind;
@@ -17,13 +23,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static dev.penstock.server.response.Futures.awaitResult;
 import tools.jackson.databind.JsonNode;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 
-/** What the changes have done to the state on a replay's paths, back to where that state starts. Blocks; used once. */
+/**
+ * What the changes have done to the state on a replay's paths, back to where that state starts.
+ * Blocks; used once.
+ */
 final class StateHistory {
   private static final int PAGE_SIZE = 100;
 
@@ -35,7 +40,15 @@ final class StateHistory {
    * @param stream set if the junction holds rows
    * @param changesInput whether the junction itself was in scope
    */
-  record Boundary(long revision, long timeNanos, FlowNode node, Set<String> ingestorIds, Set<String> startedNames, @Nullable StreamChange stream, boolean changesInput) {}
+  record Boundary(
+      long revision,
+      long timeNanos,
+      FlowNode node,
+      Set<String> ingestorIds,
+      Set<String> startedNames,
+      @Nullable StreamChange stream,
+      boolean changesInput,
+      ScratchStream laterStream) {}
 
   private final ReplayContext context;
 
@@ -45,6 +58,9 @@ final class StateHistory {
   /** By node key, the state whose start has not been found. */
   private final SetMultimap<Long, String> olderNames = HashMultimap.create();
 
+  /** By current node key, the logs that each junction has before the revision being read. */
+  private final Map<Long, ScratchStream> streams = new HashMap<>();
+
   private final List<Boundary> boundaries = new ArrayList<>();
   private final Map<String, Long> firstRevisionsByIngestor = new HashMap<>();
   private final Set<Long> editRevisions = new TreeSet<>();
@@ -52,10 +68,16 @@ final class StateHistory {
   /** Reads the changes up to {@code lastRevision}. */
   StateHistory(ReplayContext context, long lastRevision) {
     this(context);
-    context.listStatefulNodes().forEach(node -> olderNames.putAll(node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
+    context
+        .listStatefulNodes()
+        .forEach(node ->
+            olderNames.putAll(
+                node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
     for (long revision = lastRevision; revision > 0 && !olderNames.isEmpty(); ) {
       long beforeRevision = revision + 1;
-      List<ChangeView> page = context.callWithRetries(() -> awaitResult(context.services.control().getHistory(beforeRevision, PAGE_SIZE)));
+      List<ChangeView> page =
+          context.callWithRetries(
+              () -> awaitResult(context.services.control().getHistory(beforeRevision, PAGE_SIZE)));
       page.forEach(this::readChange);
       revision = page.isEmpty() ? 0 : page.getLast().revision() - 1;
     }
@@ -64,14 +86,29 @@ final class StateHistory {
   private StateHistory(ReplayContext context) {
     this.context = context;
     context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
+    context
+        .listStatefulNodes()
+        .forEach(node ->
+            streams.put(node.nodeKey(), new ScratchStream(1, node.nodeKey(), node.logCount())));
   }
 
-  /** Returns the boundaries of a change that follows the replay's revision, for the junctions that hold rows. */
+  /**
+   * Returns the boundaries of a change that follows the replay's revision, for the junctions that
+   * hold rows.
+   */
   static List<Boundary> listStreamBoundaries(ReplayContext context, ChangeView change) {
     StateHistory history = new StateHistory(context);
-    context.listNodes().stream().filter(FlowNode::holdsRows).forEach(node -> history.olderNames.putAll(node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
+    context.listNodes().stream()
+        .filter(FlowNode::holdsRows)
+        .forEach(node ->
+            history.olderNames.putAll(
+                node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
     history.readChange(change);
     return history.boundaries;
+  }
+
+  Map<Long, ScratchStream> getFirstStreams() {
+    return streams;
   }
 
   /** Returns them in the order of their revisions, and upstream first. */
@@ -79,13 +116,20 @@ final class StateHistory {
     return boundaries;
   }
 
-  /** Returns the revision from which the ingestor's records are in the state; {@link Long#MAX_VALUE} if none is. */
+  /**
+   * Returns the revision from which the ingestor's records are in the state; {@link Long#MAX_VALUE}
+   * if none is.
+   */
   long getFirstRevision(FlowGraph flow) {
     return flow.nodes().stream().anyMatch(node -> olderNames.containsKey(node.nodeKey()))
-        ? 0 : firstRevisionsByIngestor.getOrDefault(flow.getIngestor().nodeId(), Long.MAX_VALUE);
+        ? 0
+        : firstRevisionsByIngestor.getOrDefault(flow.getIngestor().nodeId(), Long.MAX_VALUE);
   }
 
-  /** Returns the revisions that have edited steps, routes or inputs before state that they kept, ascending. */
+  /**
+   * Returns the revisions that have edited steps, routes or inputs before state that they kept,
+   * ascending.
+   */
   Set<Long> getEditRevisions() {
     return editRevisions;
   }
@@ -93,7 +137,10 @@ final class StateHistory {
   private void readChange(ChangeView change) {
     PlanSummary plan = Objects.requireNonNull(change.plan());
     Map<String, PlanSummary.Gate> gates = Maps.uniqueIndex(plan.gates(), PlanSummary.Gate::node);
-    Set<String> ingestorIds = plan.gates().stream().flatMap(gate -> gate.ingestors().stream()).collect(Collectors.toSet());
+    Set<String> ingestorIds =
+        plan.gates().stream()
+            .flatMap(gate -> gate.ingestors().stream())
+            .collect(Collectors.toSet());
     List<Boundary> added = new ArrayList<>();
     Map<String, FlowNode> nodesByFormerId = new HashMap<>();
     nodesById.forEach((nodeId, node) -> {
@@ -103,20 +150,52 @@ final class StateHistory {
         return;
       }
       PlanSummary.Gate gate = gates.get(nodeId);
-      Set<String> startedNames = olderNames.get(node.nodeKey()).stream().filter(name -> startsState(plan, nodeId, formerId, name)).collect(Collectors.toSet());
+      Set<String> startedNames =
+          olderNames.get(node.nodeKey()).stream()
+              .filter(name -> startsState(plan, nodeId, formerId, name))
+              .collect(Collectors.toSet());
       olderNames.get(node.nodeKey()).removeAll(startedNames);
       if (gate != null) {
-        gate.ingestors().forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));
-        if (olderNames.containsKey(node.nodeKey()) && node.getLogic().hasKeyedState() && plan.diff().stream().anyMatch(this::editsJunction)) {
+        gate.ingestors()
+            .forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));
+        if (olderNames.containsKey(node.nodeKey())
+            && node.getLogic().hasKeyedState()
+            && plan.diff().stream().anyMatch(this::editsJunction)) {
           editRevisions.add(change.revision());
         }
       }
-      StreamChange stream = plan.streams().stream().filter(candidate -> candidate.node().equals(formerId) && node.holdsRows()).findFirst().orElse(null);
+      ScratchStream later = Objects.requireNonNull(streams.get(node.nodeKey()));
+      // An edit of partitions ends one stream and starts another.
+      StreamChange stream =
+          plan.streams().stream()
+              .filter(candidate -> candidate.node().equals(formerId) && node.holdsRows())
+              .min(Comparator.comparing(candidate -> candidate.nodeKey() == later.nodeKey()))
+              .orElse(null);
+      if (stream != null && stream.nodeKey() != later.nodeKey()) {
+        int logCount =
+            plan.instances().stream()
+                .filter(counts -> counts.node().equals(nodeId) && counts.previousCount() > 0)
+                .mapToInt(PlanSummary.Instances::previousCount)
+                .findFirst()
+                .orElse(later.logCount());
+        streams.put(node.nodeKey(), new ScratchStream(1, stream.nodeKey(), logCount));
+      }
       if (stream != null || !startedNames.isEmpty()) {
-        added.add(new Boundary(change.revision(), Math.max(change.committedNanos(), change.activeNanos()), node, ingestorIds, startedNames, stream, gate != null));
+        added.add(
+            new Boundary(
+                change.revision(),
+                Math.max(change.committedNanos(), change.activeNanos()),
+                node,
+                ingestorIds,
+                startedNames,
+                stream,
+                gate != null,
+                new ScratchStream(change.revision(), later.nodeKey(), later.logCount())));
       }
     });
-    added.sort(Comparator.comparingInt(boundary -> boundary.stream == null ? Integer.MAX_VALUE : plan.streams().indexOf(boundary.stream)));
+    added.sort(
+        Comparator.comparingInt(boundary ->
+            boundary.stream == null ? Integer.MAX_VALUE : plan.streams().indexOf(boundary.stream)));
     boundaries.addAll(0, added);
     nodesById = nodesByFormerId;
   }
@@ -126,21 +205,35 @@ final class StateHistory {
     return node != null && node.kind() == NodeKind.JUNCTION;
   }
 
-  private static boolean startsState(PlanSummary plan, String nodeId, String formerId, String stateName) {
-    return plan.discards().stream().anyMatch(discard -> (discard.node().equals(nodeId) || discard.node().equals(formerId)) && discard.reason() == PlanSummary.Discard.Reason.RESET)
-        || plan.diff().stream().anyMatch(diff -> diff.node().equals(formerId)
-            && ((diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId)) || diff.beforeJson() == null || !declaresState(diff.beforeJson(), stateName)));
+  private static boolean startsState(
+      PlanSummary plan, String nodeId, String formerId, String stateName) {
+    return plan.discards().stream()
+            .anyMatch(discard ->
+                (discard.node().equals(nodeId) || discard.node().equals(formerId))
+                    && discard.reason() == PlanSummary.Discard.Reason.RESET)
+        || plan.diff().stream()
+            .anyMatch(diff ->
+                diff.node().equals(formerId)
+                    && ((diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId))
+                        || diff.beforeJson() == null
+                        || !declaresState(diff.beforeJson(), stateName)));
   }
 
   /** {@code stateName} is a step's type, and for some types a dot and a name. */
   private static boolean declaresState(String definitionJson, String stateName) {
     String[] parts = stateName.split("\\.", 2);
     String name = parts.length == 2 ? parts[1] : "";
-    return GraphJson.MAPPER.readTree(definitionJson).path("steps").valueStream().map(step -> step.path(parts[0])).filter(JsonNode::isObject)
-        .anyMatch(step -> switch (parts[0]) {
-          case "state" -> step.has(name);
-          case "deduplicate" -> step.path("name").asString("").equals(name);
-          default -> true;
-        });
+    return GraphJson.MAPPER
+        .readTree(definitionJson)
+        .path("steps")
+        .valueStream()
+        .map(step -> step.path(parts[0]))
+        .filter(JsonNode::isObject)
+        .anyMatch(step ->
+            switch (parts[0]) {
+              case "state" -> step.has(name);
+              case "deduplicate" -> step.path("name").asString("").equals(name);
+              default -> true;
+            });
   }
 }

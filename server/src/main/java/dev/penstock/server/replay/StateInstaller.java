@@ -1,6 +1,7 @@
 package dev.penstock.server.replay;
 
-import dev.penstock.operator.state.DeltaTables;
+import static dev.penstock.server.response.Futures.awaitResult;
+
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
@@ -9,6 +10,7 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Operation;
+import dev.penstock.operator.state.DeltaTables;
 import dev.penstock.operator.state.KeyPartitioning;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTransfer;
@@ -20,10 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static dev.penstock.server.response.Futures.awaitResult;
+
 /**
- * Replaces the live keyed state on a replay's paths by the rebuilt one. It pauses the junctions, commits a change that resets their state,
- * evaluates up to that change's barriers, copies the result into the new tables, and resumes. Each step can be repeated. Blocks.
+ * Replaces the live keyed state on a replay's paths by the rebuilt one. It pauses the junctions,
+ * commits a change that resets their state, evaluates up to that change's barriers, copies the
+ * result into the new tables, and resumes. Each step can be repeated. Blocks.
  */
 final class StateInstaller {
   private static final int PAGE_BYTES = 512 << 10;
@@ -44,83 +47,164 @@ final class StateInstaller {
   static String describeInstallation(ReplayContext context) {
     List<FlowNode> junctions = listJunctions(context);
     if (junctions.isEmpty()) {
-      throw new HttpProblem(409, "installState=true, but no junction before " + context.request.nodeId() + " has keyed state");
+      throw new HttpProblem(
+          409,
+          "installState=true, but no junction before "
+              + context.request.nodeId()
+              + " has keyed state");
     }
     for (FlowNode node : junctions) {
       if (!new AdminCommand.RepairLimits(null, context.request.scopes()).isInScope(node.nodeId())) {
-        throw new HttpProblem(403, "The token is limited to %s, so it cannot install the state of %s".formatted(context.request.scopes(), node.nodeId()));
+        throw new HttpProblem(
+            403,
+            "The token is limited to %s, so it cannot install the state of %s"
+                .formatted(context.request.scopes(), node.nodeId()));
       }
-      if (awaitResult(context.services.control().getNodeFlows(node.nodeId())).flows().stream().flatMap(flow -> flow.nodes().stream()).anyMatch(FlowNode::holdsRows)) {
-        throw new HttpProblem(409, "Cannot install the state of %s, because it has or follows a window or sort; omit installState (--install-state)".formatted(node.nodeId()));
+      if (awaitResult(context.services.control().getNodeFlows(node.nodeId())).flows().stream()
+          .flatMap(flow -> flow.nodes().stream())
+          .anyMatch(FlowNode::holdsRows)) {
+        throw new HttpProblem(
+            409,
+            "Cannot install the state of %s, because it has or follows a window or sort; omit installState (--install-state)"
+                .formatted(node.nodeId()));
       }
     }
-    return "At the end, a change replaces the state of %s, for all consumers, and no record passes until it is copied".formatted(junctions.stream().map(FlowNode::nodeId).collect(Collectors.joining(" and ")));
+    return "At the end, a change replaces the state of %s, for all consumers, and no record passes until it is copied"
+        .formatted(junctions.stream().map(FlowNode::nodeId).collect(Collectors.joining(" and ")));
   }
 
   private static List<FlowNode> listJunctions(ReplayContext context) {
-    return context.listStatefulNodes().stream().filter(node -> node.getLogic().hasKeyedState()).toList();
+    return context.listStatefulNodes().stream()
+        .filter(node -> node.getLogic().hasKeyedState())
+        .toList();
   }
 
-  /** Pauses the junctions, and returns the change that resets their state once it is active. If that is refused, it resumes them. */
+  /**
+   * Pauses the junctions, and returns the change that resets their state once it is active. If that
+   * is refused, it resumes them.
+   */
   ChangeView resetState() {
     setPaused(true);
-    Map<String, String> definitions = callControl(() -> control.getGraph(context.request.revision())).definitionJsonByNodeId();
-    List<Operation> operations = junctions.stream().<Operation>map(node -> new Operation.Put(node.nodeId(), Objects.requireNonNull(definitions.get(node.nodeId())), true)).toList();
-    ChangeRequest request = new ChangeRequest("replay-" + Long.toHexString(replay.startedNanos()), replay.author(), "Install the state that replay " + replay.id() + " has rebuilt",
-        context.request.revision(), context.listNodes().stream().map(FlowNode::nodeId).toList(), null, false, operations, context.request.scopes(), true, false);
-    ChangeView change = context.callWithRetries(() -> {
-      ChangeView view = awaitResult(control.submitChange(request));
-      if (view.refusal() == null && view.activeNanos() == 0) {
-        throw new HttpProblem(503, "The change is not active: id=" + request.id());
-      }
-      return view;
-    });
+    Map<String, String> definitions =
+        callControl(() -> control.getGraph(context.request.revision())).definitionJsonByNodeId();
+    List<Operation> operations =
+        junctions.stream()
+            .<Operation>map(node ->
+                new Operation.Put(
+                    node.nodeId(), Objects.requireNonNull(definitions.get(node.nodeId())), true))
+            .toList();
+    ChangeRequest request =
+        new ChangeRequest(
+            "replay-" + Long.toHexString(replay.startedNanos()),
+            replay.author(),
+            "Install the state that replay " + replay.id() + " has rebuilt",
+            context.request.revision(),
+            context.listNodes().stream().map(FlowNode::nodeId).toList(),
+            null,
+            false,
+            operations,
+            context.request.scopes(),
+            true,
+            false);
+    ChangeView change =
+        context.callWithRetries(() -> {
+          ChangeView view = awaitResult(control.submitChange(request));
+          if (view.refusal() == null && view.activeNanos() == 0) {
+            throw new HttpProblem(503, "The change is not active: id=" + request.id());
+          }
+          return view;
+        });
     if (change.refusal() != null) {
       setPaused(false);
     }
     return change;
   }
 
-  /** Copies the state into the tables that {@code revision} has started, and resumes the junctions. */
+  /**
+   * Copies the state into the tables that {@code revision} has started, and resumes the junctions.
+   */
   void copyState(ScratchJunctions scratch, long revision) {
     for (FlowNode node : junctions) {
       NodeFlows flows = callControl(() -> control.getNodeFlows(node.nodeId()));
-      // Without that segment, an earlier attempt has finished, and the junction has passed a later change.
-      flows.segments().stream().filter(segment -> segment.openRevision() == revision).findFirst()
-          .ifPresent(segment -> copyStore(scratch.getStore(node), segment.node(), new KeyPartitioning(segment.node().logCount(), flows.node().keyFields().getFirst()), revision));
+      // Without that segment, an earlier attempt has finished, and the junction has passed a later
+      // change.
+      flows.segments().stream()
+          .filter(segment -> segment.openRevision() == revision)
+          .findFirst()
+          .ifPresent(segment ->
+              copyStore(
+                  scratch.getStore(node),
+                  segment.node(),
+                  new KeyPartitioning(
+                      segment.node().logCount(), flows.node().keyFields().getFirst()),
+                  revision));
     }
     setPaused(false);
   }
 
-  /** Waits until the emitter has delivered what the old state gave, so that the last corrections follow it. */
+  /**
+   * Waits until the emitter has delivered what the old state gave, so that the last corrections
+   * follow it.
+   */
   void waitForOriginals(long revision) {
     try {
       context.callWithRetries(() -> {
         NodeFlows flows = context.readCurrentFlows();
         if (flows.segments().stream().anyMatch(segment -> segment.closeRevision() == revision)) {
-          throw new HttpProblem(503, "the emitter still has a backlog from before revision " + revision);
+          throw new HttpProblem(
+              503, "the emitter still has a backlog from before revision " + revision);
         }
         return flows;
       });
     } catch (HttpProblem problem) {
-      context.gaps.add("Outputs of the old state can follow their corrections: " + problem.getMessage());
+      context.gaps.add(
+          "Outputs of the old state can follow their corrections: " + problem.getMessage());
     }
   }
 
-  private void copyStore(StateStore store, FlowNode target, KeyPartitioning partitioning, long revision) {
-    for (StateTransfer.ScanPosition position = StateTransfer.ScanPosition.START; position != null; ) {
-      StateTransfer.ScanPage page = StateTransfer.scanEntries(store, (_, _, _) -> null, position, partitioning, PAGE_BYTES * Math.min(8, partitioning.logCount()));
-      List<byte[]> deltas = page.deltas().stream().map(delta -> DeltaTables.replaceStateId(delta, target.stateId())).toList();
-      callControl(() -> control.getNode(target.nodeId()).thenCompose(placement -> CompletableFuture.allOf(IntStream.range(0, deltas.size()).filter(index -> deltas.get(index).length > 0)
-          .mapToObj(index -> context.services.inspector().addState(placement.instances().get(index).primary(), target.nodeKey() + index, revision, deltas.get(index)))
-          .toArray(CompletableFuture<?>[]::new)).thenApply(_ -> placement)));
+  private void copyStore(
+      StateStore store, FlowNode target, KeyPartitioning partitioning, long revision) {
+    for (StateTransfer.ScanPosition position = StateTransfer.ScanPosition.START;
+        position != null; ) {
+      StateTransfer.ScanPage page =
+          StateTransfer.scanEntries(
+              store,
+              (_, _, _) -> null,
+              position,
+              partitioning,
+              PAGE_BYTES * Math.min(8, partitioning.logCount()));
+      List<byte[]> deltas =
+          page.deltas().stream()
+              .map(delta -> DeltaTables.replaceStateId(delta, target.stateId()))
+              .toList();
+      callControl(() ->
+          control
+              .getNode(target.nodeId())
+              .thenCompose(placement ->
+                  CompletableFuture.allOf(
+                          IntStream.range(0, deltas.size())
+                              .filter(index -> deltas.get(index).length > 0)
+                              .mapToObj(index ->
+                                  context
+                                      .services
+                                      .inspector()
+                                      .addState(
+                                          placement.instances().get(index).primary(),
+                                          target.nodeKey() + index,
+                                          revision,
+                                          deltas.get(index)))
+                              .toArray(CompletableFuture<?>[]::new))
+                      .thenApply(_ -> placement)));
       position = page.nextPosition();
     }
   }
 
   private void setPaused(boolean isPaused) {
     for (FlowNode node : junctions) {
-      callControl(() -> control.runCommand(replay.author(), new AdminCommand.PauseEmitter(node.nodeId(), isPaused)).thenApply(_ -> node));
+      callControl(() ->
+          control
+              .runCommand(replay.author(), new AdminCommand.PauseEmitter(node.nodeId(), isPaused))
+              .thenApply(_ -> node));
     }
   }
 

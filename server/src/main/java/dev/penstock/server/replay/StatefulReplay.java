@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import com.google.common.math.LongMath;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayRequest;
@@ -10,22 +11,21 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import com.google.common.math.LongMath;
 
 /**
- * Runs one part of a replay through temporary state. It merges its partitions by ingest time, and aligns them at each change that
- * has affected the state. The order is a function of the logs, so a successor repeats it and skips what was delivered. Blocks; confined to one thread.
+ * Runs one part of a replay through temporary state. It merges its partitions by ingest time, and
+ * aligns them at each change that has affected the state. The order is a function of the logs, so a
+ * successor repeats it and skips what was delivered. Blocks; confined to one thread.
  */
 final class StatefulReplay implements AutoCloseable {
   private static final int READ_BUFFER_BYTES = 8 << 20;
-private static final long MAX_WITHHELD_BYTES = 32 << 20;
+  private static final long MAX_WITHHELD_BYTES = 32 << 20;
 
   /** One partition. Its records in {@code [startNumber, endNumber)} are requested. */
   private static final class Input {
@@ -79,25 +79,30 @@ private static final long MAX_WITHHELD_BYTES = 32 << 20;
   private long lastRequestedNanos;
   private long endRevision = Long.MAX_VALUE;
   private final ArrayDeque<Records> withheldOutputs = new ArrayDeque<>();
-private long withheldBytes;
-private long maxWithheldBytes;
+  private long withheldBytes;
+  private long maxWithheldBytes;
 
   StatefulReplay(ReplayContext context, Redelivery redelivery, ReplayPart part) {
     this.context = context;
     this.redelivery = redelivery;
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
-    scratch = new ScratchJunctions(context, this::addOutputs);
+    StateHistory history = new StateHistory(context, request.revision());
+    scratch = new ScratchJunctions(context, history, this::addOutputs);
     nodes = context.listNodes();
     emitter = context.flows.flows().getFirst().nodes().getLast();
     holders = nodes.stream().filter(FlowNode::holdsRows).toList();
     holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
     holdingNanos = WarmUpPlanner.computeHorizonNanos(context, holders);
-    boundaries = new ArrayDeque<>(new StateHistory(context, request.revision()).getBoundaries());
+    boundaries = new ArrayDeque<>(history.getBoundaries());
     List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
     for (ReplayCursor.Range range : ranges) {
       Input input = new Input(new RangeReader(context, range, READ_BUFFER_BYTES / ranges.size()));
-      inputs.values().stream().filter(other -> other.partition.layoutIndex() < input.partition.layoutIndex() && other.partition.getIngestorId().equals(input.partition.getIngestorId())).forEach(input.parents::add);
+      inputs.values().stream()
+          .filter(other ->
+              other.partition.layoutIndex() < input.partition.layoutIndex()
+                  && other.partition.getIngestorId().equals(input.partition.getIngestorId()))
+          .forEach(input.parents::add);
       inputs.put(range.partitionId(), input);
     }
     plannedCount = ranges.stream().mapToLong(ReplayCursor.Range::recordCount).sum();
@@ -115,7 +120,10 @@ private long maxWithheldBytes;
     return false;
   }
 
-  /** Emits the rows whose keys have been idle up to {@code nowNanos}, and reports the windows that remain open. */
+  /**
+   * Emits the rows whose keys have been idle up to {@code nowNanos}, and reports the windows that
+   * remain open.
+   */
   void finishHolders(long nowNanos) {
     if (inputs.values().stream().anyMatch(input -> input.reader.peekEntry() != null)) {
       return;
@@ -123,13 +131,21 @@ private long maxWithheldBytes;
     stepCount++;
     for (FlowNode node : holders) {
       scratch.emitIdleRows(node, nowNanos);
-      if (node.getLogic().hasWindow() && unreleasedKeys.contains(node.nodeKey()) && request.beforeRevision() != Long.MAX_VALUE && scratch.holdsRows(node)) {
-        context.gaps.add("%s has windows that are still open, and these are not corrected. Replay again once they have closed".formatted(node.nodeId()));
+      if (node.getLogic().hasWindow()
+          && unreleasedKeys.contains(node.nodeKey())
+          && request.beforeRevision() != Long.MAX_VALUE
+          && scratch.holdsRows(node)) {
+        context.gaps.add(
+            "%s has windows that are still open, and these are not corrected. Replay again once they have closed"
+                .formatted(node.nodeId()));
       }
     }
   }
 
-  /** Returns the value for {@link ReplayPart#deliveredCount}, once the sink has acknowledged all outputs. */
+  /**
+   * Returns the value for {@link ReplayPart#deliveredCount}, once the sink has acknowledged all
+   * outputs.
+   */
   long flushOutputs() {
     releaseOutputs(0);
     pacer.flushRecords();
@@ -162,7 +178,10 @@ private long maxWithheldBytes;
 
   /** Returns {@code deliveries} with the counts of the records read. */
   ReplayPart.Counts addRecordCounts(ReplayPart.Counts deliveries, boolean isFinished) {
-    return deliveries.withRecords(recordCount, warmUpCount, isFinished ? 0 : Math.max(0, plannedCount - recordCount - warmUpCount));
+    return deliveries.withRecords(
+        recordCount,
+        warmUpCount,
+        isFinished ? 0 : Math.max(0, plannedCount - recordCount - warmUpCount));
   }
 
   @Override
@@ -184,10 +203,12 @@ private long maxWithheldBytes;
       }
       Origin origin = entry.getOrigin();
       hasRequestedEntries |= !request.hasEnded(origin);
-      if ((boundary != null && origin.revision() >= boundary.revision()) || input.waitsForParent()) {
+      if ((boundary != null && origin.revision() >= boundary.revision())
+          || input.waitsForParent()) {
         continue;
       }
-      isAligned &= boundary == null || !boundary.ingestorIds().contains(input.partition.getIngestorId());
+      isAligned &=
+          boundary == null || !boundary.ingestorIds().contains(input.partition.getIngestorId());
       if (origin.ingestTimeNanos() < earliestNanos) {
         earliest = input;
         earliestNanos = origin.ingestTimeNanos();
@@ -200,7 +221,9 @@ private long maxWithheldBytes;
       passBoundary(boundaries.remove());
       return true;
     }
-    if (earliest != null && !hasRequestedEntries && earliestNanos > LongMath.saturatedAdd(lastRequestedNanos, holdingNanos)) {
+    if (earliest != null
+        && !hasRequestedEntries
+        && earliestNanos > LongMath.saturatedAdd(lastRequestedNanos, holdingNanos)) {
       stepCount++;
       for (FlowNode node : holders) {
         scratch.emitIdleRows(node, earliestNanos);
@@ -214,14 +237,20 @@ private long maxWithheldBytes;
 
   private void passBoundary(StateHistory.Boundary boundary) {
     stepCount++;
-    scratch.passBoundary(boundary, inputs.values().stream().filter(input -> boundary.ingestorIds().contains(input.partition.getIngestorId())).anyMatch(input -> {
-      LogReader.Entry next = input.reader.peekEntry();
-      return input.hadRecords || (next != null && next.getPrecedingRecordCount() > 0);
-    }));
-    if (boundary.revision() >= request.beforeRevision() && ScratchJunctions.releasesRows(boundary)) {
+    scratch.passBoundary(
+        boundary,
+        inputs.values().stream()
+            .filter(input -> boundary.ingestorIds().contains(input.partition.getIngestorId()))
+            .anyMatch(input -> {
+              LogReader.Entry next = input.reader.peekEntry();
+              return input.hadRecords || (next != null && next.getPrecedingRecordCount() > 0);
+            }));
+    if (boundary.revision() >= request.beforeRevision()
+        && ScratchJunctions.releasesRows(boundary)) {
       unreleasedKeys.remove(boundary.node().nodeKey());
     }
-    boolean isLastOfChange = boundaries.isEmpty() || boundaries.element().revision() > boundary.revision();
+    boolean isLastOfChange =
+        boundaries.isEmpty() || boundaries.element().revision() > boundary.revision();
     if (isLastOfChange && !unreleasedKeys.isEmpty()) {
       // A junction that still holds requested records can pass them to the others.
       holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
@@ -237,21 +266,31 @@ private long maxWithheldBytes;
       lastRequestedNanos = Math.max(lastRequestedNanos, origin.ingestTimeNanos());
       recordCount += entry.getRecordCount();
     } else {
-      input.endNumber = request.hasEnded(origin) ? Math.min(input.endNumber, origin.firstRecordNumber()) : input.endNumber;
+      input.endNumber =
+          request.hasEnded(origin)
+              ? Math.min(input.endNumber, origin.firstRecordNumber())
+              : input.endNumber;
       warmUpCount += entry.getRecordCount();
     }
     FlowNode ingestor = input.partition.flow().getIngestor();
     for (Records records : input.reader.takeRecords()) {
       input.hadRecords = true;
-      Records projected = context.projectRecords(ingestor, records, error -> {
-        if (!isRequested) {
-          context.reportGap("The warm-up lacks records of " + ingestor.nodeId() + ". " + error);
-        } else if (stepCount > skippedStepCount) {
-          redelivery.addFailures(ingestor.nodeId(), records.getId(0), error, records.getRowCount());
-        }
-      });
+      Records projected =
+          context.projectRecords(
+              ingestor,
+              records,
+              error -> {
+                if (!isRequested) {
+                  context.reportGap(
+                      "The warm-up lacks records of " + ingestor.nodeId() + ". " + error);
+                } else if (stepCount > skippedStepCount) {
+                  redelivery.addFailures(
+                      ingestor.nodeId(), records.getId(0), error, records.getRowCount());
+                }
+              });
       if (projected != null) {
-        scratch.evaluateRecords(input.partition.flow(), projected, Math.max(origin.revision(), request.fromRevision()));
+        scratch.evaluateRecords(
+            input.partition.flow(), projected, Math.max(origin.revision(), request.fromRevision()));
       }
     }
   }
@@ -263,29 +302,32 @@ private long maxWithheldBytes;
     for (FlowNode node : nodes) {
       Junction.Output output = outputs.get(node.nodeKey());
       for (RecordFailure failure : output == null ? List.<RecordFailure>of() : output.failures()) {
-        if (failure.revision() >= request.fromRevision() && failure.revision() < request.beforeRevision()) {
+        if (failure.revision() >= request.fromRevision()
+            && failure.revision() < request.beforeRevision()) {
           redelivery.addFailures(node.nodeId(), failure.id(), failure.error(), 1);
         }
       }
     }
     Junction.Output output = outputs.get(emitter.nodeKey());
     if (output != null) {
- withheldOutputs.add(selectRequestedRows(output.records()));
- withheldBytes += withheldOutputs.getLast().getSizeBytes();
- releaseOutputs(maxWithheldBytes);
-} }
+      withheldOutputs.add(selectRequestedRows(output.records()));
+      withheldBytes += withheldOutputs.getLast().getSizeBytes();
+      releaseOutputs(maxWithheldBytes);
+    }
+  }
 
-private void releaseOutputs(long maxBytes) {
- while (!withheldOutputs.isEmpty() && withheldBytes >= maxBytes) {
-  withheldBytes -= withheldOutputs.getFirst().getSizeBytes();
-  queueRecords(withheldOutputs.remove());
- }
-}
+  private void releaseOutputs(long maxBytes) {
+    while (!withheldOutputs.isEmpty() && withheldBytes >= maxBytes) {
+      withheldBytes -= withheldOutputs.getFirst().getSizeBytes();
+      queueRecords(withheldOutputs.remove());
+    }
+  }
 
   private void queueRecords(Records records) {
     for (int row = 0; row < records.getRowCount(); ) {
       Records part = pacer.selectRows(records, row);
-      redelivery.addOutputs(List.of(emitter), Map.of(emitter.nodeKey(), new Junction.Output(part, null, List.of())));
+      redelivery.addOutputs(
+          List.of(emitter), Map.of(emitter.nodeKey(), new Junction.Output(part, null, List.of())));
       pacer.addRecords(part.getRowCount());
       row += part.getRowCount();
     }
@@ -301,7 +343,9 @@ private void releaseOutputs(long maxBytes) {
         input = Objects.requireNonNull(inputs.get(records.getPartitionId(row)));
       }
       long number = records.getRecordNumber(row);
-      if (number < input.endNumber && (number >= input.startNumber || records.getSuffix(row).indexOf(Records.WINDOW_SEPARATOR) >= 0)) {
+      if (number < input.endNumber
+          && (number >= input.startNumber
+              || records.getSuffix(row).indexOf(Records.WINDOW_SEPARATOR) >= 0)) {
         rows[count++] = row;
       }
     }

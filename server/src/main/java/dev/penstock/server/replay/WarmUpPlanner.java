@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import com.google.common.math.LongMath;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.Durations;
 import dev.penstock.core.data.Origin;
@@ -8,6 +9,7 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.slice.Barrier;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +17,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import com.google.common.math.LongMath;
-import dev.penstock.server.replay.ReplayCursor.Range;
 
-/** Extends a replay's ranges by the records that build its state, and reports if those are too few. Blocks; used once. */
+/**
+ * Extends a replay's ranges by the records that build its state, and reports if those are too few.
+ * Blocks; used once.
+ */
 final class WarmUpPlanner {
   private static final long UNBOUNDED = Long.MAX_VALUE;
 
@@ -41,14 +44,24 @@ final class WarmUpPlanner {
     history = new StateHistory(context, request.revision());
   }
 
-  /** Returns for how much ingest time a record usually affects the outputs of {@code nodes}, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns for how much ingest time a record usually affects the outputs of {@code nodes}, or
+   * {@link Long#MAX_VALUE}.
+   */
   static long computeHorizonNanos(ReplayContext context, List<FlowNode> nodes) {
     long sumNanos = 0;
     for (FlowNode node : nodes) {
       for (String stateName : context.junctions.apply(node).getStateLayouts().keySet()) {
         String type = stateName.split("\\.", 2)[0];
-        long stepNanos = GraphJson.MAPPER.readTree(node.logicJson()).path("steps").valueStream().filter(step -> step.has(type))
-            .mapToLong(step -> computeHorizonNanos(type, step.path(type))).max().orElse(UNBOUNDED);
+        long stepNanos =
+            GraphJson.MAPPER
+                .readTree(node.logicJson())
+                .path("steps")
+                .valueStream()
+                .filter(step -> step.has(type))
+                .mapToLong(step -> computeHorizonNanos(type, step.path(type)))
+                .max()
+                .orElse(UNBOUNDED);
         sumNanos = LongMath.saturatedAdd(sumNanos, stepNanos);
       }
     }
@@ -59,7 +72,12 @@ final class WarmUpPlanner {
     long heldNanos = 2 * readNanos(step, "size", 0) + readNanos(step, "lateness", 0);
     return switch (type) {
       case "deduplicate" -> readNanos(step, "within", UNBOUNDED);
-      case "window", "sort" -> heldNanos + readNanos(step, "idleTimeout", heldNanos) + readNanos(step, "correctFor", 0) + readNanos(step, "maxClockSkew", TimeUnit.MINUTES.toNanos(10)) + readNanos(step, "maxHoldTime", 0);
+      case "window", "sort" ->
+          heldNanos
+              + readNanos(step, "idleTimeout", heldNanos)
+              + readNanos(step, "correctFor", 0)
+              + readNanos(step, "maxClockSkew", TimeUnit.MINUTES.toNanos(10))
+              + readNanos(step, "maxHoldTime", 0);
       default -> UNBOUNDED;
     };
   }
@@ -71,18 +89,26 @@ final class WarmUpPlanner {
   /** Returns a range for each partition, parents before their children. */
   List<Range> extendRanges(List<Range> requested) {
     for (Range range : requested) {
-      LogReader.Entry first = context.createReader(ReplayedPartition.findPartition(context.flows, range.partitionId()).partition()).findFirstEntry(range.offset(), range.endOffset());
+      LogReader.Entry first =
+          context
+              .createReader(
+                  ReplayedPartition.findPartition(context.flows, range.partitionId()).partition())
+              .findFirstEntry(range.offset(), range.endOffset());
       if (first != null) {
         startNanos = Math.min(startNanos, first.getOrigin().ingestTimeNanos());
         startRevision = Math.min(startRevision, first.getOrigin().revision());
       }
     }
     startNanos = Math.min(startNanos, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
-    List<Range> ranges = ReplayedPartition.listPartitions(context.flows).stream().map(this::createRange).toList();
+    List<Range> ranges =
+        ReplayedPartition.listPartitions(context.flows).stream().map(this::createRange).toList();
     checkLength();
-    List<Long> editRevisions = history.getEditRevisions().stream().filter(revision -> revision < startRevision).toList();
+    List<Long> editRevisions =
+        history.getEditRevisions().stream().filter(revision -> revision < startRevision).toList();
     if (!editRevisions.isEmpty()) {
-      notes.add("Revision %d edited a junction before the range. The warm-up runs the current steps on earlier records too, so the state can differ from the one that the live junction had".formatted(editRevisions.getLast()));
+      notes.add(
+          "Revision %d edited a junction before the range. The warm-up runs the current steps on earlier records too, so the state can differ from the one that the live junction had"
+              .formatted(editRevisions.getLast()));
     }
     return ranges;
   }
@@ -90,32 +116,57 @@ final class WarmUpPlanner {
   private Range createRange(ReplayedPartition partition) {
     LogReader reader = context.createReader(partition.partition());
     Inspector.EntryPage bounds = reader.readBounds();
-    boolean readsToHead = request.beforeRevision() > request.revision() || context.listNodes().stream().anyMatch(FlowNode::holdsRows);
+    boolean readsToHead =
+        request.beforeRevision() > request.revision()
+            || context.listNodes().stream().anyMatch(FlowNode::holdsRows);
     LogReader.Entry end = readsToHead ? null : reader.searchEntry(bounds, request::hasEnded);
     long endOffset = end == null ? bounds.endOffset() : end.getOffset();
     long firstRevision = history.getFirstRevision(partition.flow());
-    Predicate<Origin> isNeeded = origin -> origin.revision() >= firstRevision || request.hasStarted(origin);
-    long requestedNanos = request.warmUpNanos() == ReplayRequest.UNLIMITED ? 0 : startNanos - request.warmUpNanos();
+    Predicate<Origin> isNeeded =
+        origin -> origin.revision() >= firstRevision || request.hasStarted(origin);
+    long requestedNanos =
+        request.warmUpNanos() == ReplayRequest.UNLIMITED ? 0 : startNanos - request.warmUpNanos();
     LogReader.Entry needed = reader.searchEntry(bounds, isNeeded);
-    LogReader.Entry first = requestedNanos == 0 ? needed : reader.searchEntry(bounds, isNeeded.and(origin -> origin.ingestTimeNanos() >= requestedNanos));
+    LogReader.Entry first =
+        requestedNanos == 0
+            ? needed
+            : reader.searchEntry(
+                bounds, isNeeded.and(origin -> origin.ingestTimeNanos() >= requestedNanos));
     if (countPreceding(first, bounds) > countPreceding(needed, bounds)) {
       recordShortage(requestedNanos, "warmUp (--warm-up) omits earlier records");
     }
-    LogReader.Entry oldest = reader.findFirstEntry(bounds.findContiguousOffset(endOffset), bounds.endOffset());
-    boolean lacksRecords = countPreceding(oldest, bounds) > 0 || partition.flow().layouts().get(partition.layoutIndex()).lacksParent();
-    if (lacksRecords && firstRevision != Long.MAX_VALUE && (oldest == null || followsRevision(oldest, firstRevision))) {
-      recordShortage(oldest == null ? bounds.head().ingestTimeNanos() : oldest.getOrigin().ingestTimeNanos(), "the log of " + partition.getIngestorId() + " no longer holds earlier records");
+    LogReader.Entry oldest =
+        reader.findFirstEntry(bounds.findContiguousOffset(endOffset), bounds.endOffset());
+    boolean lacksRecords =
+        countPreceding(oldest, bounds) > 0
+            || partition.flow().layouts().get(partition.layoutIndex()).lacksParent();
+    if (lacksRecords
+        && firstRevision != Long.MAX_VALUE
+        && (oldest == null || followsRevision(oldest, firstRevision))) {
+      recordShortage(
+          oldest == null ? bounds.head().ingestTimeNanos() : oldest.getOrigin().ingestTimeNanos(),
+          "the log of " + partition.getIngestorId() + " no longer holds earlier records");
     }
-    if (oldest == null || (first != null && first.getOffset() < oldest.getOffset() && !request.hasStarted(first.getOrigin()))) {
+    if (oldest == null
+        || (first != null
+            && first.getOffset() < oldest.getOffset()
+            && !request.hasStarted(first.getOrigin()))) {
       first = oldest;
     }
-    return new Range(partition.getId(), first == null ? endOffset : first.getOffset(), endOffset, Math.max(0, countPreceding(end, bounds) - countPreceding(first, bounds)), 0);
+    return new Range(
+        partition.getId(),
+        first == null ? endOffset : first.getOffset(),
+        endOffset,
+        Math.max(0, countPreceding(end, bounds) - countPreceding(first, bounds)),
+        0);
   }
 
   /** Returns whether records of {@code revision} or a later one can precede {@code entry}. */
   private static boolean followsRevision(LogReader.Entry entry, long revision) {
     Barrier barrier = EntryFormat.readBarrier(entry.payload());
-    return barrier == null ? entry.getOrigin().revision() >= revision : barrier.revision() > revision;
+    return barrier == null
+        ? entry.getOrigin().revision() >= revision
+        : barrier.revision() > revision;
   }
 
   private static long countPreceding(LogReader.@Nullable Entry entry, Inspector.EntryPage bounds) {
@@ -138,11 +189,19 @@ final class WarmUpPlanner {
     long lengthNanos = Math.max(0, startNanos - completeFromNanos);
     String nodeIds = nodes.stream().map(FlowNode::nodeId).collect(Collectors.joining(" and "));
     if (lengthNanos < horizonNanos) {
-      context.reportGap("The warm-up of %d s is too short for an exact result: the state of %s needs %s, but %s".formatted(TimeUnit.NANOSECONDS.toSeconds(lengthNanos), nodeIds,
-          horizonNanos == UNBOUNDED ? "every record since it started" : Math.ceilDiv(horizonNanos, 1_000_000_000) + " s", cause));
+      context.reportGap(
+          "The warm-up of %d s is too short for an exact result: the state of %s needs %s, but %s"
+              .formatted(
+                  TimeUnit.NANOSECONDS.toSeconds(lengthNanos),
+                  nodeIds,
+                  horizonNanos == UNBOUNDED
+                      ? "every record since it started"
+                      : Math.ceilDiv(horizonNanos, 1_000_000_000) + " s",
+                  cause));
     } else {
-      notes.add("The warm-up covers the %d s for which %s keeps a record, but %s. The result is exact unless duplicates kept arriving throughout it, or a key's event time stood still or went back"
-          .formatted(TimeUnit.NANOSECONDS.toSeconds(horizonNanos), nodeIds, cause));
+      notes.add(
+          "The warm-up covers the %d s for which %s keeps a record, but %s. The result is exact unless duplicates kept arriving throughout it, or a key's event time stood still or went back"
+              .formatted(TimeUnit.NANOSECONDS.toSeconds(horizonNanos), nodeIds, cause));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.penstock.server.response;
 
 import static dev.penstock.server.response.Futures.awaitResult;
+
 import dev.penstock.control.api.ControlException;
 import java.time.Duration;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package dev.penstock.server.api;
 
-import dev.penstock.control.api.JobClient;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.api.JobClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.core.connector.Connectors;
@@ -143,7 +143,9 @@ final class ApiFixture implements AutoCloseable {
             type.getClassLoader(),
             new Class<?>[] {type},
             (_, method, arguments) ->
-                method.getReturnType() == JobClient.class ? createProxy(JobClient.class) : answers.getOrDefault(method.getName(), unavailable).apply(arguments)));
+                method.getReturnType() == JobClient.class
+                    ? createProxy(JobClient.class)
+                    : answers.getOrDefault(method.getName(), unavailable).apply(arguments)));
   }
 
   /** Accepts one record for each byte of the body. */

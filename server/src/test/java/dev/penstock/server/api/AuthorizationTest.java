@@ -223,7 +223,8 @@ class AuthorizationTest {
       return List.of("viewer", "operator", "admin");
     }
     if (method.equals("POST")
-        && path.matches("/v1/nodes/[^/]+/(pause|resume|replay|backlog/.*|dead-letters/.*)|/v1/replays.*")) {
+        && path.matches(
+            "/v1/nodes/[^/]+/(pause|resume|replay|backlog/.*|dead-letters/.*)|/v1/replays.*")) {
       return List.of("operator", "admin");
     }
     if (path.equals("/v1/tables")) {

@@ -1,9 +1,10 @@
 package dev.penstock.testing.repair;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
-import static dev.penstock.testing.repair.RepairTest.waitUntil;
 
+import static dev.penstock.testing.repair.RepairTest.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.cli.api.ApiClient;
+import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,15 +14,15 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import dev.penstock.cli.api.ApiClient;
-import dev.penstock.cli.local.LocalCluster;
 
 /** Replays through stateful junctions on one cluster of real processes. */
 @SuppressWarnings("NullAway.Init")
@@ -29,7 +30,8 @@ import dev.penstock.cli.local.LocalCluster;
 class RebuiltStateTest {
   private static final String PASS = "{filter: value >= 0}, ";
   private static final String DROP_ODD = "{filter: value % 2 == 0}, ";
-  private static final String COUNT = "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {count: state.count}}";
+  private static final String COUNT =
+      "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {count: state.count}}";
 
   @TempDir private static Path directory;
   private static ApiClient api;
@@ -50,7 +52,8 @@ class RebuiltStateTest {
 
   @Test
   void repairsAFilterBeforeDeduplicateAndStillDropsDuplicates() throws IOException {
-    String deduplicate = "{set: {reading: value % 70}}, {deduplicate: {fields: [key, reading], within: 10m}}";
+    String deduplicate =
+        "{set: {reading: value % 70}}, {deduplicate: {fields: [key, reading], within: 10m}}";
     Pipeline pipeline = new Pipeline(directory, api, sink, "unique");
     pipeline.applyGraph(PASS + deduplicate, "unique");
     List<String> ids = new ArrayList<>(pipeline.sendValues(0, 29));
@@ -58,8 +61,22 @@ class RebuiltStateTest {
     ids.addAll(pipeline.sendValues(30, 99).subList(0, 40));
     String fixedRevision = pipeline.applyGraph(PASS + deduplicate, "unique");
 
-    assertThat(pipeline.runCommand("replay", "unique.out", "--from-revision", badRevision, "--yes").err()).contains("--rebuild-state");
-    JsonNode replay = pipeline.runJson("replay", "unique.out", "--from-revision", badRevision, "--before-revision", fixedRevision, "--rebuild-state", "--warm-up=1d", "--yes");
+    assertThat(
+            pipeline
+                .runCommand("replay", "unique.out", "--from-revision", badRevision, "--yes")
+                .err())
+        .contains("--rebuild-state");
+    JsonNode replay =
+        pipeline.runJson(
+            "replay",
+            "unique.out",
+            "--from-revision",
+            badRevision,
+            "--before-revision",
+            fixedRevision,
+            "--rebuild-state",
+            "--warm-up=1d",
+            "--yes");
 
     assertThat(replay.path("exact").asBoolean()).isTrue();
     assertThat(replay.path("notes")).isEmpty();
@@ -75,11 +92,37 @@ class RebuiltStateTest {
     String revision = pipeline.applyGraph(COUNT, "short");
     pipeline.sendValues(14, 27);
 
-    assertThat(pipeline.runCommand("replay", "short.out", "--from-revision", revision, "--rebuild-state", "--warm-up=0s", "--yes").err()).contains("too short", "short.step", "--allow-partial");
-    assertThat(pipeline.runJson("replay", "short.out", "--from-revision", revision, "--rebuild-state", "--warm-up=0s", "--allow-partial", "--yes").path("exact").asBoolean()).isFalse();
+    assertThat(
+            pipeline
+                .runCommand(
+                    "replay",
+                    "short.out",
+                    "--from-revision",
+                    revision,
+                    "--rebuild-state",
+                    "--warm-up=0s",
+                    "--yes")
+                .err())
+        .contains("too short", "short.step", "--allow-partial");
+    assertThat(
+            pipeline
+                .runJson(
+                    "replay",
+                    "short.out",
+                    "--from-revision",
+                    revision,
+                    "--rebuild-state",
+                    "--warm-up=0s",
+                    "--allow-partial",
+                    "--yes")
+                .path("exact")
+                .asBoolean())
+        .isFalse();
   }
 
-  /** The count starts with the step, at value 14, and is continued across an edit of the partitions. */
+  /**
+   * The count starts with the step, at value 14, and is continued across an edit of the partitions.
+   */
   @Test
   void installsTheRebuiltState() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "count");
@@ -94,9 +137,23 @@ class RebuiltStateTest {
     pipeline.sendValues(56, 69);
     waitUntil(() -> assertThat(getLatestById("count")).hasSize(56));
 
-    String id = pipeline.runJson("replay", "count.out", "--from-revision", badRevision, "--rebuild-state", "--install-state", "--detach", "--yes").path("id").asString();
+    String id =
+        pipeline
+            .runJson(
+                "replay",
+                "count.out",
+                "--from-revision",
+                badRevision,
+                "--rebuild-state",
+                "--install-state",
+                "--detach",
+                "--yes")
+            .path("id")
+            .asString();
     int nextValue = 70;
-    for (; api.get("/v1/replays/" + id).path("state").asString().equals("running"); nextValue += 7) {
+    for (;
+        api.get("/v1/replays/" + id).path("state").asString().equals("running");
+        nextValue += 7) {
       pipeline.sendValues(nextValue, nextValue + 6);
     }
     pipeline.sendValues(nextValue, nextValue + 6);
@@ -104,12 +161,23 @@ class RebuiltStateTest {
     assertThat(pipeline.runJson("replays", id).path("installedRevision").asLong()).isPositive();
     int recordCount = nextValue + 7;
     waitUntil(() -> assertThat(getLatestById("count")).hasSize(recordCount));
-    assertThat(getLatestById("count").values()).allSatisfy(record -> assertThat(record.path("count").asLong()).isEqualTo(Math.max(0, record.path("value").asLong() / 7 - 1)));
+    assertThat(getLatestById("count").values())
+        .allSatisfy(record ->
+            assertThat(record.path("count").asLong())
+                .isEqualTo(Math.max(0, record.path("value").asLong() / 7 - 1)));
   }
 
-  /** Without a bad change, a replay must repeat every output exactly, also the parts of split windows. */
+  /**
+   * Without a bad change, a replay must repeat every output exactly, also the parts of split
+   * windows.
+   */
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"window | {window: {time: time, size: 20s, aggregates: {sum: {sum: value}}}}", "sort | {sort: {time: time, lateness: 20s}}"})
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "window | {window: {time: time, size: 20s, aggregates: {sum: {sum: value}}}}",
+        "sort | {sort: {time: time, lateness: 20s}}"
+      })
   void repeatsTheOutputsOfAJunctionThatHoldsRows(String name, String step) throws IOException {
     String steps = "{set: {time: timestamp(value)}}, " + step;
     Pipeline pipeline = new Pipeline(directory, api, sink, name);
@@ -119,33 +187,63 @@ class RebuiltStateTest {
     pipeline.sendValues(50, 109);
     String nextRevision = pipeline.applyGraph(PASS + steps, name);
     pipeline.sendValues(110, 199);
-    waitUntil(() -> assertThat(sink.getValues(name, "value")).containsAll(LongStream.range(160, 167).boxed().toList()));
-    List<String> originals = sink.getLines(name).stream().filter(line -> !line.contains("\"_revision\":" + nextRevision + ",")).toList();
+    waitUntil(() ->
+        assertThat(sink.getValues(name, "value"))
+            .containsAll(LongStream.range(160, 167).boxed().toList()));
+    List<String> originals =
+        sink.getLines(name).stream()
+            .filter(line -> !line.contains("\"_revision\":" + nextRevision + ","))
+            .toList();
 
-    JsonNode replay = pipeline.runJson("replay", name + ".out", "--from-revision", revision, "--before-revision", nextRevision, "--rebuild-state", "--yes");
+    JsonNode replay =
+        pipeline.runJson(
+            "replay",
+            name + ".out",
+            "--from-revision",
+            revision,
+            "--before-revision",
+            nextRevision,
+            "--rebuild-state",
+            "--yes");
 
-    assertThat(sink.getLines(name)).filteredOn(line -> !line.contains("\"_revision\":" + nextRevision + ",")).isEqualTo(originals);
-    assertThat(originals).filteredOn(line -> line.contains("\"_revision\":" + revision + ",")).isNotEmpty().hasSize(replay.path("outputs").asInt());
+    assertThat(sink.getLines(name))
+        .filteredOn(line -> !line.contains("\"_revision\":" + nextRevision + ","))
+        .isEqualTo(originals);
+    assertThat(originals)
+        .filteredOn(line -> line.contains("\"_revision\":" + revision + ","))
+        .isNotEmpty()
+        .hasSize(replay.path("outputs").asInt());
   }
 
   /** Runs last, because it leaves a server down. */
-@Test
-@Order(Integer.MAX_VALUE)
-void continuesAfterACancellationAndOnAnotherServer() throws IOException {
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void continuesAfterACancellationAndOnAnotherServer() throws IOException {
     Pipeline pipeline = new Pipeline(directory, api, sink, "moved");
     String badRevision = pipeline.applyGraph("{filter: value < 0}, " + COUNT, "moved");
     for (int first = 0; first < 140; first += 14) {
       pipeline.sendValues(first, first + 13);
     }
     pipeline.applyGraph(PASS + COUNT, "moved");
-    JsonNode replay = pipeline.runJson("replay", "moved.out", "--from-revision", badRevision, "--rebuild-state", "--rate=40", "--detach", "--yes");
+    JsonNode replay =
+        pipeline.runJson(
+            "replay",
+            "moved.out",
+            "--from-revision",
+            badRevision,
+            "--rebuild-state",
+            "--rate=40",
+            "--detach",
+            "--yes");
     String id = replay.path("id").asString();
     waitUntil(() -> assertThat(api.get("/v1/replays/" + id).path("outputs").asInt()).isPositive());
 
     pipeline.runJson("replays", "--cancel", id);
-    pipeline.runJson("replay", "moved.out", "--from-revision", badRevision, "--resume", id, "--detach", "--yes");
+    pipeline.runJson(
+        "replay", "moved.out", "--from-revision", badRevision, "--resume", id, "--detach", "--yes");
     String server = replay.at("/servers/0").asString();
-    for (JsonNode entry : JsonMapper.shared().readTree(directory.resolve("cluster.json")).path("servers")) {
+    for (JsonNode entry :
+        JsonMapper.shared().readTree(directory.resolve("cluster.json")).path("servers")) {
       if (entry.path("name").asString().equals(server)) {
         ProcessHandle process = ProcessHandle.of(entry.path("pid").asLong()).orElseThrow();
         process.destroyForcibly();
@@ -154,8 +252,11 @@ void continuesAfterACancellationAndOnAnotherServer() throws IOException {
     }
 
     assertThat(pipeline.runJson("replays", id).path("outputs").asInt()).isEqualTo(140);
-    assertThat(sink.getRecords("moved")).hasSize(140).allSatisfy(record -> assertThat(record.path("count").asLong()).isEqualTo(record.path("value").asLong() / 7 + 1));
-    
+    assertThat(sink.getRecords("moved"))
+        .hasSize(140)
+        .allSatisfy(record ->
+            assertThat(record.path("count").asLong())
+                .isEqualTo(record.path("value").asLong() / 7 + 1));
   }
 
   private static Map<String, JsonNode> getLatestById(String path) {
