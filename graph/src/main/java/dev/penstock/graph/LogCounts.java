@@ -118,7 +118,7 @@ final class LogCounts {
   }
 
   /** Returns the fields that {@code step} sets or drops. */
-  private static Set<String> listWrittenNames(JsonNode step) {
+  static Set<String> listWrittenNames(JsonNode step) {
     Set<String> names = new HashSet<>(step.path("set").propertyNames());
     names.addAll(step.at("/lookup/fields").propertyNames());
     step.path("drop").forEach(name -> names.add(name.asString()));
@@ -127,6 +127,13 @@ final class LogCounts {
     if (step.has("window")) {
       names.addAll(step.at("/window/aggregates").propertyNames());
       names.addAll(List.of("windowStart", "windowEnd", "recordCount", "partial"));
+    }
+    if (step.path("window").has("correctFor")) {
+      names.add("version");
+    }
+    if (step.has("resample")) {
+      names.add(step.at("/resample/as").asString(""));
+      names.addAll(List.of("intervalStart", "intervalEnd", "estimated", "version", "change"));
     }
     return names;
   }

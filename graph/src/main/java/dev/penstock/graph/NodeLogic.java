@@ -3,6 +3,7 @@ package dev.penstock.graph;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.primitives.Ints;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -31,7 +32,7 @@ public record NodeLogic(
   /**
    * A {@code window} or a {@code sort}.
    *
-   * @param keepsOnChange whether it has {@code onChange: keep}
+   * @param keepsOnChange whether it has {@code onChange: keep} or {@code correctFor}
    * @param properties the step's definition, which must not be modified
    */
   public record HoldingStep(
@@ -57,14 +58,19 @@ public record NodeLogic(
     return holdingStep != null && !holdingStep.isSort;
   }
 
-  /** Returns whether a step is a {@code state} or a {@code deduplicate}. */
+  /** Returns whether a step is a {@code state}, a {@code deduplicate} or a {@code resample}. */
   public boolean hasKeyedState() {
     return findLastStateIndex() >= 0;
   }
 
-  /** Returns whether a {@code state} or a {@code deduplicate} follows the holding step. */
+  /** Returns whether such a step follows the holding step. */
   public boolean hasLaterState() {
     return findLastStateIndex() > findHoldingIndex();
+  }
+
+  /** Returns whether the node has a {@code window} with {@code correctFor}. */
+  boolean correctsWindows() {
+    return holdingStep != null && holdingStep.properties.has("correctFor");
   }
 
   int findHoldingIndex() {
@@ -72,7 +78,10 @@ public record NodeLogic(
   }
 
   int findLastStateIndex() {
-    return Math.max(stepTypes.lastIndexOf("state"), stepTypes.lastIndexOf("deduplicate"));
+    return Ints.max(
+        stepTypes.lastIndexOf("state"),
+        stepTypes.lastIndexOf("deduplicate"),
+        stepTypes.lastIndexOf("resample"));
   }
 
   private static NodeLogic parseLogic(String logicJson) {
@@ -85,7 +94,8 @@ public record NodeLogic(
             new HoldingStep(
                 step.has("sort"),
                 properties.path("time").asString(""),
-                properties.path("onChange").asString("").equals("keep"),
+                properties.path("onChange").asString("").equals("keep")
+                    || properties.has("correctFor"),
                 properties);
       }
     }

@@ -193,6 +193,19 @@ public final class Planner {
       WindowSplits splits =
           new WindowSplits(
               graph, redirectedGraph, transition, states::keepsWindows, effects::isOnlyRenamed);
+      boolean restores = isRestoration(graph, resolved);
+      problems.addAll(
+          CorrectionCheck.findProblems(
+              delta,
+              transition,
+              node ->
+                  splits.isSplit(node.nodeKey())
+                      && graph.getNodeByKey(node.nodeKey()).getLogic().correctsWindows()
+                      && !restores
+                      && !removals.allowsReset(node)));
+      if (!problems.isEmpty()) {
+        return new PlanResult.Invalid(List.copyOf(problems));
+      }
       if (!splits.getAmendedNodes().isEmpty()) {
         delta = delta.withUpserts(splits.getAmendedNodes());
         transition = graph.apply(delta);

@@ -221,10 +221,14 @@ public final class RecordSelections {
     return mergedPaths;
   }
 
-  /** An {@code explode} drops a record whose list is empty. */
+  /**
+   * An {@code explode} drops a record whose list is empty, and a {@code resample} one that
+   * completes no interval.
+   */
   private static boolean selectsRecords(JsonNode step) {
     return step.has("filter")
         || step.has("explode")
+        || step.has("resample")
         || step.at("/lookup/onMissing").asString("").equals("drop");
   }
 
@@ -303,7 +307,7 @@ public final class RecordSelections {
   /** Returns a write for each field that a step other than {@code set} assigns or drops. */
   private static List<FieldWrite> listAssignments(JsonNode step) {
     FieldWrite write = new FieldWrite(null, step);
-    if (step.has("window")) {
+    if (step.has("window") || step.has("resample")) {
       return List.of(write);
     }
     List<String> fields = new ArrayList<>(step.at("/lookup/fields").propertyNames());
@@ -330,7 +334,7 @@ public final class RecordSelections {
   }
 
   /** Returns the words that can name a field in the expressions within {@code logic}. */
-  private static List<String> findInputWords(JsonNode logic) {
+  static List<String> findInputWords(JsonNode logic) {
     if (!logic.isString()) {
       return logic.valueStream().flatMap(value -> findInputWords(value).stream()).toList();
     }
@@ -338,7 +342,7 @@ public final class RecordSelections {
     return words.contains("fields") ? findWords(logic.asString()) : words;
   }
 
-  private static List<String> findWords(String text) {
+  static List<String> findWords(String text) {
     return SEPARATOR.splitAsStream(text).filter(word -> !word.isEmpty()).toList();
   }
 }

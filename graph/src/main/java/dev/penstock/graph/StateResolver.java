@@ -8,7 +8,6 @@ import dev.penstock.operator.StateLineage.WindowEncoding;
 import dev.penstock.operator.expression.ExpressionVersion;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.step.JunctionCompiler;
-import dev.penstock.operator.step.JunctionParser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -29,6 +29,9 @@ import tools.jackson.databind.JsonNode;
  */
 final class StateResolver {
   static final String RESET_ADVICE = "set resetState: true to discard it";
+
+  private static final List<String> TIMING_PROPERTIES =
+      List.of("correctFor", "lateness", "idleTimeout", "maxClockSkew", "expireAfter", "onChange");
 
   private final JunctionCompiler compiler;
   private final Edits edits;
@@ -251,13 +254,16 @@ final class StateResolver {
     }
     boolean hasWindow = layouts.containsValue(StateTable.WINDOW_LAYOUT);
     if (isKeepRequested(definition.logicJson())
-        && JunctionParser.findWindowSteps(old.logicJson())
-            .equals(JunctionParser.findWindowSteps(definition.logicJson()))) {
-      return inheritWindows(
-          definition.nodeId(),
-          oldEncoding,
-          compileWindow(old.logicJson(), old.expressionVersion(), old.inputSchema()),
-          compileWindow(definition.logicJson(), expressionVersion, inputSchema));
+        && hasSameWindows(old.getLogic(), NodeLogic.of(definition.logicJson()))) {
+      WindowEncoding inherited =
+          inheritWindows(
+              definition,
+              oldEncoding,
+              compileWindow(old.logicJson(), old.expressionVersion(), old.inputSchema()),
+              compileWindow(definition.logicJson(), expressionVersion, inputSchema));
+      if (inherited != null) {
+        return inherited;
+      }
     }
     splitNodeIds.add(definition.nodeId());
     // The definition's own hash may belong to windows that a lagging input still extends.
@@ -268,9 +274,32 @@ final class StateResolver {
             compileWindow(definition.logicJson(), expressionVersion, inputSchema).recordFields());
   }
 
-  /** Open windows and both versions of the junction must all be able to supply a required field. */
-  private WindowEncoding inheritWindows(
-      String nodeId,
+  /**
+   * With {@code correctFor}, the properties that only decide when a window is emitted may differ.
+   */
+  private static boolean hasSameWindows(NodeLogic old, NodeLogic logic) {
+    if (!old.hasWindow()) {
+      return false;
+    }
+    List<String> ignoredNames = logic.correctsWindows() ? TIMING_PROPERTIES : List.of();
+    return Stream.of(old, logic)
+            .map(version ->
+                Objects.requireNonNull(version.holdingStep())
+                    .properties()
+                    .asObject()
+                    .deepCopy()
+                    .remove(ignoredNames))
+            .distinct()
+            .count()
+        == 1;
+  }
+
+  /**
+   * Open windows and both versions of the junction must all be able to supply a required field.
+   * Returns null if they cannot, and {@code resetState} permits a split despite {@code correctFor}.
+   */
+  private @Nullable WindowEncoding inheritWindows(
+      NodeDefinition definition,
       @Nullable WindowEncoding oldEncoding,
       Junction.WindowFormat oldFormat,
       Junction.WindowFormat format) {
@@ -302,13 +331,19 @@ final class StateResolver {
     } else if (storedFields.size() > 2 * GraphLimits.MAX_FIELD_COUNT) {
       reason = "they would have more than " + 2 * GraphLimits.MAX_FIELD_COUNT + " fields";
     }
+    boolean correctsWindows = NodeLogic.of(definition.logicJson()).correctsWindows();
+    if (reason != null && correctsWindows && allowsReset(definition)) {
+      return null;
+    }
     if (reason != null) {
       addProblem(
-          nodeId,
+          definition.nodeId(),
           "steps",
           "The open windows cannot be kept, because "
               + reason
-              + "; omit keepWindows and onChange: keep to split them");
+              + (correctsWindows
+                  ? "; drop the field before the window, or set resetState: true to split them and to end their corrections"
+                  : "; omit keepWindows and onChange: keep to split them"));
     }
     return new WindowEncoding(
         oldEncoding == null ? oldFormat.logicHash() : oldEncoding.logicHash(),

@@ -78,7 +78,8 @@ public final class ReferenceEvaluator {
       if (node.hasKind("emitter")) {
         stage.sinkIndex = addTarget(node.getDestination(), node.getFormat(), stage);
       } else if (node.hasKind("junction")) {
-        stage.junction = new ReferenceJunction(node, this::assignSlot, state);
+        stage.junction =
+            new ReferenceJunction(node, this::assignSlot, state, TariffTables::getText);
       }
       if (stage.junction != null || node.isolatesRejected()) {
         stage.deadLetterIndex =

@@ -10,7 +10,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -42,6 +44,7 @@ final class ReferenceJunction {
   private final NodeVersion node;
   private final ToIntFunction<String> slots;
   private final KeyedState state;
+  private final UnaryOperator<String> tableTexts;
   private final Step firstStep;
   private final List<Route> routes = new ArrayList<>();
   private final List<Runnable> undoLog = new ArrayList<>();
@@ -50,7 +53,15 @@ final class ReferenceJunction {
   /** Passes the open window of a key to the later steps. It uses only the length of the row. */
   private Step splitStep = (_, _) -> {};
 
-  ReferenceJunction(NodeVersion node, ToIntFunction<String> slots, KeyedState state) {
+  private Predicate<@Nullable Object[]> isLate = _ -> false;
+
+  /** {@code tableTexts} returns the CSV text of a lookup table by its name. */
+  ReferenceJunction(
+      NodeVersion node,
+      ToIntFunction<String> slots,
+      KeyedState state,
+      UnaryOperator<String> tableTexts) {
+    this.tableTexts = tableTexts;
     this.node = node;
     this.slots = slots;
     this.state = state;
@@ -90,6 +101,9 @@ final class ReferenceJunction {
   }
 
   private String selectRoute(@Nullable Object[] row) {
+    if (isLate.test(row)) {
+      return "late";
+    }
     for (Route route : routes) {
       if (route.condition.isTrue(row)) {
         return route.name;
@@ -128,6 +142,12 @@ final class ReferenceJunction {
       case "deduplicate" -> compileDeduplicate(argument, next);
       case "explode" -> compileExplode(argument, next);
       case "window" -> compileWindow(argument, next);
+      case "resample" -> {
+        ReferenceResample resample =
+            new ReferenceResample(argument, slots, state.getTable(node, "resample"));
+        yield (row, key) ->
+            resample.addRow(row, key, undoLog).forEach(output -> next.applyTo(output, key));
+      }
       case "lookup" -> compileLookup(argument, next);
       default ->
           throw new IllegalArgumentException(
@@ -203,7 +223,8 @@ final class ReferenceJunction {
   /** Supports string and double fields, and {@code onMissing: keep}. */
   private Step compileLookup(JsonNode argument, Step next) {
     List<List<String>> lines =
-        TariffTables.getText(argument.path("table").asString())
+        tableTexts
+            .apply(argument.path("table").asString())
             .lines()
             .map(line -> List.of(line.split(",", -1)))
             .toList();
@@ -247,6 +268,7 @@ final class ReferenceJunction {
 
   private Step compileWindow(JsonNode argument, Step next) {
     ReferenceWindow window = new ReferenceWindow(argument, slots, state.getTable(node, "window"));
+    isLate = window::isLate;
     splitStep =
         (row, key) -> {
           @Nullable Object[] part = window.splitWindow(key, row.length);

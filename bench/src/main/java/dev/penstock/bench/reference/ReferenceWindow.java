@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The {@code window} step, for event times that never decrease and no lateness, so that a key has
- * one open window. It does not model the idle timeout.
+ * The {@code window} step, without lateness, so that a key has one open window. Event times may
+ * decrease only with {@code correctFor}. It does not model the idle timeout.
  */
 final class ReferenceWindow {
   private record Aggregate(int slot, String function, Expression value) {}
@@ -23,6 +23,14 @@ final class ReferenceWindow {
 
   /** What remains of an open window after a split. */
   private record SplitWindow(long startNanos) {}
+
+  /** The table key of a window that has been emitted with {@code correctFor}. */
+  private record WindowId(Object key, long startNanos) {}
+
+  /** The table key of the greatest event time of a key. */
+  private record WatermarkId(Object key) {}
+
+  private record EmittedWindow(OpenWindow window, long version) {}
 
   private static final Map<String, BinaryOperator<Object>> REDUCERS =
       Map.of(
@@ -41,6 +49,9 @@ final class ReferenceWindow {
 
   private final Map<Object, Object> windowsByKey;
   private final long sizeNanos;
+  private final long correctionNanos;
+  private final int versionSlot;
+  private final int lateSlot;
   private final int timeSlot;
   private final int[] metadataSlots;
   private final List<Aggregate> aggregates = new ArrayList<>();
@@ -52,6 +63,10 @@ final class ReferenceWindow {
     }
     this.windowsByKey = windowsByKey;
     sizeNanos = Durations.parseDuration(argument.path("size").asString()).toNanos();
+    correctionNanos = Durations.parseDuration(argument.path("correctFor").asString("0s")).toNanos();
+    versionSlot = correctionNanos == 0 ? -1 : slots.applyAsInt("version");
+    lateSlot =
+        correctionNanos == 0 ? -1 : slots.applyAsInt(ReferenceJunction.STATE_PREFIX + "_late");
     timeSlot = slots.applyAsInt(argument.path("time").asString());
     metadataSlots = Stream.of("windowStart", "windowEnd", "partial").mapToInt(slots).toArray();
     aggregates.add(new Aggregate(slots.applyAsInt("recordCount"), "count", _ -> true));
@@ -63,7 +78,10 @@ final class ReferenceWindow {
     }
   }
 
-  /** Adds {@code row} to its key's window, and returns the window that it closes, if any. */
+  /**
+   * Adds {@code row} to its key's window, and returns the window that it closes or corrects, if
+   * any.
+   */
   @Nullable Object @Nullable [] addRow(@Nullable Object[] row, Object key) {
     if (!(row[timeSlot] instanceof Long timeNanos)) {
       throw new Expression.Failure();
@@ -72,26 +90,84 @@ final class ReferenceWindow {
     long startNanos = timeNanos - Math.floorMod(timeNanos, sizeNanos);
     Object previous = windowsByKey.get(key);
     OpenWindow window = previous instanceof OpenWindow open ? open : null;
+    if (correctionNanos != 0) {
+      long watermarkNanos =
+          (Long)
+              windowsByKey.merge(
+                  new WatermarkId(key), timeNanos, BinaryOperator.maxBy(Operators::compareValues));
+      if (startNanos + sizeNanos <= watermarkNanos) {
+        return correctWindow(
+            new WindowId(key, startNanos),
+            row,
+            values,
+            startNanos + sizeNanos <= watermarkNanos - correctionNanos);
+      }
+    }
     @Nullable Object[] closed = null;
     if (window == null || window.startNanos != startNanos) {
       if (window != null) {
-        closed = buildOutput(window, row.length, window.isPartial);
+        closed = emitWindow(key, window, row.length, window.isPartial);
       }
       window =
-          new OpenWindow(
+          createWindow(
               startNanos,
               row,
-              Stream.<List<Object>>generate(ArrayList::new).limit(values.size()).toList(),
               previous instanceof SplitWindow split && split.startNanos == startNanos);
       windowsByKey.put(key, window);
     }
+    addValues(window, values);
+    return closed;
+  }
+
+  boolean isLate(@Nullable Object[] output) {
+    return lateSlot >= 0 && output[lateSlot] != null;
+  }
+
+  private @Nullable Object[] correctWindow(
+      WindowId id, @Nullable Object[] row, List<?> values, boolean isLate) {
+    OpenWindow window =
+        !isLate && windowsByKey.get(id) instanceof EmittedWindow emitted
+            ? emitted.window
+            : createWindow(id.startNanos, row, false);
+    addValues(window, values);
+    if (!isLate) {
+      return emitWindow(id.key, window, row.length, window.isPartial);
+    }
+    @Nullable Object[] output = buildOutput(window, row.length, true);
+    output[versionSlot] = 0L;
+    output[lateSlot] = true;
+    return output;
+  }
+
+  private @Nullable Object[] emitWindow(
+      Object key, OpenWindow window, int slotCount, boolean isPartial) {
+    @Nullable Object[] output = buildOutput(window, slotCount, isPartial);
+    if (correctionNanos != 0) {
+      WindowId id = new WindowId(key, window.startNanos);
+      long version =
+          windowsByKey.get(id) instanceof EmittedWindow emitted ? emitted.version + 1 : 1;
+      windowsByKey.put(id, new EmittedWindow(window, version));
+      output[versionSlot] = version;
+      output[lateSlot] = null;
+    }
+    return output;
+  }
+
+  private OpenWindow createWindow(long startNanos, @Nullable Object[] firstRow, boolean isPartial) {
+    return new OpenWindow(
+        startNanos,
+        firstRow,
+        Stream.<List<Object>>generate(ArrayList::new).limit(aggregates.size()).toList(),
+        isPartial);
+  }
+
+  private static void addValues(OpenWindow window, List<?> values) {
     for (int i = 0; i < values.size(); i++) {
       Object value = values.get(i);
       if (value != null) {
         window.values.get(i).add(value);
       }
     }
-    return closed;
   }
 
   /** Ends the open window of {@code key}, and returns its part, if there is one. */

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 final class WindowRevisions {
   private final GraphHistory graphs;
   private final String nodeId;
+  private final boolean keepsWindows;
   private final NavigableSet<Long> editRevisions = new TreeSet<>();
   private final NavigableSet<Long> splitRevisions = new TreeSet<>();
 
@@ -24,6 +25,12 @@ final class WindowRevisions {
   WindowRevisions(GraphHistory graphs, NodeVersion junction) {
     this.graphs = graphs;
     nodeId = junction.id();
+    keepsWindows =
+        junction
+            .definition()
+            .path("steps")
+            .valueStream()
+            .anyMatch(step -> step.path("window").has("correctFor"));
     lastRevision = junction.createdRevision();
     editRevisions.add(lastRevision);
   }
@@ -55,7 +62,7 @@ final class WindowRevisions {
         Set<String> joining = findDestinations(after);
         boolean hasLeaving = !joining.containsAll(findDestinations(before));
         joining.removeAll(findDestinations(before));
-        if (hasLeaving || !Collections.disjoint(joining, reachedDestinations)) {
+        if (!keepsWindows && (hasLeaving || !Collections.disjoint(joining, reachedDestinations))) {
           splitRevisions.add(lastRevision + 1);
           reachedDestinations.clear();
         }

@@ -170,7 +170,11 @@ public final class Chunk {
 
   /** Returns whether rows may fail without a retry, as in a replay, which counts failures. */
   public boolean acceptsFailures() {
-    return isolatesRejected() || pieces.getFirst().tracker().delivery.hasPendingOriginals() != null;
+    return isolatesRejected() || isReplay();
+  }
+
+  public boolean isReplay() {
+    return pieces.getFirst().tracker().delivery.hasPendingOriginals() != null;
   }
 
   /** Returns whether a replayed row may still be delivered under an earlier revision's logic. */
@@ -180,7 +184,7 @@ public final class Chunk {
         .anyMatch(check -> check != null && check.getAsBoolean());
   }
 
-  /** Makes {@link #acknowledge} report these rows as failed. It needs {@link #acceptsFailures}. */
+  /** Makes {@link #acknowledge} report these rows as failed, whatever {@code onReject} is. */
   public void setErrors(Map<String, String> newErrorsById) {
     errorsById = newErrorsById;
   }

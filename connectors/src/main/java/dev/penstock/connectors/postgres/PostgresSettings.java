@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param schemaName empty to use the search path
  * @param resetColumns the columns that a correction sets to their defaults
+ * @param upsertKey the fields that identify a row; empty if {@code _id} does
  */
 record PostgresSettings(
     InetSocketAddress address,
@@ -32,6 +33,7 @@ record PostgresSettings(
     String table,
     boolean allowsRounding,
     List<String> resetColumns,
+    List<String> upsertKey,
     AccessSettings access) {
 
   /** PostgreSQL silently truncates longer identifiers. */
@@ -51,6 +53,9 @@ record PostgresSettings(
         readIdentifier(sink, "table", null),
         sink.readBoolean("allowRounding"),
         resetColumns,
+        sink.readValue("upsertKey").isMissingNode()
+            ? List.of()
+            : sink.readList("upsertKey", Function.identity()),
         AccessSettings.read(sink));
   }
 

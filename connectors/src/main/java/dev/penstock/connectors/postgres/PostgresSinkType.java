@@ -9,6 +9,7 @@ import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread;
 import dev.penstock.core.Problem;
+import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,7 +30,20 @@ public final class PostgresSinkType implements SinkType {
 
   @Override
   public void validateSink(PropertyReader sink, String format, Schema schema) {
-    PostgresSettings.read(sink);
+    for (String name : PostgresSettings.read(sink).upsertKey()) {
+      int index = schema.indexOf(name);
+      if (index < 0) {
+        sink.addProblem(
+            "upsertKey",
+            "Unknown field '%s'; the fields are %s"
+                .formatted(name, schema.fields().stream().map(Field::name).toList()));
+      } else if (schema.getField(index).optional()) {
+        sink.addProblem(
+            "upsertKey",
+            "Field '%s' is optional, and a null matches no row; give it a value in a junction"
+                .formatted(name));
+      }
+    }
   }
 
   @Override
@@ -70,7 +84,7 @@ public final class PostgresSinkType implements SinkType {
       return List.of(); // The registry reports unreadable secrets.
     }
     try (Connection connection = settings.connect(credentials, ExternalChecker.MAX_DURATION)) {
-      TargetTable table = TargetTable.read(connection, settings.quoteTable());
+      TargetTable table = TargetTable.read(connection, settings);
       List<Problem> problems = new ArrayList<>();
       table.listMismatches(schema).forEach(text -> problems.add(new Problem("sink.table", text)));
       for (String column : settings.resetColumns()) {

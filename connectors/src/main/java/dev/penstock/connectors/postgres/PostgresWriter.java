@@ -177,7 +177,9 @@ final class PostgresWriter implements SessionSink.Writer {
       Target current = prepareTarget(chunk.getSchema());
       try {
         checkValues(current, chunk);
-        if (chunk.hasPendingOriginals() && current.table.hasCompositeKey(current.schema)) {
+        if (chunk.hasPendingOriginals()
+            && settings.upsertKey().isEmpty()
+            && current.table.hasCompositeKey(current.schema)) {
           session.reportFailure(
               new SQLException(
                   "The emitter's backlog from before the change could add second rows for these ids to table %s, whose unique index has further columns; let it drain, or reprocess it, and then replay"
@@ -270,7 +272,9 @@ final class PostgresWriter implements SessionSink.Writer {
       Map<String, String> errorsById = Map.of();
       if (direct == null) {
         copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
-        if (chunk.isCorrection()) {
+        if (!settings.upsertKey().isEmpty()) {
+          errorsById = KeyedUpsert.upsertRows(connection, settings, current.table, chunk);
+        } else if (chunk.isCorrection()) {
           errorsById = correctRows(current, chunk);
         } else {
           expectsDuplicates = executeSql(connection, current.insertStatement) < chunk.getRowCount();
@@ -281,7 +285,7 @@ final class PostgresWriter implements SessionSink.Writer {
       if (!checkColumns(current)) {
         return false;
       }
-      if (expectsDuplicates && !chunk.isCorrection()) {
+      if (expectsDuplicates && !chunk.isCorrection() && settings.upsertKey().isEmpty()) {
         reportConflicts(current);
       }
       commitTransaction();
@@ -388,7 +392,7 @@ final class PostgresWriter implements SessionSink.Writer {
       executeSql(connection, "SET idle_in_transaction_session_timeout = '10s'");
     }
     executeSql(connection, SESSION_SETUP);
-    TargetTable table = TargetTable.read(connection, tableName);
+    TargetTable table = TargetTable.read(connection, settings);
     tableReadNanos = System.nanoTime();
     if (known != null && known.table.equals(table)) {
       return known;

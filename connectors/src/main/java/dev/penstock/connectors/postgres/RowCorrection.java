@@ -53,12 +53,7 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
         table.hasTriggers() ? findRedirectedIds(connection, table) : List.of();
     if (!redirectedIds.isEmpty()) {
       connection.rollback(start);
-      try (PreparedStatement deletion =
-          connection.prepareStatement(
-              "DELETE FROM " + TargetTable.STAGING_TABLE + " WHERE _id = ANY (?)")) {
-        deletion.setArray(1, connection.createArrayOf("text", redirectedIds.toArray()));
-        deletion.execute();
-      }
+      TargetTable.deleteStagedRows(connection, redirectedIds);
       PostgresWriter.executeSql(connection, correction.sql);
       String error =
           "A trigger of table %s redirects this row, so it cannot be replaced; set sink.table to the table that stores it"

@@ -8,10 +8,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,16 +24,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the quoted name
  * @param uniqueKeys the columns of each unique index that {@code ON CONFLICT} can use
+ * @param upsertKey the columns that identify a row; empty if {@code _id} does
  */
 record TargetTable(
     String name,
     Map<String, TableColumn> columns,
     List<List<String>> uniqueKeys,
-    TableTraits traits) {
+    TableTraits traits,
+    List<String> upsertKey) {
   static final String STAGING_TABLE = "pg_temp.\"penstock staging\"";
 
   /** Keeps the order of the staged rows, since COPY puts small rows in earlier pages. */
-  private static final String ROW_NUMBER_COLUMN = "\"penstock row\"";
+  static final String ROW_NUMBER_COLUMN = "\"penstock row\"";
 
   private static final String COLUMN_QUERY =
       """
@@ -91,7 +95,8 @@ record TargetTable(
   }
 
   /** Reads the table; it has no columns if it does not exist. */
-  static TargetTable read(Connection connection, String name) throws SQLException {
+  static TargetTable read(Connection connection, PostgresSettings settings) throws SQLException {
+    String name = settings.quoteTable();
     Map<String, TableColumn> columns = readColumns(connection, name);
     List<List<String>> uniqueKeys = new ArrayList<>();
     try (PreparedStatement indexQuery = connection.prepareStatement(INDEX_QUERY)) {
@@ -100,7 +105,8 @@ record TargetTable(
         uniqueKeys.add(List.of((String[]) row.getArray(1).getArray()));
       }
     }
-    return new TargetTable(name, columns, uniqueKeys, TableTraits.read(connection, name));
+    return new TargetTable(
+        name, columns, uniqueKeys, TableTraits.read(connection, name), settings.upsertKey());
   }
 
   boolean hasTriggers() {
@@ -158,7 +164,14 @@ record TargetTable(
       }
     });
     List<String> key = findConflictKey(written);
-    if (key.isEmpty()) {
+    if (!upsertKey.isEmpty()) {
+      mismatches.addAll(KeyedUpsert.listMissingPrivileges(this, written));
+    }
+    if (key.isEmpty() && !upsertKey.isEmpty()) {
+      mismatches.add(
+          "Table %s needs a unique index on exactly the columns %s of upsertKey, and each needs a required field"
+              .formatted(name, upsertKey));
+    } else if (key.isEmpty()) {
       mismatches.add(
           "Table %s needs a unique index on \"_id\", alone or with columns of required fields"
               .formatted(name));
@@ -181,6 +194,14 @@ record TargetTable(
     definitions.append(
         ", " + ROW_NUMBER_COLUMN + " bigint GENERATED ALWAYS AS IDENTITY (CACHE 1000)");
     return "CREATE TABLE %s (%s) ON COMMIT DELETE ROWS".formatted(STAGING_TABLE, definitions);
+  }
+
+  static void deleteStagedRows(Connection connection, Collection<String> ids) throws SQLException {
+    try (PreparedStatement deletion =
+        connection.prepareStatement("DELETE FROM " + STAGING_TABLE + " WHERE _id = ANY (?)")) {
+      deletion.setArray(1, connection.createArrayOf("text", ids.toArray()));
+      deletion.execute();
+    }
   }
 
   static String formatStagingCopy(Schema schema) {
@@ -292,13 +313,13 @@ record TargetTable(
   }
 
   /** Joins a copy of {@code template} for each column, with its quoted name for each {@code ?}. */
-  private static String joinColumns(List<String> names, String template, String delimiter) {
+  static String joinColumns(List<String> names, String template, String delimiter) {
     return names.stream()
         .map(column -> template.replace("?", PostgresSettings.quoteIdentifier(column)))
         .collect(Collectors.joining(delimiter));
   }
 
-  private String formatInsert(Schema written, String whereClause, String conflictAction) {
+  String formatInsert(Schema written, String whereClause, String conflictAction) {
     List<String> targets =
         written.fields().stream()
             .map(field -> PostgresSettings.quoteIdentifier(field.name()))
@@ -376,7 +397,11 @@ record TargetTable(
         column ->
             written.indexOf(column) >= 0 && !written.getField(written.indexOf(column)).optional();
     return uniqueKeys.stream()
-        .filter(key -> key.contains("_id") && key.stream().allMatch(isRequired))
+        .filter(key ->
+            upsertKey.isEmpty()
+                ? key.contains("_id")
+                : Set.copyOf(key).equals(Set.copyOf(upsertKey)))
+        .filter(key -> key.stream().allMatch(isRequired))
         .findFirst()
         .orElse(List.of());
   }

@@ -33,7 +33,9 @@ public record KeyPartitioning(int logCount, Field keyField) {
   /** Returns the function from a key of the table to its log's index, or to {@link #NO_LOG}. */
   public ToIntFunction<byte[]> createSelector(String tableName) {
     String stateName = tableName.substring(tableName.indexOf('/') + 1);
-    if (stateName.startsWith("state.") || stateName.endsWith("/" + StateTable.WINDOW_LAYOUT)) {
+    if (stateName.startsWith("state.")
+        || (stateName.startsWith("resample/") && !stateName.endsWith(StateTable.HISTORY_SUFFIX))
+        || stateName.endsWith("/" + StateTable.WINDOW_LAYOUT)) {
       return key -> selectLog(key, 0, key.length);
     }
     if (!stateName.startsWith("deduplicate")) {

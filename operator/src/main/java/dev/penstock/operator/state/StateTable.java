@@ -243,7 +243,7 @@ public final class StateTable {
     return end;
   }
 
-  boolean holdsWindows() {
+  public boolean holdsWindows() {
     return holdsWindows;
   }
 

@@ -182,7 +182,7 @@ public final class StateTransfer {
 
   private void copyEntry(StateTable table, int address, DeltaWriter output) {
     int startLength = output.getLength();
-    ByteWriter value = table.holdsWindows() ? resolver.resolveValue(store, table, address) : null;
+    ByteWriter value = resolver.resolveValue(store, table, address);
     if (value == null) {
       table.writeEntry(address, output);
     } else {

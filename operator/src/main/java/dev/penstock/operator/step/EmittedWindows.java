@@ -27,18 +27,19 @@ import java.util.List;
  * versions of the step. {@link WindowLayout#decodeRows} completes them. Used once.
  */
 final class EmittedWindows {
-  // The first four are the fields that describe a window, in output order.
+  // The first five are the fields that describe a window, in output order.
   static final int START = 0;
   static final int END = 1;
   static final int RECORD_COUNT = 2;
   static final int PARTIAL = 3;
-  static final int LATE = 4;
+  static final int VERSION = 4;
+  static final int LATE = 5;
 
   /** The stream revision under which the row leaves. */
-  static final int REVISION = 5;
+  static final int REVISION = 6;
 
-  static final int FIELDS = 6;
-  static final int AGGREGATES = 7;
+  static final int FIELDS = 7;
+  static final int AGGREGATES = 8;
 
   private static final Schema SCHEMA =
       Schema.of(
@@ -46,6 +47,7 @@ final class EmittedWindows {
           new Field("end", FieldType.TIMESTAMP, false),
           new Field("recordCount", FieldType.INT, false),
           new Field("partial", FieldType.BOOL, false),
+          new Field("version", FieldType.INT, false),
           new Field("late", FieldType.BOOL, false),
           new Field("revision", FieldType.INT, false),
           new Field("fields", FieldType.BYTES, false),
@@ -77,9 +79,24 @@ final class EmittedWindows {
                 entry.incompleteUntilNanos,
                 step.timing().getEventTimeLimitNanos(history.getGapNanos()));
     window.partial |= isLate || window.startNanos < incompleteUntilNanos;
+    if (!isLate) {
+      window.version++;
+      if (entry.retained != null) {
+        retainWindow(window, entry, entry.retained, key);
+      }
+    }
     fixedWidthKey = entry.fixedWidthKey;
     rows.add(new Row(window, key, incompleteUntilNanos, isLate));
     originRows.add(originRow);
+  }
+
+  private void retainWindow(
+      OpenWindow window, KeyWindows entry, RetainedWindows retained, byte[] key) {
+    LargeFields.Reference reference = window.fieldsReference;
+    window.encodedFields = largeFields.loadFields(window, key);
+    window.fieldsReference = null;
+    retained.addWindow(window, entry, step);
+    window.fieldsReference = reference;
   }
 
   int getRowCount() {
@@ -105,7 +122,9 @@ final class EmittedWindows {
       numbers[START][index] = window.startNanos;
       numbers[END][index] = window.endNanos;
       numbers[RECORD_COUNT][index] = window.recordCount;
-      numbers[PARTIAL][index] = window.partial ? 1 : 0;
+      boolean isPartial = window.partial || window.isEarly;
+      numbers[PARTIAL][index] = isPartial ? 1 : 0;
+      numbers[VERSION][index] = window.version;
       numbers[LATE][index] = row.isLate ? 1 : 0;
       numbers[REVISION][index] = revision;
       byte[] encodedFields = largeFields.loadFields(window, row.key);
@@ -119,7 +138,7 @@ final class EmittedWindows {
               window.recordRevision == 0 ? revision : window.recordRevision,
               window.laggingInputNanos,
               row.incompleteUntilNanos,
-              step.timing().isSort() ? window.isPartialRecord : window.partial,
+              step.timing().isSort() ? window.isPartialRecord : isPartial,
               nowNanos));
     }
     List<Column> columns = new ArrayList<>(SCHEMA.size());
@@ -165,7 +184,8 @@ final class EmittedWindows {
       byte[] suffix = row.window.idSuffix;
       if (!step.timing().isSort()) {
         String index = row.window.slideIndex == 0 ? "" : Integer.toString(row.window.slideIndex);
-        String segment = row.isLate ? "/late" + index : "/w" + index + junctionName;
+        String version = row.window.version > 1 ? "." + row.window.version : "";
+        String segment = row.isLate ? "/late" + index : "/w" + index + junctionName + version;
         suffix = Bytes.concat(suffix, segment.getBytes(StandardCharsets.UTF_8));
       }
       suffixes.appendBytes(suffix, 0, suffix.length);

@@ -86,6 +86,7 @@ final class IdleSweep {
       return;
     }
     KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
+    RetainedWindows.prepareEntry(entry, step);
     byte[] key = table.copyKey(address);
     if (entry.partitionId == origin.partitionId()) {
       emitEntry(address, entry, key, closer.progressNanos);
@@ -108,13 +109,15 @@ final class IdleSweep {
   private void emitEntry(int address, KeyWindows entry, byte[] key, long progressNanos) {
     List<OpenWindow> windows =
         closer.removeDueWindows(entry, table.getTimeNanos(address), progressNanos);
-    if (!windows.isEmpty()) {
-      budget.chargeRewrite(KeyWindowsCodec.replaceEntry(entry, step, table, address));
-      remainingKeyCount--;
-    }
+
     for (OpenWindow window : windows) {
       budget.chargeWindow(window, key);
       emitted.addWindow(window, entry, key, 0, false);
+    }
+    if (!windows.isEmpty()) {
+      budget.chargeRewrite(entry.flushRetained(step, state, () -> key, origin.ingestTimeNanos()));
+      budget.chargeRewrite(KeyWindowsCodec.replaceEntry(entry, step, table, address));
+      remainingKeyCount--;
     }
   }
 }

@@ -22,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class JunctionParser {
   private static final int MAX_STEP_COUNT = 100;
   private static final String STEP_NAMES =
-      "filter, set, drop, state, deduplicate, window, sort, explode and lookup";
+      "filter, set, drop, state, deduplicate, window, sort, resample, explode and lookup";
 
   private final ExpressionCompiler expressions = new ExpressionCompiler();
 
@@ -88,7 +88,9 @@ public final class JunctionParser {
           if (!stateNames.add(declaration.name()) && !(step instanceof WindowStep)) {
             compilation.addProblem(
                 property,
-                "Another step has the state '" + declaration.name() + "': use another name");
+                step instanceof ResampleStep
+                    ? "A junction has at most one resample"
+                    : "Another step has the state '" + declaration.name() + "': use another name");
           }
         }
       }
@@ -147,6 +149,7 @@ public final class JunctionParser {
       case "deduplicate" -> DeduplicateStep.parseStep(body, compilation);
       case "window" -> WindowStep.parseWindow(body, compilation, definition);
       case "sort" -> WindowStep.parseSort(body, compilation, definition);
+      case "resample" -> ResampleStep.parseStep(body, compilation);
       case "explode" -> ExplodeStep.parseStep(body, compilation);
       case "lookup" -> LookupStep.parseStep(body, compilation, tables, isPlanned);
       default ->

@@ -1,10 +1,12 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.LongColumn;
+import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StreamHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ final class KeyWindows {
   long watermarkNanos = Long.MIN_VALUE;
 
   @Nullable KeyProgress progress;
+
+  /** Null without {@code correctFor}. */
+  @Nullable RetainedWindows retained;
 
   /** The latest end of a window that was emitted before the watermark reached it. */
   long splitUntilNanos = Long.MIN_VALUE;
@@ -71,6 +76,18 @@ final class KeyWindows {
     splitUntilNanos = Math.max(splitUntilNanos, watermarkNanos);
     watermarkNanos = Long.MIN_VALUE;
     progress = null;
+  }
+
+  /**
+   * Writes the changes of {@link #retained}, and returns their size. Call it before the entry is
+   * written.
+   */
+  int flushRetained(
+      WindowStep step, Junction.StateContext state, Supplier<byte[]> key, long nowNanos) {
+    return retained == null || !retained.archive.needsFlush()
+        ? 0
+        : retained.archive.flushPages(
+            step.declaration().openHistoryTable(state), key.get(), nowNanos);
   }
 
   boolean mayHaveEmitted() {
@@ -137,7 +154,7 @@ final class KeyWindows {
   List<OpenWindow> splitWindows(Predicate<OpenWindow> predicate, WindowTiming timing) {
     List<OpenWindow> removed = removeWindows(predicate);
     for (OpenWindow window : removed) {
-      window.partial = true;
+      window.isEarly = true;
       splitUntilNanos = Math.max(splitUntilNanos, timing.getSplitUntilNanos(window));
     }
     return removed;

@@ -21,10 +21,12 @@ final class KeyWindowsCodec {
   private static final int SORT_FLAG = 8;
   private static final int INCOMPLETE_FLAG = 16;
   private static final int REKEYED_FLAG = 32;
+  private static final int RETAINED_FLAG = 64;
 
   private static final int PARTIAL_WINDOW_FLAG = 1;
   private static final int REFERENCE_WINDOW_FLAG = 2;
   private static final int PARTIAL_RECORD_FLAG = 4;
+  private static final int VERSION_WINDOW_FLAG = 8;
 
   private KeyWindowsCodec() {}
 
@@ -60,6 +62,9 @@ final class KeyWindowsCodec {
       if ((flags & REKEYED_FLAG) != 0) {
         entry.progress.readSources(input, true);
       }
+    }
+    if ((flags & RETAINED_FLAG) != 0) {
+      entry.retained = RetainedWindows.readWindows(input);
     }
     for (int i = 0; i < windowCount; i++) {
       entry.windows.add(readWindow(input, (flags & SORT_FLAG) != 0));
@@ -112,6 +117,7 @@ final class KeyWindowsCodec {
             | (entry.progress != null ? PROGRESS_FLAG : 0)
             | (entry.hasDueWindow() ? DUE_FLAG : 0)
             | (isSort ? SORT_FLAG : 0)
+            | (entry.retained != null ? RETAINED_FLAG : 0)
             | (isRekeyed ? REKEYED_FLAG : 0)
             | (isIncomplete ? INCOMPLETE_FLAG : 0));
     if (isSort) {
@@ -132,9 +138,23 @@ final class KeyWindowsCodec {
         entry.progress.writeSources(output, true);
       }
     }
+    if (entry.retained != null) {
+      entry.retained.writeWindows(output);
+    }
     for (OpenWindow window : entry.windows) {
       writeWindow(window, isSort, aggregates, output, scratch);
     }
+  }
+
+  /** Returns a page of {@link RetainedWindows}. */
+  static byte[] encodeWindow(OpenWindow window, List<Aggregate> aggregates) {
+    ByteWriter output = new ByteWriter(96 + window.encodedFields.length);
+    writeWindow(window, false, aggregates, output, new ByteWriter(32));
+    return output.toByteArray();
+  }
+
+  static OpenWindow decodeWindow(byte[] page) {
+    return readWindow(new ByteReader(page, 0), false);
   }
 
   private static int readWindowCount(ByteReader input) {
@@ -171,6 +191,7 @@ final class KeyWindowsCodec {
             startNanos + (isSort ? 1 : input.readVarint() * SIZE_UNIT_NANOS));
     window.partial = (flags & PARTIAL_WINDOW_FLAG) != 0;
     window.isPartialRecord = (flags & PARTIAL_RECORD_FLAG) != 0;
+    window.version = (flags & VERSION_WINDOW_FLAG) == 0 ? 0 : input.readVarint();
     window.partitionId = input.readVarint();
     window.recordNumber = input.readVarint();
     window.idSuffix = input.readSizedBytes();
@@ -200,12 +221,16 @@ final class KeyWindowsCodec {
     output.writeByte(
         (window.partial ? PARTIAL_WINDOW_FLAG : 0)
             | (reference != null ? REFERENCE_WINDOW_FLAG : 0)
+            | (window.version != 0 ? VERSION_WINDOW_FLAG : 0)
             | (window.isPartialRecord ? PARTIAL_RECORD_FLAG : 0));
     output.writeLong(window.logicHash);
     output.writeVarint(window.streamRevision);
     output.writeLong(window.startNanos);
     if (!isSort) {
       output.writeVarint((window.endNanos - window.startNanos) / SIZE_UNIT_NANOS);
+    }
+    if (window.version != 0) {
+      output.writeVarint(window.version);
     }
     output.writeVarint(window.partitionId);
     output.writeVarint(window.recordNumber);

@@ -49,21 +49,35 @@ public record LargeFields(StateDeclaration declaration, Junction.StateContext st
         : loadFields(declaration.openFieldsTable(state), window, key);
   }
 
-  /** A {@link StateTransfer.ValueResolver}, which puts the large fields back into their windows. */
+  /**
+   * A {@link StateTransfer.ValueResolver}, which puts the large fields back into their windows, and
+   * the pages of a {@link KeyArchive} into their entry.
+   */
   public static @Nullable ByteWriter inlineFields(StateStore store, StateTable table, int address) {
+    StateTable pages =
+        ((PagedStateStore) store).findTable(table.getName() + StateTable.HISTORY_SUFFIX);
+    if (!table.holdsWindows()) {
+      return pages != null && table.getName().startsWith("/resample/", table.getName().indexOf('/'))
+          ? KeyReads.inlinePages(table, address, pages)
+          : null;
+    }
     StateTable fields =
         ((PagedStateStore) store).findTable(table.getName() + StateTable.FIELDS_SUFFIX);
-    if (fields == null) {
+    if (fields == null && pages == null) {
       return null;
     }
     KeyWindows entry =
         KeyWindowsCodec.readEntry(null, table, address, new Junction.StateContext(store, 0, 0));
-    if (entry.countReferencedBytes() == 0) {
+    if (pages != null && entry.retained != null) {
+      entry.retained.archive.inlineAllPages(pages, table.copyKey(address));
+    } else if (entry.countReferencedBytes() == 0) {
       return null;
     }
     for (OpenWindow window : entry.windows) {
-      window.encodedFields = loadFields(fields, window, table.copyKey(address));
-      window.fieldsReference = null;
+      if (fields != null) {
+        window.encodedFields = loadFields(fields, window, table.copyKey(address));
+        window.fieldsReference = null;
+      }
     }
     ByteWriter value = new ByteWriter(MIN_BYTES);
     // A sort is drained before its state is copied.

@@ -22,6 +22,15 @@ final class OpenWindow {
   boolean partial;
   long recordCount;
 
+  /**
+   * Whether it is emitted before it is complete. Unlike {@link #partial}, a later version does not
+   * inherit that.
+   */
+  boolean isEarly;
+
+  /** How often the window has been emitted. */
+  long version;
+
   // The id of the first record.
   long partitionId;
   long recordNumber;

@@ -58,6 +58,7 @@ final class RevisionSweep {
 
   private boolean visitEntry(int address) {
     KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
+    RetainedWindows.prepareEntry(entry, step);
     boolean hasEarlierWindow = false;
     for (OpenWindow window : entry.windows) {
       hasEarlierWindow |= window.streamRevision < endRevision;
@@ -76,6 +77,7 @@ final class RevisionSweep {
       budget.chargeWindow(window, key);
       emitted.addWindow(window, entry, key, 0, false);
     }
+    budget.chargeRewrite(entry.flushRetained(step, state, () -> key, origin.ingestTimeNanos()));
     budget.chargeRewrite(KeyWindowsCodec.replaceEntry(entry, step, table, address));
     return !isFull();
   }

@@ -10,7 +10,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The part of a junction's logic that determines its state: the steps up to the last stateful one.
  */
 public final class StatefulSteps {
-  private static final List<String> TYPES = List.of("state", "deduplicate", "window", "sort");
+  private static final List<String> TYPES =
+      List.of("state", "deduplicate", "resample", "window", "sort");
 
   private StatefulSteps() {}
 

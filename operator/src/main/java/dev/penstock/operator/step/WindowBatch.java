@@ -12,6 +12,8 @@ import dev.penstock.operator.state.StreamHistory;
 import dev.penstock.operator.state.TableLookup;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link WindowStep}. Each key's entry is decoded and encoded once. */
 final class WindowBatch {
@@ -98,10 +100,12 @@ final class WindowBatch {
     // One call may emit all of a key's windows, so their size must stay bounded.
     AllocationBudget.chargeBytes(entry.countReferencedBytes());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
+    RetainedWindows.prepareEntry(entry, step);
     emitWindows(entry, closer.removeOldParts(entry), row);
     emitWindows(entry, closer.removeDueWindows(entry, lastNanos, closer.progressNanos), row);
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       entry = new KeyWindows();
+      RetainedWindows.prepareEntry(entry, step);
     }
     if (step.inheritsTable() && entry.stateId != attempt.getState().stateId()) {
       entry.resetWatermark(attempt.getState().stateId());
@@ -173,7 +177,8 @@ final class WindowBatch {
   }
 
   /**
-   * Adds the row to each of its windows that is open, and emits it alone for each of the others.
+   * Adds the row to each of its windows that is open, and emits each that it corrects. For each of
+   * the others, it is emitted alone.
    */
   private void addToWindows(KeyWindows entry, int row, WindowBoundaries rule, boolean isSkewed) {
     long timeNanos = times.getLong(row);
@@ -190,8 +195,19 @@ final class WindowBatch {
     byte[] fields = null;
     for (int i = 0; i < count; i++) {
       long endNanos = boundaries[count + i];
-      boolean late = isSkewed || endNanos <= entry.watermarkNanos;
+      boolean isPassed = endNanos <= entry.watermarkNanos;
+      boolean late = isSkewed || (isPassed && !timing.hasCorrections());
       OpenWindow window = late ? null : entry.findWindow(step.logicHash(), boundaries[i]);
+      boolean isOpen = window != null;
+      if (!isOpen && !late && timing.hasCorrections()) {
+        RetainedWindows retained = Objects.requireNonNull(entry.retained);
+        long index = timing.getWindowIndex(boundaries[i]);
+        late = retained.isFinal(endNanos, entry, timing);
+        if (!late && retained.archive.getIndexes().containsIndex(index)) {
+          window = restoreWindow(entry, retained.archive, index, row);
+          late = window == null;
+        }
+      }
       if (window == null) {
         fields = fields == null ? encodeFields(row) : fields;
         if (count > 1) {
@@ -199,16 +215,41 @@ final class WindowBatch {
         }
         window = createWindow(entry, row, boundaries[i], endNanos, fields);
         window.slideIndex = i;
-        window.partial = window.startNanos < entry.splitUntilNanos;
-        if (!late) {
-          entry.insertWindow(window);
-        }
+        window.partial =
+            window.startNanos
+                < (timing.hasCorrections()
+                    ? Objects.requireNonNull(entry.retained).getPartialUntilNanos()
+                    : entry.splitUntilNanos);
       }
       addValues(window, row);
-      if (late) {
-        emitWindow(entry, window, row, true);
+      if (!isOpen && (late || isPassed)) {
+        emitWindow(entry, window, row, late);
+      } else if (!isOpen) {
+        entry.insertWindow(window);
       }
     }
+  }
+
+  /** Returns a retained window as if it had opened now, or null if it has expired. */
+  private @Nullable OpenWindow restoreWindow(
+      KeyWindows entry, KeyArchive archive, long index, int row) {
+    byte[] page =
+        archive.readPage(
+            step.declaration().openHistoryTable(attempt.getState()),
+            keys.copyKey(keys.getGroup(row)),
+            index,
+            expiredUntilNanos);
+    if (page == null) {
+      return null;
+    }
+    AllocationBudget.chargeBytes(WINDOW_BYTES + (long) page.length);
+    OpenWindow window = KeyWindowsCodec.decodeWindow(page);
+    window.streamRevision = attempt.getState().streamRevision();
+    window.dueNanos = 0;
+    if (entry.progress != null) {
+      closer.markIfDue(window, entry.progress);
+    }
+    return window;
   }
 
   private void addValues(OpenWindow window, int row) {
@@ -304,10 +345,12 @@ final class WindowBatch {
       if (entries[group].windows.size() > MAX_INLINE_WINDOW_COUNT) {
         largeFields.storeFields(entries[group], keys.copyKey(group));
       }
+      int keyGroup = group;
+      entries[group].flushRetained(
+          step, attempt.getState(), () -> keys.copyKey(keyGroup), nowNanos);
       KeyWindowsCodec.writeEntry(entries[group], step, value, scratch);
       lookup.putEntry(group, nowNanos, value);
       if (entries[group].progress != null) {
-        int keyGroup = group;
         closer.deferCompletion(
             entries[group], table.getDeferredKeys(), () -> keys.copyKey(keyGroup));
       }

@@ -39,17 +39,21 @@ record WindowLayout(
           new Field("windowStart", FieldType.TIMESTAMP, false),
           new Field("windowEnd", FieldType.TIMESTAMP, false),
           new Field("recordCount", FieldType.INT, false),
-          new Field("partial", FieldType.BOOL, false));
+          new Field("partial", FieldType.BOOL, false),
+          new Field("version", FieldType.INT, false));
 
   /** Parses {@code aggregates}, and changes the schema of {@code compilation} to the output's. */
   static WindowLayout parseLayout(Property step, Compilation compilation, boolean isSort) {
     Property property = step.getChild("aggregates");
+    int fieldCount =
+        step.getChild("correctFor").isPresent() ? WINDOW_FIELDS.size() : EmittedWindows.VERSION;
+    List<Field> windowFields = WINDOW_FIELDS.subList(0, isSort ? 0 : fieldCount);
     List<Aggregate> aggregates = new ArrayList<>();
     for (String name : property.isPresent() ? property.getNames() : List.<String>of()) {
       Aggregate aggregate =
           compilation.<Aggregate>collectProblems(
               () -> Aggregate.parseAggregate(name, property.getChild(name), compilation));
-      if (WINDOW_FIELDS.stream().anyMatch(field -> field.name().equals(name))) {
+      if (windowFields.stream().anyMatch(field -> field.name().equals(name))) {
         compilation.addProblem(
             property.getChild(name), "The field name '" + name + "' is reserved");
       } else if (aggregate == null) {
@@ -60,7 +64,7 @@ record WindowLayout(
     }
     compilation.removeHiddenFields();
     Schema recordSchema = compilation.getSchema();
-    List<Field> windowFields = isSort ? List.of() : WINDOW_FIELDS;
+
     windowFields.forEach(field -> compilation.putField(step, field));
     int[] indexes =
         aggregates.stream()

@@ -53,6 +53,7 @@ record WindowStep(
         "idleTimeout",
         "maxClockSkew",
         "expireAfter",
+        "correctFor",
         "onChange",
         "aggregates");
     return parseStep(property, compilation, definition, false);
@@ -107,18 +108,23 @@ record WindowStep(
         layout,
         !isSort && compilation.getLineage().inheritsWindowTable(),
         compilation.getLineage().followsFormerWindow(),
-        parseOnChange(property.getChild("onChange"), compilation),
+        parseOnChange(property.getChild("onChange"), timing, compilation),
         logic);
   }
 
-  /** Returns whether the value is {@code keep}. */
-  private static boolean parseOnChange(Property property, Compilation compilation) {
+  /** Returns whether the value is {@code keep}, which {@code correctFor} implies. */
+  private static boolean parseOnChange(
+      Property property, WindowTiming timing, Compilation compilation) {
     String value =
         property.isPresent() ? compilation.<String>collectProblems(property::getText) : null;
     if (value != null && !List.of("split", "keep").contains(value)) {
       compilation.addProblem(property, "Expected split or keep, found '" + value + "'");
     }
-    return "keep".equals(value);
+    if ("split".equals(value) && timing.hasCorrections()) {
+      compilation.addProblem(
+          property, "A window with correctFor is emitted whole, so it cannot have onChange: split");
+    }
+    return "keep".equals(value) || timing.hasCorrections();
   }
 
   Junction.WindowFormat getFormat(boolean hasLaterState) {
@@ -152,9 +158,9 @@ record WindowStep(
       int maxKeyCount,
       Junction.StateContext state,
       long evictionTimeNanos) {
-    declaration
-        .openTable(state)
-        .evictEntries(request.rowCount(), evictionTimeNanos - timing.expiryNanos());
+    if (timing.expiryNanos() != Long.MAX_VALUE) {
+      declaration.evictEntries(state, request.rowCount(), evictionTimeNanos - timing.expiryNanos());
+    }
     return new IdleSweep(this, request, maxKeyCount, state, StreamHistory.read(state.store()))
         .emitWindows();
   }

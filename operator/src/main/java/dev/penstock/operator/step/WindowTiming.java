@@ -1,8 +1,11 @@
 package dev.penstock.operator.step;
 
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param boundaries null for {@code sort}, which holds each record in a window of one nanosecond
  * @param maxHoldNanos {@link Long#MAX_VALUE} for {@code window}
+ * @param correctionNanos {@code correctFor}, or 0
  */
 record WindowTiming(
     @Nullable WindowBoundaries boundaries,
@@ -19,7 +23,8 @@ record WindowTiming(
     long idleNanos,
     long maxSkewNanos,
     long expiryNanos,
-    long maxHoldNanos) {
+    long maxHoldNanos,
+    long correctionNanos) {
   /** Bounds the windows that one key has open. */
   private static final int MAX_STEP_COUNT = 1000;
 
@@ -65,6 +70,31 @@ record WindowTiming(
     return parseTimeouts(step, compilation, null, 1, lateness, lateness);
   }
 
+  boolean hasCorrections() {
+    return correctionNanos != 0;
+  }
+
+  /** Returns a number that differs between windows, and increases with their start. */
+  long getWindowIndex(long startNanos) {
+    return Math.floorDiv(startNanos, getIndexUnitNanos());
+  }
+
+  /**
+   * Returns a duration that the starts of two windows are at least apart. Clocks change by quarters
+   * of an hour.
+   */
+  long getIndexUnitNanos() {
+    WindowBoundaries rule = Objects.requireNonNull(boundaries);
+    return rule.zone() == null
+        ? rule.stepNanos()
+        : LongMath.gcd(rule.stepNanos(), TimeUnit.MINUTES.toNanos(15));
+  }
+
+  /** Returns an upper bound on the length of a window, also across clock changes. */
+  long getMaxSizeNanos() {
+    return sizeNanos + (Objects.requireNonNull(boundaries).zone() == null ? 0 : DAY_NANOS);
+  }
+
   boolean isSort() {
     return boundaries == null;
   }
@@ -102,9 +132,15 @@ record WindowTiming(
     long skew =
         compilation.parseDuration(
             () -> step.getChild("maxClockSkew").getDurationNanos(TimeUnit.MINUTES.toNanos(10)));
+    long correction =
+        boundaries == null
+            ? 0
+            : compilation.parseDuration(() -> step.getChild("correctFor").getDurationNanos(0));
+    // A key that returns after its expiry would emit a first version of windows that it has had.
+    long defaultExpiry = correction == 0 ? TimeUnit.DAYS.toNanos(30) : Long.MAX_VALUE;
     long expiry =
         compilation.parseDuration(
-            () -> step.getChild("expireAfter").getDurationNanos(TimeUnit.DAYS.toNanos(30)));
+            () -> step.getChild("expireAfter").getDurationNanos(defaultExpiry));
     // No record of a key whose event time follows ingest time needs longer than the default.
     long maxHold =
         boundaries != null
@@ -112,7 +148,14 @@ record WindowTiming(
             : compilation.parseDuration(
                 () -> step.getChild("maxHoldTime").getDurationNanos(lateness + idle + skew));
     return new WindowTiming(
-        boundaries, size, lateness, idle, skew, Math.max(expiry, idle), maxHold);
+        boundaries,
+        size,
+        lateness,
+        idle,
+        skew,
+        Longs.max(expiry, idle, correction),
+        maxHold,
+        correction);
   }
 
   private static @Nullable ZoneRules parseZone(Property property) {

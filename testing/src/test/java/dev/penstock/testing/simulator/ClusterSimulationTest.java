@@ -34,6 +34,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void correctsIntervalsAndTotalsThroughSplitsAndMerges() throws InterruptedException {
+    checkSeeds(RepartitionRun::runSeedWithCorrections, 8);
+  }
+
+  @Test
   void keepsEveryGuaranteeWhileRandomGraphsAreRepartitioned() throws InterruptedException {
     checkSeeds(ClusterRun::runSeedWithRepartitioning, 20);
   }

@@ -23,12 +23,15 @@ final class LookupTables {
 
   /** Stores the variant's table, and returns its hash. */
   static String storeTable(int variant) {
-    byte[] table =
+    return storeText(
         IntStream.range(0, ID_COUNT)
             .filter(id -> id != variant)
             .mapToObj(id -> id + "," + getLabel(variant, id))
-            .collect(Collectors.joining("\n", "id,label\n", "\n"))
-            .getBytes(StandardCharsets.UTF_8);
+            .collect(Collectors.joining("\n", "id,label\n", "\n")));
+  }
+
+  static String storeText(String text) {
+    byte[] table = text.getBytes(StandardCharsets.UTF_8);
     try {
       String hash = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(table));
       TABLES_BY_HASH.put(hash, table);

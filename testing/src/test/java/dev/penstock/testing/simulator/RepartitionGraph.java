@@ -24,7 +24,7 @@ final class RepartitionGraph {
   private final int[] partitionCounts;
   private int version;
 
-  RepartitionGraph(RandomGenerator random) {
+  RepartitionGraph(RandomGenerator random, boolean hasLateRecords) {
     this.random = random;
     schema =
         Schema.of(
@@ -32,7 +32,7 @@ final class RepartitionGraph {
             new Field("index", FieldType.INT, false),
             new Field("code", FieldType.STRING, false),
             new Field("time", FieldType.TIMESTAMP, false));
-    hasWindow = random.nextBoolean();
+    hasWindow = random.nextBoolean() && !hasLateRecords;
     partitionCounts = new int[random.nextInt(1, 3)];
   }
 
@@ -111,13 +111,13 @@ final class RepartitionGraph {
             .formatted(input, ++version, name));
   }
 
-  private static Operation putEmitter(String input, int sink) {
+  static Operation putEmitter(String input, int sink) {
     return put(
         "p.out" + sink,
         "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': %d}".formatted(input, sink));
   }
 
-  private static Operation put(String nodeId, String properties) {
+  static Operation put(String nodeId, String properties) {
     return Operation.put(nodeId, ("{" + properties + "}").replace('\'', '"'));
   }
 }

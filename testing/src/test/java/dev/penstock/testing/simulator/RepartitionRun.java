@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.core.data.FieldType;
@@ -16,14 +17,17 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed of splits and merges of partitions and of keyed state, under load. It has the whole
@@ -38,6 +42,7 @@ final class RepartitionRun {
   private final SimulatedCluster cluster;
   private final FaultSchedule faults;
   private final RepartitionGraph graph;
+  private final @Nullable CorrectionScenario corrections;
   private final int keyCount;
   private final List<RepartitionSource> sources = new ArrayList<>();
   private final Map<Object, Long> rowCountsByKey = new LinkedHashMap<>();
@@ -47,18 +52,26 @@ final class RepartitionRun {
   private boolean isKilling;
   private boolean isStopped;
 
-  private RepartitionRun(long seed) {
+  private RepartitionRun(long seed, boolean hasCorrections) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
     faults = new FaultSchedule(cluster);
-    graph = new RepartitionGraph(random);
+    graph = new RepartitionGraph(random, hasCorrections);
+    corrections = hasCorrections ? new CorrectionScenario(random) : null;
     keyCount = random.nextBoolean() ? 8 : 200;
   }
 
   /** Runs a seed, and throws an error that describes the run on any violation. */
   static ClusterRun.Summary runSeed(long seed) {
-    RepartitionRun run = new RepartitionRun(seed);
+    return executeRun(new RepartitionRun(seed, false));
+  }
+
+  static ClusterRun.Summary runSeedWithCorrections(long seed) {
+    return executeRun(new RepartitionRun(seed, true));
+  }
+
+  private static ClusterRun.Summary executeRun(RepartitionRun run) {
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {
@@ -72,7 +85,11 @@ final class RepartitionRun {
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(5));
     runningClientCount++;
-    submitChange(graph.createNodes(), () -> runningClientCount--);
+    List<Operation> nodes = graph.createNodes();
+    if (corrections != null) {
+      nodes.addAll(corrections.createNodes());
+    }
+    submitChange(nodes, () -> runningClientCount--);
     waitForClients();
     for (String ingestorId : graph.listIngestorIds()) {
       for (int i = 0; i < 2; i++) {
@@ -95,6 +112,9 @@ final class RepartitionRun {
     waitForClients();
     sendFinalRows();
     checkResults();
+    if (corrections != null) {
+      checkCorrections(corrections.computeIntervals(sources));
+    }
     return new ClusterRun.Summary(
         simulation.getTraceHash(),
         sources.stream().mapToInt(source -> source.idsByRow.size()).sum(),
@@ -113,16 +133,19 @@ final class RepartitionRun {
           graph.schema.getField(0).type() == FieldType.INT ? (Object) keyIndex : "key" + keyIndex;
       long count = rowCountsByKey.getOrDefault(key, 0L);
       boolean isRepeated = count > 0 && random.nextInt(4) == 0;
-      rows.add(
-          new Row(
-              key,
-              isRepeated ? 1 + random.nextLong(count) : rowCountsByKey.merge(key, 1L, Long::sum),
-              0));
+      long number =
+          isRepeated ? 1 + random.nextLong(count) : rowCountsByKey.merge(key, 1L, Long::sum);
+      rows.add(createRow(key, number));
     }
     sources
         .get(sourceIndex)
         .sendRows(
             rows, () -> scheduleClient(60, () -> sendBatch(sourceIndex, random.nextInt(1, 16))));
+  }
+
+  private Row createRow(Object key, long number) {
+    return new Row(
+        key, number, corrections == null ? 0 : CorrectionScenario.getTimeNanos(key, number));
   }
 
   /** These read every key's state, and close its window. */
@@ -135,7 +158,7 @@ final class RepartitionRun {
               .distinct()
               .flatMap(key ->
                   Stream.of(
-                      new Row(key, 1, 0),
+                      createRow(key, 1),
                       new Row(key, rowCountsByKey.get(key) + 1, FINAL_TIME_NANOS)))
               .toList(),
           () -> runningClientCount--);
@@ -146,7 +169,12 @@ final class RepartitionRun {
   private void scheduleChange() {
     scheduleClient(
         random.nextBoolean() ? 20 : 2000,
-        () -> submitChange(graph.createEdit(), this::scheduleChange));
+        () ->
+            submitChange(
+                corrections != null && random.nextInt(3) == 0
+                    ? corrections.createEdit()
+                    : graph.createEdit(),
+                this::scheduleChange));
   }
 
   private void submitChange(List<Operation> operations, Runnable onActive) {
@@ -252,11 +280,27 @@ final class RepartitionRun {
     }
   }
 
-  private void checkSink(
-      int sink,
-      Map<Object, List<List<Object>>> expectedByKey,
-      Function<RunHistory.Output, List<Object>> projection) {
-    Map<Object, List<List<Object>>> actual =
+  private void checkCorrections(Map<Object, List<Map<String, Object>>> intervalsByKey) {
+    Supplier<List<List<Object>>> unfinishedWindows =
+        () ->
+            CorrectionScenario.checkTotals(
+                intervalsByKey, listFirstDeliveries(CorrectionScenario.TOTAL_SINK));
+    // The last windows wait for their idle timeout, and a fault can have set a clock back.
+    for (int i = 0; i < 60 && !unfinishedWindows.get().isEmpty(); i++) {
+      simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    checkSink(
+        CorrectionScenario.INTERVAL_SINK,
+        intervalsByKey,
+        output -> new TreeMap<>(Maps.filterValues(output.fields(), Objects::nonNull)));
+    RunChecker.requireEqual("Windows without a final version", List.of(), unfinishedWindows.get());
+  }
+
+  private <T> void checkSink(
+      int sink, Map<Object, List<T>> expectedByKey, Function<RunHistory.Output, T> projection) {
+    Map<Object, List<T>> actual =
         listFirstDeliveries(sink).stream()
             .collect(
                 Collectors.groupingBy(

@@ -39,6 +39,7 @@ final class SeedRunner {
           case "repartitionedCluster" -> ClusterRun::runSeedWithRepartitioning;
           case "repartition" -> RepartitionRun::runSeed;
           case "shuffledStreams" -> StreamRun::runSeedWithKeyedRelays;
+          case "corrections" -> RepartitionRun::runSeedWithCorrections;
           case "rekey" -> RekeyRun::runSeed;
           case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);
         };

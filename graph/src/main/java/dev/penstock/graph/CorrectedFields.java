@@ -1,0 +1,112 @@
+package dev.penstock.graph;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Follows the corrections of a {@code resample} or a {@code window} through later steps. A
+ * correction repeats an earlier record with other values. Expressions are compared by their words.
+ */
+final class CorrectedFields {
+  private static final Pattern FIRST_VERSION =
+      Pattern.compile("\\s*version\\s*==\\s*1\\s*(&&[^|?]*)?");
+
+  /** A junction whose corrections are among the records, or null. */
+  @Nullable String sourceId;
+
+  /** The fields in which a correction can differ from the record that it supersedes. */
+  private final Set<String> valueNames = new TreeSet<>();
+
+  /** The fields whose sum over all versions of a record is its latest value. */
+  private final Set<String> changeNames = new TreeSet<>();
+
+  void addInput(CorrectedFields input) {
+    sourceId = sourceId == null ? input.sourceId : sourceId;
+    valueNames.addAll(input.valueNames);
+    changeNames.addAll(input.changeNames);
+    changeNames.removeAll(valueNames);
+  }
+
+  /** Returns whether {@code logic} can have another result for a correction. */
+  boolean isCorrected(JsonNode logic) {
+    return readsAny(logic, valueNames) || readsAny(logic, changeNames);
+  }
+
+  /** Returns whether the results of {@code expression} for all versions may be added. */
+  boolean isDifference(JsonNode expression) {
+    return readsAny(expression, changeNames) && !readsAny(expression, valueNames);
+  }
+
+  String formatAdvice() {
+    return changeNames.isEmpty()
+        ? "read the records from before that junction, or sum the field 'change' of a resample that no filter or route on corrected values follows"
+        : "sum '%s', the difference from the previous version"
+            .formatted(changeNames.iterator().next());
+  }
+
+  /** Updates the fields to those of the output of {@code step}, which belongs to {@code nodeId}. */
+  void applyStep(JsonNode step, String nodeId) {
+    Set<String> writtenNames = LogCounts.listWrittenNames(step);
+    writtenNames.remove("");
+    if (step.has("window") || step.has("resample")) {
+      clearFields();
+      if (step.path("window").has("correctFor") || step.path("resample").has("correctFor")) {
+        sourceId = nodeId;
+        valueNames.addAll(writtenNames);
+        valueNames.removeAll(Set.of("windowStart", "windowEnd", "intervalStart", "intervalEnd"));
+        if (step.has("resample")) {
+          valueNames.remove("change");
+          changeNames.add("change");
+        }
+      }
+    } else if (FIRST_VERSION.matcher(step.path("filter").asString("")).matches()) {
+      clearFields();
+    } else if (step.has("filter")) {
+      applyCondition(step.get("filter"));
+    } else if (step.has("set") || step.has("drop")) {
+      applyAssignments(step.path("set"), writtenNames);
+    } else if (isCorrected(step)) {
+      valueNames.addAll(writtenNames);
+      step.path("state").propertyNames().forEach(name -> valueNames.add("state." + name));
+    }
+  }
+
+  /** A condition that passes only some versions of a record breaks the sum of their differences. */
+  void applyCondition(JsonNode condition) {
+    if (isCorrected(condition)
+        && !changeNames.contains(
+            condition.asString("").replaceFirst("!=\\s*0(\\.0)?\\s*$", "").strip())) {
+      valueNames.addAll(changeNames);
+      changeNames.clear();
+    }
+  }
+
+  private void applyAssignments(JsonNode expressions, Set<String> writtenNames) {
+    Map<String, Set<String>> targets = new HashMap<>();
+    expressions.forEachEntry((name, expression) -> {
+      if (isCorrected(expression)) {
+        targets.put(name, isDifference(expression) ? changeNames : valueNames);
+      }
+    });
+    valueNames.removeAll(writtenNames);
+    changeNames.removeAll(writtenNames);
+    targets.forEach((name, target) -> target.add(name));
+  }
+
+  private void clearFields() {
+    sourceId = null;
+    valueNames.clear();
+    changeNames.clear();
+  }
+
+  private static boolean readsAny(JsonNode logic, Set<String> names) {
+    Set<String> words =
+        names.isEmpty() ? Set.of() : Set.copyOf(RecordSelections.findInputWords(logic));
+    return names.stream().anyMatch(name -> words.containsAll(RecordSelections.findWords(name)));
+  }
+}

@@ -1,0 +1,188 @@
+package dev.penstock.graph;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Refuses a node that would count a corrected record twice, or overwrite one part of a window with
+ * another. Used for one change.
+ */
+final class CorrectionCheck {
+  /** The output of a node. {@code windowIds} has the last window on each path to it. */
+  private record Output(CorrectedFields fields, Set<String> windowIds) {}
+
+  private final Graph graph;
+  private final Map<String, Output> outputsByNodeId = new HashMap<>();
+  private final Set<String> checkedIds = new TreeSet<>();
+  private final List<NodeProblem> problems = new ArrayList<>();
+
+  private CorrectionCheck(Graph graph) {
+    this.graph = graph;
+  }
+
+  /**
+   * Returns the problems of the edited nodes and of those in scope.
+   *
+   * @param losesWindows tests whether the change splits the corrected windows of a junction without
+   *     {@code resetState}
+   */
+  static List<NodeProblem> findProblems(
+      GraphDelta delta, Graph.Transition transition, Predicate<GraphNode> losesWindows) {
+    CorrectionCheck check = new CorrectionCheck(transition.graph());
+    Set<String> nodeIds = new HashSet<>();
+    delta.upserts().forEach(node -> nodeIds.add(node.nodeId()));
+    transition.flowChanges().forEach(change -> nodeIds.add(change.nodeId()));
+    check.checkedIds.addAll(nodeIds);
+    for (String nodeId : check.checkedIds) {
+      GraphNode node = transition.graph().findNode(nodeId);
+      if (node != null && node.state() != null) {
+        check.traceOutput(node);
+      } else if (node != null && node.sink() != null) {
+        check.checkEmitter(node, node.sink(), losesWindows);
+      }
+    }
+    return check.problems;
+  }
+
+  private void checkEmitter(
+      GraphNode emitter, GraphNode.Sink sink, Predicate<GraphNode> losesWindows) {
+    if (emitter.getLogic().format().equals("influx")
+        && traceOutput(emitter).fields.sourceId != null) {
+      addProblem(
+          emitter,
+          "format",
+          "InfluxDB would store a correction from '%s' as a second point; use a PostgreSQL sink with upsertKey, or pass only 'version == 1'"
+              .formatted(traceOutput(emitter).fields.sourceId));
+    }
+    if (!GraphJson.MAPPER.readTree(sink.sinkJson()).has("upsertKey")) {
+      return;
+    }
+    for (String windowId : traceOutput(emitter).windowIds) {
+      GraphNode window = graph.getNode(windowId);
+      if (!window.getLogic().correctsWindows()) {
+        addProblem(
+            emitter,
+            "sink.upsertKey",
+            "'%s' emits a window in parts after a change, an idleTimeout or a late record, and one part would overwrite another; give that window correctFor"
+                .formatted(windowId));
+      } else if (losesWindows.test(window)) {
+        addProblem(
+            window,
+            "steps",
+            "The edit splits the windows, and their second parts would overwrite the first in the table of '%s'; add a junction and a table for the new windows, or set resetState: true to accept that"
+                .formatted(emitter.nodeId()));
+      }
+    }
+  }
+
+  private Output traceOutput(GraphNode node) {
+    Output output = outputsByNodeId.get(node.nodeId());
+    if (output != null) {
+      return output;
+    }
+    output = new Output(new CorrectedFields(), new TreeSet<>());
+    for (GraphNode.Edge edge : node.inputs()) {
+      GraphNode source = graph.getNode(edge.nodeId());
+      Output input = traceOutput(source);
+      output.windowIds.addAll(input.windowIds);
+      if (input.fields.sourceId != null) {
+        output.fields.addInput(selectRoute(input.fields, source, edge.route()));
+      }
+    }
+    NodeLogic logic = node.getLogic();
+    if (output.fields.sourceId != null
+        || logic.correctsWindows()
+        || logic.stepTypes().contains("resample")) {
+      JsonNode steps = GraphJson.MAPPER.readTree(node.logicJson()).path("steps");
+      for (int i = 0; i < steps.size(); i++) {
+        if (output.fields.sourceId != null && checkedIds.contains(node.nodeId())) {
+          checkStep(node, "steps[" + i + "]", steps.get(i), output.fields);
+        }
+        output.fields.applyStep(steps.get(i), node.nodeId());
+      }
+    }
+    if (logic.hasWindow() || logic.stepTypes().contains("resample")) {
+      output.windowIds.clear();
+    }
+    if (logic.stepTypes().indexOf("window") > logic.stepTypes().indexOf("resample")) {
+      output.windowIds.add(node.nodeId());
+    }
+    outputsByNodeId.put(node.nodeId(), output);
+    return output;
+  }
+
+  /** A record takes the first route that matches, so the later ones do not matter. */
+  private static CorrectedFields selectRoute(
+      CorrectedFields fields, GraphNode junction, @Nullable String routeName) {
+    if (routeName == null) {
+      return fields;
+    }
+    CorrectedFields selected = new CorrectedFields();
+    if (routeName.equals("late") && junction.getLogic().hasWindow()) {
+      return selected;
+    }
+    selected.addInput(fields);
+    for (JsonNode route : GraphJson.MAPPER.readTree(junction.logicJson()).path("routes")) {
+      selected.applyCondition(route.path("when"));
+      if (route.path("name").asString("").equals(routeName)) {
+        break;
+      }
+    }
+    return selected;
+  }
+
+  private void checkStep(GraphNode node, String path, JsonNode step, CorrectedFields fields) {
+    Consumer<String> report =
+        property ->
+            addProblem(
+                node,
+                path + property,
+                "'%s' emits a record again when it corrects it, and every version would count here; %s"
+                    .formatted(fields.sourceId, fields.formatAdvice()));
+    step.at("/window/aggregates")
+        .forEachEntry((name, aggregate) ->
+            aggregate.forEachEntry((function, argument) -> {
+              boolean isSafe =
+                  switch (function) {
+                    case "sum" -> fields.isDifference(argument);
+                    case "last" -> true;
+                    case "count", "mean" -> false;
+                    default -> !fields.isCorrected(argument);
+                  };
+              if (!isSafe && !readsVersion(argument)) {
+                report.accept(".window.aggregates." + name);
+              }
+            }));
+    step.path("state")
+        .forEachEntry((name, variable) -> {
+          String update = ExpressionText.maskStrings(variable.path("update").asString(""));
+          Matcher ownValue = Pattern.compile("\\bstate\\s*\\.\\s*" + name + "\\b").matcher(update);
+          if (ownValue.find()) {
+            JsonNode addend = GraphJson.MAPPER.stringNode(ownValue.replaceAll("0"));
+            if (!fields.isDifference(addend) && !readsVersion(addend)) {
+              report.accept(".state." + name);
+            }
+          }
+        });
+  }
+
+  /** An expression that tests the version handles corrections itself. */
+  private static boolean readsVersion(JsonNode expression) {
+    return RecordSelections.findInputWords(expression).contains("version");
+  }
+
+  private void addProblem(GraphNode node, String property, String message) {
+    problems.add(new NodeProblem(node.nodeId(), property, message));
+  }
+}

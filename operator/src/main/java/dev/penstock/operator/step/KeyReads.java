@@ -1,0 +1,223 @@
+package dev.penstock.operator.step;
+
+import com.google.common.math.LongMath;
+import dev.penstock.operator.state.ByteReader;
+import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.StateTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads that a {@code resample} keeps of one key, in the order of their times: the first and
+ * the last of each interval. The newest are in the key's entry, and the others in pages of a {@link
+ * KeyArchive}.
+ */
+final class KeyReads {
+  /**
+   * A read changes the intervals from that of the previous read on. That one also depends on its
+   * first read and the one before. The same holds for later reads.
+   */
+  private static final int NEIGHBOR_COUNT = 3;
+
+  private static final int INTERVALS_PER_PAGE = 8;
+  private static final int FORMAT_VERSION = 1;
+
+  // A read at the start of the next interval, whose intervals were emitted once, has no flag.
+  private static final int TIME_FLAG = 1;
+  private static final int VERSION_FLAG = 2;
+
+  final KeyArchive archive;
+
+  /** A read before this time may need neighbors that have been removed. */
+  long finalUntilNanos = Long.MIN_VALUE;
+
+  /**
+   * The reads after those of the archive. Unless that is empty, at least {@link #NEIGHBOR_COUNT}.
+   */
+  private final List<CounterRead> recentReads = new ArrayList<>(2 * INTERVALS_PER_PAGE);
+
+  private final long intervalNanos;
+
+  KeyReads(long intervalNanos, KeyArchive archive) {
+    this.intervalNanos = intervalNanos;
+    this.archive = archive;
+  }
+
+  static KeyReads readEntry(ByteReader input, long intervalNanos) {
+    KeyReads entry = new KeyReads(intervalNanos, readHeader(input));
+    entry.finalUntilNanos = input.readLong();
+    entry.decodeReads(input, entry.recentReads);
+    return entry;
+  }
+
+  void writeEntry(ByteWriter output) {
+    output.writeByte(FORMAT_VERSION);
+    archive.writeArchive(output);
+    output.writeLong(finalUntilNanos);
+    encodeReads(recentReads, output);
+  }
+
+  /** Returns the value at {@code address} with the pages that {@code pageTable} has of its key. */
+  static ByteWriter inlinePages(StateTable table, int address, StateTable pageTable) {
+    int length = table.getValueLength(address);
+    ByteReader input = new ByteReader(Arrays.copyOf(table.readValue(address), length), 0);
+    KeyArchive archive = readHeader(input);
+    archive.inlineAllPages(pageTable, table.copyKey(address));
+    ByteWriter output = new ByteWriter(length);
+    output.writeByte(FORMAT_VERSION);
+    archive.writeArchive(output);
+    output.writeBytes(input.getData(), input.getPosition(), length - input.getPosition());
+    return output;
+  }
+
+  /**
+   * Returns the consecutive reads of whole pages around {@code read}, with its neighbors on both
+   * sides, or null if one has expired. Pass the list to {@link #storeReads} after a change.
+   *
+   * @param pageReader returns a page of the archive, or null if it has expired
+   */
+  @Nullable List<CounterRead> loadNeighbors(
+      CounterRead read, LongFunction<byte @Nullable []> pageReader) {
+    IndexRuns indexes = archive.getIndexes();
+    if (indexes.isEmpty() || recentReads.get(NEIGHBOR_COUNT - 1).timeNanos < read.timeNanos) {
+      return recentReads;
+    }
+    long startIndex = getPageIndex(read);
+    for (int i = 0; i < NEIGHBOR_COUNT && indexes.findLower(startIndex) != IndexRuns.NONE; i++) {
+      startIndex = indexes.findLower(startIndex);
+    }
+    List<CounterRead> reads = new ArrayList<>();
+    for (long index = indexes.findHigher(startIndex - 1);
+        index != IndexRuns.NONE;
+        index = indexes.findHigher(index)) {
+      byte[] page = pageReader.apply(index);
+      if (page == null) {
+        return null;
+      }
+      decodeReads(new ByteReader(page, 0), reads);
+      if (reads.size() >= NEIGHBOR_COUNT
+          && reads.get(reads.size() - NEIGHBOR_COUNT).timeNanos > read.timeNanos) {
+        return reads;
+      }
+    }
+    reads.addAll(recentReads);
+    return reads;
+  }
+
+  /**
+   * Stores the result of {@link #loadNeighbors}, and removes the reads that no correction needs.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void storeReads(List<CounterRead> reads, long correctionNanos) {
+    if (reads.getLast().intervalIndex < recentReads.getFirst().intervalIndex) {
+      while (!reads.isEmpty()) {
+        archivePage(reads.subList(0, countFirstPageReads(reads)));
+      }
+      return;
+    }
+    if (reads != recentReads) {
+      recentReads.clear();
+      recentReads.addAll(reads);
+    }
+    finalUntilNanos =
+        Math.max(
+            finalUntilNanos,
+            LongMath.saturatedSubtract(reads.getLast().timeNanos, correctionNanos));
+    for (int count;
+        (count = countFirstPageReads(recentReads)) + NEIGHBOR_COUNT <= recentReads.size(); ) {
+      boolean isNeeded = recentReads.get(count + NEIGHBOR_COUNT - 1).timeNanos >= finalUntilNanos;
+      long pageIndex = getPageIndex(recentReads.getFirst());
+      if (isNeeded) {
+        archivePage(recentReads.subList(0, count));
+      } else {
+        recentReads.subList(0, count).clear();
+      }
+      archive.removePagesBefore(isNeeded ? findFirstNeededPage() : pageIndex + 1);
+    }
+  }
+
+  private static KeyArchive readHeader(ByteReader input) {
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException("Unsupported resample state: version=" + version);
+    }
+    return KeyArchive.readArchive(input);
+  }
+
+  /** Each page has at least one read. */
+  private long findFirstNeededPage() {
+    long index = Math.floorDiv(Math.floorDiv(finalUntilNanos, intervalNanos), INTERVALS_PER_PAGE);
+    for (int i = 0; i < NEIGHBOR_COUNT && index != IndexRuns.NONE; i++) {
+      index = archive.getIndexes().findLower(index);
+    }
+    return index;
+  }
+
+  /** Moves the reads of one page out of their list. */
+  private void archivePage(List<CounterRead> reads) {
+    ByteWriter page = new ByteWriter(64);
+    encodeReads(reads, page);
+    archive.putPage(getPageIndex(reads.getFirst()), page.toByteArray());
+    reads.clear();
+  }
+
+  private static int countFirstPageReads(List<CounterRead> reads) {
+    int count = 1;
+    while (count < reads.size()
+        && getPageIndex(reads.get(count)) == getPageIndex(reads.getFirst())) {
+      count++;
+    }
+    return count;
+  }
+
+  private static long getPageIndex(CounterRead read) {
+    return Math.floorDiv(read.intervalIndex, INTERVALS_PER_PAGE);
+  }
+
+  private void encodeReads(List<CounterRead> reads, ByteWriter output) {
+    output.writeVarint(reads.size());
+    long previousIndex = 0;
+    long previousValue = 0;
+    for (CounterRead read : reads) {
+      long offsetNanos = read.timeNanos - read.intervalIndex * intervalNanos;
+      boolean hasTime = offsetNanos != 0 || read.intervalIndex != previousIndex + 1;
+      boolean hasVersions =
+          read.version != 1 || read.gapVersion != 0 || read.extraRolloverCount != 0;
+      output.writeByte((hasTime ? TIME_FLAG : 0) | (hasVersions ? VERSION_FLAG : 0));
+      if (hasTime) {
+        output.writeVarint(read.intervalIndex - previousIndex);
+        output.writeVarint(offsetNanos);
+      }
+      output.writeVarint(read.value - previousValue);
+      if (hasVersions) {
+        output.writeVarint(read.version);
+        output.writeVarint(read.gapVersion);
+        output.writeVarint(read.extraRolloverCount);
+      }
+      previousIndex = read.intervalIndex;
+      previousValue = read.value;
+    }
+  }
+
+  private void decodeReads(ByteReader input, List<CounterRead> reads) {
+    long index = 0;
+    long value = 0;
+    for (int count = input.readLength(); count > 0; count--) {
+      int flags = input.readByte();
+      index += (flags & TIME_FLAG) == 0 ? 1 : input.readVarint();
+      long offsetNanos = (flags & TIME_FLAG) == 0 ? 0 : input.readVarint();
+      value += input.readVarint();
+      CounterRead read = new CounterRead(index * intervalNanos + offsetNanos, index, value);
+      read.version = 1;
+      if ((flags & VERSION_FLAG) != 0) {
+        read.version = input.readVarint();
+        read.gapVersion = input.readVarint();
+        read.extraRolloverCount = input.readVarint();
+      }
+      reads.add(read);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package dev.penstock.operator;
+
+import static dev.penstock.operator.JunctionFixture.SECOND;
+import static dev.penstock.operator.JunctionFixture.createReading;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.penstock.core.data.RecordFailure;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CorrectionsTest {
+  private static final String[] WINDOW_FIELDS = {"total", "version", "partial"};
+
+  @Test
+  void emitsAWindowAgainUntilCorrectForHasPassed() {
+    JunctionFixture fixture = new JunctionFixture(defineWindow("size: '10s', correctFor: '20s'"));
+    fixture.stopsCalls = true;
+    assertThat(sendValues(fixture, WINDOW_FIELDS, 1, 1, 29, 2))
+        .containsExactly("1-0/w~9 default 1 1 false");
+    fixture.promoteFollower();
+    assertThat(sendValues(fixture, WINDOW_FIELDS, 2, 4, 11, 8, 3, 16, 30, 0, 4, 32))
+        .containsExactly(
+            "1-0/w~9.2 default 5 2 false",
+            "1-3/w~9 default 8 1 false",
+            "1-0/w~9.3 default 21 3 false",
+            "1-1/w~9 default 2 1 false",
+            "1-6/late late 32 0 true");
+  }
+
+  @Test
+  void continuesAWindowThatWasEmittedAsIdle() {
+    JunctionFixture fixture = new JunctionFixture(defineWindow("size: '10s', correctFor: '20s'"));
+    sendValues(fixture, WINDOW_FIELDS, 1, 1);
+    fixture.ingestTimeNanos += TimeUnit.DAYS.toNanos(100);
+    assertThat(sendValues(fixture, WINDOW_FIELDS, 2, 2, 10, 0))
+        .containsExactly("1-0/w~9 default 1 1 true", "1-0/w~9.2 default 3 2 false");
+  }
+
+  @Test
+  void doesNotCorrectTheWindowsOfAnEarlierDefinition() {
+    JunctionFixture fixture = new JunctionFixture(defineWindow("size: '10s', correctFor: '1h'"));
+    sendValues(fixture, WINDOW_FIELDS, 1, 1, 11, 2);
+    fixture.passBarrier(true);
+    fixture.junction = JunctionFixture.compile(defineWindow("size: '5s', correctFor: '1h'"));
+    assertThat(sendValues(fixture, WINDOW_FIELDS, 2, 4, 12, 8, 20, 0))
+        .containsExactly(
+            "1-1/w~9 default 2 1 true", "1-2/late late 4 0 true", "1-3/w~9 default 8 1 true");
+  }
+
+  @Test
+  void treatsAnExpiredWindowAsFinal() {
+    JunctionFixture fixture =
+        new JunctionFixture(defineWindow("size: '10s', correctFor: '1m', expireAfter: '1m'"));
+    sendValues(fixture, WINDOW_FIELDS, 1, 1, 11, 2);
+    fixture.ingestTimeNanos += 40 * SECOND;
+    sendValues(fixture, WINDOW_FIELDS, 12, 0);
+    fixture.ingestTimeNanos += 20 * SECOND;
+    assertThat(sendValues(fixture, WINDOW_FIELDS, 2, 4)).containsExactly("1-3/late late 4 0 true");
+  }
+
+  /** The times span the end of daylight saving time in 2026. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "size: '1h', lateness: '2h'|1",
+        "size: '3h', slide: '1h'|3",
+        "size: '1d', timeZone: 'Europe/Paris'|1",
+        "size: '40m', timeZone: 'Europe/Paris'|1"
+      })
+  void countsEachRecordOnceInTheLastVersionOfEachOfItsWindows(
+      String properties, int windowsPerRecord) {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineWindow(properties + ", correctFor: '9d', idleTimeout: '1m'")
+                .replace("[", "[{set: {padding: '\"" + "x".repeat(300) + "\"'}}, "));
+    long startSeconds = Instant.parse("2026-10-23T00:00:00Z").getEpochSecond();
+    fixture.ingestTimeNanos = 2 * startSeconds * SECOND;
+    Random random = new Random(1);
+    String[] fields = {"windowStart", "total", "version"};
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      fixture.ingestTimeNanos += random.nextInt(70) * SECOND;
+      lines.addAll(
+          sendValues(fixture, fields, startSeconds + 300L * i - random.nextInt(100_000), 1));
+    }
+    lines.addAll(fixture.drain(100, fields));
+
+    Map<String, Long> versions = new HashMap<>();
+    Map<String, Long> totals = new HashMap<>();
+    for (String line : lines) {
+      String[] words = line.split(" ", -1);
+      assertThat(Long.parseLong(words[4])).isEqualTo(versions.merge(words[2], 1L, Long::sum));
+      totals.put(words[2], Long.parseLong(words[3]));
+    }
+    assertThat(totals.values().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(1000L * windowsPerRecord);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsBoundedStateAndWritesSmallDeltas(boolean isWindow) {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            isWindow
+                ? defineWindow("size: '10s', correctFor: '1h'")
+                : defineResample("counter: 'value', correctFor: '1h'"));
+    for (long i = 0; i < 5000; i++) {
+      sendValues(fixture, new String[0], 10 * i, i);
+    }
+    assertThat(fixture.store.getKeyCount()).isLessThan(isWindow ? 370 : 55);
+    assertThat(fixture.maxDeltaBytes).isLessThan(500);
+  }
+
+  @Test
+  void retainsAtMostFourMebibytesOfAKeysWindows() {
+    JunctionFixture fixture = new JunctionFixture(defineWindow("size: '10s', correctFor: '1d'"));
+    for (long i = 0; i < 100; i++) {
+      fixture.processRows(List.of(List.of("a", 10 * i * SECOND, 1L, 0.0, "x".repeat(100_000))));
+    }
+    assertThat(fixture.store.getSizeBytes()).isLessThan(4_500_000);
+    assertThat(sendValues(fixture, WINDOW_FIELDS, 500, 1, 600, 1))
+        .containsExactly("1-100/late late 1 0 true", "1-60/w~9.2 default 2 2 false");
+  }
+
+  @Test
+  void resamplesADoubleAcrossARollover() {
+    JunctionFixture fixture =
+        new JunctionFixture(defineResample("counter: 'kwh', rollover: 100, correctFor: '1h'"));
+    // The counter is half of the value.
+    assertThat(
+            sendValues(
+                fixture,
+                new String[] {"wh", "estimated", "version", "change"},
+                0,
+                198,
+                20,
+                8,
+                10,
+                1))
+        .containsExactly(
+            "1-1/0 default 2.5 true 1 2.5",
+            "1-1/1 default 2.5 true 1 2.5",
+            "1-2/0 default 1.5 false 2 -1.0",
+            "1-2/1 default 3.5 false 2 1.0");
+  }
+
+  @Test
+  void fillsAGapOnceItIsWithinTheLimit() {
+    JunctionFixture fixture =
+        new JunctionFixture(defineResample("counter: 'value', correctFor: '3d'"));
+    String[] fields = {"wh", "version"};
+    assertThat(sendValues(fixture, fields, 5, 0, 150_005, 150_000, 150_025, 150_020))
+        .containsExactly("1-2/0 default 10 1");
+    assertThat(sendValues(fixture, fields, 75_005, 75_000))
+        .hasSize(15_000)
+        .allMatch(line -> line.endsWith(" 10 1"));
+  }
+
+  @Test
+  void failsReadsThatItCannotUse() {
+    JunctionFixture fixture =
+        new JunctionFixture(defineResample("counter: 'value', rollover: 100, correctFor: '1m'"));
+    assertThat(
+            sendValues(fixture, new String[] {"wh"}, 100, 1, 39, 0, 110, 100, 2_000_000, 2, 110, 3))
+        .containsExactly("1-4/0 default 2");
+    assertThat(fixture.failures)
+        .extracting(RecordFailure::error)
+        .containsExactly(
+            "steps[0].resample: the read is more than correctFor older than the newest of its key",
+            "steps[0].resample: the counter is negative, or not below rollover",
+            "steps[0].resample: the event time is more than maxClockSkew after the ingest time");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "counter: 'meter'|type int or double",
+        "counter: 'value', rollover: 1.5|a positive int",
+        "counter: 'value', rollover: 'x'|a positive int",
+        "counter: 'kwh', rollover: 0|a positive double",
+        "counter: 'value', correctFor: '99d'|at most 300000 times"
+      })
+  void refusesAnInvalidResample(String properties, String expectedError) {
+    assertThatThrownBy(() -> JunctionFixture.compile(defineResample(properties)))
+        .hasMessageContaining(expectedError);
+  }
+
+  /** Sends one batch of a key. {@code pairs} alternate between a time in seconds and a value. */
+  private static List<String> sendValues(JunctionFixture fixture, String[] fields, long... pairs) {
+    return fixture.processRows(
+        IntStream.range(0, pairs.length / 2)
+            .mapToObj(i -> createReading("a", pairs[2 * i], pairs[2 * i + 1]))
+            .toList(),
+        fields);
+  }
+
+  private static String defineWindow(String properties) {
+    return "{steps: [{window: {time: 'time', %s, aggregates: {total: {sum: 'value'}}}}]}"
+        .formatted(properties);
+  }
+
+  private static String defineResample(String properties) {
+    return "{steps: [{resample: {time: 'time', every: '10s', as: 'wh', %s}}]}"
+        .formatted(properties);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.penstock.testing.connector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.registry.ConnectorRegistry;
+import dev.penstock.core.connector.SinkConnection;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.ColumnBuilder;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A PostgreSQL sink with {@code upsertKey}, against a real server. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+class PostgresUpsertTest {
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Field("meter", FieldType.STRING, false),
+          new Field("windowStart", FieldType.TIMESTAMP, false),
+          new Field("wh", FieldType.INT, false),
+          new Field("version", FieldType.INT, false));
+
+  private final ConnectorRegistry registry = new ConnectorRegistry(new SecretResolver("", null));
+  private PostgresServer server;
+
+  @BeforeAll
+  void startServer() throws Exception {
+    server = new PostgresServer();
+  }
+
+  @AfterAll
+  void stopServer() throws Exception {
+    registry.close();
+    server.close();
+  }
+
+  @Test
+  void keepsTheHighestVersionThroughARedelivery() throws Exception {
+    SinkConnection sink = openSink("versions", "meter", "windowStart");
+    deliverRecords(sink, createRecords(0, "/w~1", 10, 1), false);
+    deliverRecords(sink, createRecords(0, "/w~1.10", 30, 10), false);
+    deliverRecords(sink, createRecords(0, "/w~1.9", 20, 9), false);
+    assertThat(readRows("versions")).isEqualTo("1-0/w~1.10 30");
+
+    assertThat(deliverRecords(sink, createRecords(7, "/late", 1, 0), false))
+        .singleElement()
+        .extracting(RecordFailure::error)
+        .asString()
+        .contains("route 'late'");
+    assertThat(readRows("versions")).isEqualTo("1-0/w~1.10 30");
+
+    deliverRecords(sink, createRecords(8, "/w~1", 40, 1), false);
+    assertThat(readRows("versions")).as("after a state reset").isEqualTo("1-8/w~1 40");
+    sink.close();
+  }
+
+  @Test
+  void keepsTheLatestRecordOfAKey() throws Exception {
+    SinkConnection sink = openSink("latest", "meter");
+    deliverRecords(sink, createRecords(8, "", 10, 5, 20, 3, 30, 1), false);
+    deliverRecords(sink, createRecords(9, "", 20, 3), false);
+    deliverRecords(sink, createRecords(8, "", 11, 5), true);
+    assertThat(readRows("latest")).isEqualTo("1-10 30");
+
+    deliverRecords(sink, createRecords(10, "", 31, 1), true);
+    assertThat(readRows("latest")).isEqualTo("1-10 31");
+    sink.close();
+  }
+
+  @Test
+  void refusesAKeyWithoutAnIndexOrAField() throws Exception {
+    openSink("other", "meter").close();
+    assertThat(registry.checkEmitter(defineEmitter("other", "meter", "wh"), SCHEMA))
+        .singleElement()
+        .asString()
+        .contains("unique index on exactly the columns [meter, wh]");
+    assertThat(registry.validateEmitter(defineEmitter("other", "site"), SCHEMA))
+        .singleElement()
+        .asString()
+        .contains("Unknown field 'site'");
+    assertThat(registry.validateEmitter(defineEmitter("other"), SCHEMA))
+        .singleElement()
+        .asString()
+        .contains("upsertKey");
+  }
+
+  private SinkConnection openSink(String table, String... key) throws Exception {
+    server.execute(
+        "CREATE TABLE %s (_id text, meter text, \"windowStart\" timestamptz, wh bigint, version bigint, PRIMARY KEY (\"%s\"))"
+            .formatted(table, String.join("\", \"", key)));
+    return registry.openSink("out", defineEmitter(table, key).get("sink"));
+  }
+
+  private String readRows(String table) throws Exception {
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement()) {
+      ResultSet row =
+          statement.executeQuery("SELECT string_agg(_id || ' ' || wh, ',') FROM " + table);
+      row.next();
+      return row.getString(1);
+    }
+  }
+
+  private JsonNode defineEmitter(String table, String... key) {
+    Map<String, Object> sink =
+        Map.of(
+            "type",
+            "postgres",
+            "address",
+            ExternalServer.HOST + ":" + server.tlsPort,
+            "database",
+            "postgres",
+            "username",
+            "postgres",
+            "table",
+            table,
+            "upsertKey",
+            List.of(key));
+    return JsonMapper.shared().valueToTree(Map.of("sink", sink));
+  }
+
+  /** {@code pairs} alternate between a record's {@code wh} and its {@code version}. */
+  private static Records createRecords(long firstRecordNumber, String suffix, long... pairs) {
+    List<List<Object>> rows = new ArrayList<>();
+    ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, pairs.length);
+    for (int i = 0; i < pairs.length; i += 2) {
+      rows.add(List.of("a", 0L, pairs[i], pairs[i + 1]));
+      suffixes.appendValue(suffix);
+    }
+    Batch batch = Batch.fromRows(SCHEMA, rows);
+    return Records.of(new Origin(1, firstRecordNumber, 1, 0), batch, batch.columns().getFirst())
+        .withSuffixes((BytesColumn) suffixes.build());
+  }
+
+  private static List<RecordFailure> deliverRecords(
+      SinkConnection sink, Records records, boolean isReplay) throws Exception {
+    CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
+    SinkConnection.Delivery delivery =
+        new SinkConnection.Delivery(records, "json", false, outcome::complete);
+    sink.send(isReplay ? delivery.asReplay(() -> false) : delivery);
+    return outcome.get();
+  }
+}
