@@ -166,10 +166,10 @@ test("sets a guard, and shows its revert", async () => {
   await waitForElement("#changes .badge", "guard reverted");
   await saveScreenshot("guard");
   await page.click("#change .guard a");
-  await waitForElement(".replay-offer", "penstock replay guarded.out");
+  await waitForElement(".replay-offer", "Replay to guarded.out");
 });
 
-test("finds a bad change in a chart, reverts it, and shows the command that replays what it has dropped", async () => {
+test("finds a bad change in a chart, reverts it, and replays what it has dropped", async () => {
   try {
     await openPage("graph/north/north.out");
     await page.click("#inspector >> text=Charts");
@@ -185,7 +185,15 @@ test("finds a bad change in a chart, reverts it, and shows the command that repl
     isSending = false;
     await sender;
   }
-  await waitForElement(".replay-offer", `replay north.out --from-revision ${badRevision} `);
+  await page.click("text=Replay to north.out…");
+  await saveScreenshot("replay-offer");
+  await page.click("#confirm");
+  await waitForElement("dialog", "Records to read");
+  await page.click("#confirm");
+  await waitForElement(".replay .badge", "done");
+  await saveScreenshot("replays");
+  await cluster.waitForDelivery("/north", `"n":${sentCount - 1}`);
+  assert.equal(new Set(cluster.deliveries["/north"].match(/"n":\d+/g)).size, sentCount);
 });
 
 test("says when a drained server is safe to stop, and why a drain cannot finish", async () => {

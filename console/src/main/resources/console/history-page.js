@@ -1,7 +1,8 @@
 import { ApiError, fetchExactJson, fetchJson } from "./api.js";
 import { createDiff, createScope, createStateEffects, createTimeline } from "./change-view.js";
 import {
-  createCodeBlock,
+  addCommandListener,
+  createCommandButton,
   createElement,
   createLink,
   createStatistics,
@@ -11,12 +12,13 @@ import {
 } from "./dom.js";
 import { formatDuration, formatTime, parseTime } from "./format.js";
 import { createGuard, createGuardBadge } from "./guard-view.js";
-import { findUndoneRevision } from "./undone-revision.js";
+import { findUndoneRevision, requestReplay } from "./replay-dialog.js";
 import { createHistoryUrl, getPipeline, readRoute } from "./routes.js";
 import { SectionLoader } from "./section-loader.js";
 
 const PAGE_SIZE = 30;
 const MAX_ACTION_COUNT = 500;
+const MAX_REPLAY_BUTTON_COUNT = 6;
 /** A filter that matches more names than this is sent as a search, which keeps the URL short. */
 const MAX_MATCHED_NAME_COUNT = 50;
 /** The parameters of the route and of the API that select changes. Each has the input `history-NAME`. */
@@ -41,12 +43,24 @@ export class HistoryPage {
   #drawnId;
   /** The commit time of the last change on the previous page, in epoch milliseconds. */
   #pageEndTime = Infinity;
+  /** The replay that the selected change offers. @type {{emitterIds: string[], fromRevision: number, beforeRevision: number} | undefined} */
+  #offer;
   #sections = new SectionLoader(() => this.render());
   #state;
 
   /** @param {import("./cluster-state.js").ClusterState} state */
   constructor(state) {
     this.#state = state;
+    addCommandListener(
+      "change-summary",
+      (target) =>
+        this.#offer &&
+        requestReplay(
+          target === "all" ? this.#offer.emitterIds : [target],
+          this.#offer.fromRevision,
+          this.#offer.beforeRevision,
+        ),
+    );
     getElement("history-filter").addEventListener("input", () => {
       const values = FILTER_NAMES.map((name) => [name, getControl(`history-${name}`).value.trim()]);
       location.replace(createHistoryUrl("", Object.fromEntries(values)));
@@ -192,17 +206,22 @@ export class HistoryPage {
     if (value?.revision === undefined) {
       return false;
     }
+    const permittedIds = emitterIds.filter((id) => state.isCurrent() && state.mayEdit(getPipeline(id)));
+    this.#offer = { emitterIds: permittedIds, fromRevision: value.revision, beforeRevision: change.revision };
     return createElement(
       "div.notice.warning.replay-offer",
       "This change undoes ",
       createLink("", createHistoryUrl(String(value.revision), {}), false, `revision ${value.revision}`),
       " for new records only. What that revision dropped or altered stays missing or wrong at the sinks, unless it is ",
-      "replayed:",
-      createCodeBlock(
-        emitterIds.map(
-          (id) =>
-            `penstock replay ${id} --from-revision ${value.revision} --before-revision ${change.revision}`,
-        ),
+      createLink("", "#/replays", false, "replayed"),
+      ".",
+      createElement(
+        "div.commands",
+        permittedIds.length > 1 &&
+          createCommandButton("all", `Replay to all ${permittedIds.length} emitters…`, ".primary"),
+        ...permittedIds
+          .slice(0, MAX_REPLAY_BUTTON_COUNT)
+          .map((id) => createCommandButton(id, `Replay to ${id}…`)),
       ),
     );
   }

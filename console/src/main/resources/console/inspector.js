@@ -4,6 +4,7 @@ import { Chart, CHARTS } from "./chart.js";
 import { createLatestDeadLetter } from "./dead-letters-view.js";
 import {
   addCommandListener,
+  createCommandButton,
   createCodeBlock,
   createElement,
   createLink,
@@ -27,6 +28,7 @@ import { compareHealth } from "./health.js";
 import { loadNodeHistory } from "./node-history.js";
 import { createTabLinks } from "./node-page.js";
 import { createLiveRecords } from "./records-view.js";
+import { requestReplay } from "./replay-dialog.js";
 import { createHistoryUrl, createNodeUrl, readRoute } from "./routes.js";
 import { SectionLoader } from "./section-loader.js";
 import { createServerBadges } from "./servers-page.js";
@@ -65,7 +67,9 @@ export class Inspector {
     this.#state = state;
     this.#sections = new SectionLoader(requestRender);
     addCommandListener("inspector", (command) =>
-      runBacklogCommand(command, this.#sections.getValue("backlog")),
+      command === "Replay"
+        ? requestReplay([this.#nodeId], this.#sections.getValue("changes")?.changes[0]?.revision)
+        : runBacklogCommand(command, this.#sections.getValue("backlog")),
     );
   }
 
@@ -130,6 +134,11 @@ export class Inspector {
         ? createLatestDeadLetter(this.#sections, status)
         : []),
       ...(mayReadRecords && isRepairable ? this.#createBacklog(node, sample) : []),
+      status.kind === "emitter" &&
+        !status.removed &&
+        state.mayEdit(node.pipeline) &&
+        state.isCurrent() &&
+        createElement("div.commands", createCommandButton("Replay", "Replay…")),
       createElement("h3", "Definition"),
       status.removed
         ? createElement("p.muted", "The node is removed, and is shown until its backlog is finished.")

@@ -13,6 +13,7 @@ import { formatDuration } from "./format.js";
 import { GraphPage } from "./graph-page.js";
 import { HistoryPage } from "./history-page.js";
 import { NodePage } from "./node-page.js";
+import { ReplaysPage } from "./replays-page.js";
 import { createNodeUrl, readRoute } from "./routes.js";
 import { describeOutage, getServerState, renderServers, runServerCommand } from "./servers-page.js";
 
@@ -20,7 +21,7 @@ const POLL_INTERVAL_MILLISECONDS = 1500;
 const CLOCK_INTERVAL_MILLISECONDS = 1000;
 const MAX_ALERT_COUNT = 3;
 const SIGN_OUT_REASON_KEY = "penstock.signOutReason";
-const PAGE_TITLES = { graph: "Graph", history: "History", servers: "Servers" };
+const PAGE_TITLES = { graph: "Graph", history: "History", replays: "Replays", servers: "Servers" };
 
 const state = new ClusterState();
 const editor = new Editor(
@@ -35,6 +36,7 @@ const pages = {
   graph: graphPage,
   node: new NodePage(state),
   history: historyPage,
+  replays: new ReplaysPage(state),
   servers: { render: () => renderServers(state) },
 };
 let isPolling = false;
