@@ -1,5 +1,6 @@
 package dev.penstock.testing.repair;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -195,6 +196,8 @@ class RebuiltStateTest {
             .filter(line -> !line.contains("\"_revision\":" + nextRevision + ","))
             .toList();
 
+    pipeline.ingestorProperties = "partitions: 3";
+    pipeline.applyGraph(PASS + steps, name);
     JsonNode replay =
         pipeline.runJson(
             "replay",
@@ -213,6 +216,22 @@ class RebuiltStateTest {
         .filteredOn(line -> line.contains("\"_revision\":" + revision + ","))
         .isNotEmpty()
         .hasSize(replay.path("outputs").asInt());
+  }
+
+  @Test
+  void correctsAWindowUnderItsDeliveredId() throws IOException {
+    String steps = "{set: {time: timestamp(value)}}, {window: {time: time, size: 1h}}";
+    Pipeline pipeline = new Pipeline(directory, api, sink, "first");
+    String badRevision = pipeline.applyGraph(DROP_ODD + steps, "first");
+    pipeline.sendValues(0, 13);
+    pipeline.applyGraph(PASS + steps, "first");
+    waitUntil(() -> assertThat(getLatestById("first")).hasSize(7));
+
+    pipeline.runJson(
+        "replay", "first.out", "--from-revision", badRevision, "--rebuild-state", "--yes");
+
+    assertThat(sink.getValues("first", "recordCount")).filteredOn(count -> count == 2).hasSize(7);
+    expectFailure("replay-1", () -> assertThat(getLatestById("first")).hasSize(7));
   }
 
   /** Runs last, because it leaves a server down. */
