@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -279,6 +280,7 @@ public final class DataPlane implements SliceConsumer {
               .ifPresentOrElse(
                   writer -> writer.paceEntries(pacing.intervalNanos()),
                   () -> tasks.forwardPacing(pacing));
+      case LogRequest.ReadHead read -> readHead(server, read);
       case LogRequest.ReadIngestTime(long logId, long requestId) ->
           findPartitionWriter(logId)
               .ifPresentOrElse(
@@ -290,6 +292,25 @@ public final class DataPlane implements SliceConsumer {
                               logId, requestId, writer.getIngestTimeNanos())),
                   () -> logs.handleRequest(server, request));
       default -> logs.handleRequest(server, request);
+    }
+  }
+
+  private void readHead(String server, LogRequest.ReadHead request) {
+    BiConsumer<Long, Long> sendHead =
+        (timeNanos, nextRecordNumber) ->
+            responses.send(
+                server,
+                Network.Lane.LIVE,
+                new LogResponse.Head(
+                    request.logId(), request.requestId(), timeNanos, nextRecordNumber));
+    Partition partition = partitions.findPartition(request.logId());
+    if (partition != null) {
+      partition
+          .getLog()
+          .readHead(head -> sendHead.accept(head.ingestTimeNanos(), head.nextRecordNumber()));
+    } else if (!tasks.tryReadUpstreamHeads(
+        request, timeNanos -> sendHead.accept(timeNanos, LogResponse.Head.NO_RECORD_NUMBER))) {
+      logs.handleRequest(server, request);
     }
   }
 

@@ -87,15 +87,6 @@ public final class PartitionClocks {
     return offset == null ? timeNanos : offset.subtractLead(timeNanos, bases);
   }
 
-  /** Returns the current time of the slowest clock, or 0 if none has been read. */
-  public long getSlowestTimeNanos() {
-    long nowNanos = loop.getMonotonicNanos();
-    return getBaseOffsets().stream()
-        .mapToLong(offset -> nowNanos + offset.getLowestNanos(nowNanos))
-        .min()
-        .orElse(0);
-  }
-
   private @Nullable ClockOffset findOffset(long partitionId) {
     Probe probe = probes.get(partitionId);
     return probe == null ? null : probe.offset;

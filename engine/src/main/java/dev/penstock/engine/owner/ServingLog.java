@@ -88,6 +88,12 @@ public final class ServingLog {
     writer.finishRetiredCursors();
   }
 
+  /** Passes the head of the log's own stream to {@code onHead}, as a linearizable read. */
+  public void readHead(Consumer<Mark> onHead) {
+    Mark head = writer.getState().getStream(getLogId()).head();
+    writer.getLog().confirmGeneration(() -> writer.runAfterCommit(() -> onHead.accept(head)));
+  }
+
   public long getLogId() {
     return writer.getLog().getLogId();
   }
@@ -278,6 +284,7 @@ public final class ServingLog {
       // The data plane passes these to the partition or task.
       case LogRequest.RequestHeartbeat _,
           LogRequest.PaceEntries _,
+          LogRequest.ReadHead _,
           LogRequest.ReadIngestTime _ -> {}
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(

@@ -70,6 +70,13 @@ public sealed interface LogRequest {
   record ReadIngestTime(long logId, long requestId) implements LogRequest {}
 
   /**
+   * Asks a stream's partition how far it must be read to have every record acknowledged so far.
+   *
+   * @param isFromSibling whether a keyed relay's partition answers only for the inputs of its task
+   */
+  record ReadHead(long logId, long requestId, boolean isFromSibling) implements LogRequest {}
+
+  /**
    * Asks the partition to merge the requests of {@code intervalNanos} into each entry. Another log
    * passes the request upstream. There is no answer.
    */

@@ -58,6 +58,15 @@ public sealed interface LogResponse {
   /** The ingest time that a new entry of the partition would have. It is not logged. */
   record IngestTime(long logId, long requestId, long timeNanos) implements LogResponse {}
 
+  /**
+   * The last committed entry of an ingestor's partition. Any other stream answers with the latest
+   * such time upstream, and with {@link #NO_RECORD_NUMBER}.
+   */
+  record Head(long logId, long requestId, long timeNanos, long nextRecordNumber)
+      implements LogResponse {
+    public static final long NO_RECORD_NUMBER = Long.MAX_VALUE;
+  }
+
   /** This server does not serve the log, and has forgotten all requests for it. */
   record NotServing(long logId) implements LogResponse {}
 }

@@ -58,7 +58,7 @@ public sealed interface ShuffleMessage {
    * @param committedRevision the latest committed barrier of its stream
    * @param hasRecords whether it or one of its inputs has had records
    * @param timeNanos the ingest time up to which the rows of its lanes are committed
-   * @param clockNanos the current ingest time of their slowest ingestor partition, or 0 without one
+   * @param floorNanos a time that the partitions of all its lanes have committed
    */
   record Status(
       int index,
@@ -68,5 +68,5 @@ public sealed interface ShuffleMessage {
       long activeRevision,
       boolean hasRecords,
       long timeNanos,
-      long clockNanos) {}
+      long floorNanos) {}
 }

@@ -1,7 +1,6 @@
 package dev.penstock.engine.shuffle;
 
 import dev.penstock.core.format.BatchCodec;
-import dev.penstock.engine.clock.ClockOffset;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.ShuffleMessage;
@@ -36,12 +35,12 @@ public final class ShuffleGroup {
   private final Map<Integer, ShuffleMember> members = new TreeMap<>();
   private final Map<Integer, ShuffleSender> senders = new TreeMap<>();
   private final Status[] statuses;
-  private final Map<Integer, ClockOffset> clocksByIndex = new TreeMap<>();
+
   private final NavigableMap<Long, StreamBarrier> barriers = new TreeMap<>();
   private final LogLink.Participant participant = new Reconnection();
   private Map<String, BitSet> indexesByServer;
   private Set<Long> sentBarrierRevisions = Set.of();
-  private Summary summary = new Summary(0, 0, 0, false, 0);
+  private Summary summary = new Summary(0, 0, 0, false, 0, 0);
   private long timeRequestNanos;
   private boolean isPublishScheduled;
   private boolean needsReply = true;
@@ -57,7 +56,8 @@ public final class ShuffleGroup {
       long committedRevision,
       long activeRevision,
       boolean hasRecords,
-      long timeNanos) {}
+      long timeNanos,
+      long floorNanos) {}
 
   ShuffleGroup(ShufflePeers peers, Runnable onClosed) {
     this.peers = peers;
@@ -206,7 +206,6 @@ public final class ShuffleGroup {
     for (Status status : received.statuses()) {
       if (status.generation() >= statuses[status.index()].generation()) {
         statuses[status.index()] = status;
-        addClockReading(status);
       }
     }
     summary = summarizeStatuses();
@@ -218,21 +217,8 @@ public final class ShuffleGroup {
     members.values().forEach(ShuffleMember::onGroupChanged);
   }
 
-  private void addClockReading(Status status) {
-    if (status.clockNanos() == 0) {
-      clocksByIndex.remove(status.index());
-      return;
-    }
-    ClockOffset reading =
-        new ClockOffset(status.clockNanos(), loop.getMonotonicNanos(), loop.getMonotonicNanos());
-    if (clocksByIndex.computeIfAbsent(status.index(), _ -> reading).addReading(reading)) {
-      // Only a later status can show that the lanes have passed the step.
-      loop.schedule(MIN_TIME_REQUEST_INTERVAL_NANOS, () -> requestTime(false));
-    }
-  }
-
   private Summary summarizeStatuses() {
-    List<ClockOffset> slowestClocks = ClockOffset.selectBases(clocksByIndex.values());
+    long floorNanos = Long.MAX_VALUE;
     long readyRevision = Long.MAX_VALUE;
     long minCommittedRevision = Long.MAX_VALUE;
     long maxCommittedRevision = 0;
@@ -245,19 +231,18 @@ public final class ShuffleGroup {
       maxCommittedRevision = Math.max(maxCommittedRevision, status.committedRevision());
       activeRevision = Math.max(activeRevision, status.activeRevision());
       hasRecords |= status.hasRecords();
-      // A lane whose clock is ahead would seem to be read further than it is.
-      ClockOffset clock = clocksByIndex.get(status.index());
-      timeNanos =
-          Math.min(
-              timeNanos,
-              clock == null || status.timeNanos() == Long.MAX_VALUE
-                  ? status.timeNanos()
-                  : clock.subtractLead(status.timeNanos(), slowestClocks));
+      timeNanos = Math.min(timeNanos, status.timeNanos());
+      floorNanos = Math.min(floorNanos, status.floorNanos());
     }
     // A status from before a barrier does not cover the inputs which that barrier has connected.
     boolean hasTime = timeNanos != Long.MAX_VALUE && readyRevision >= maxCommittedRevision;
     return new Summary(
-        readyRevision, minCommittedRevision, activeRevision, hasRecords, hasTime ? timeNanos : 0);
+        readyRevision,
+        minCommittedRevision,
+        activeRevision,
+        hasRecords,
+        hasTime ? timeNanos : 0,
+        floorNanos);
   }
 
   /** Repeats all messages once a partition has moved, or a session has been reset. */

@@ -3,6 +3,8 @@ package dev.penstock.engine.task;
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.clock.ClockLeads;
+import dev.penstock.engine.clock.IngestorRanking;
+import dev.penstock.engine.clock.InputCuts;
 import dev.penstock.engine.clock.PartitionClocks;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.link.LogLinks;
@@ -19,10 +21,12 @@ import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +61,7 @@ final class InputWatermark {
   private final Collection<Lane> lanes;
   private final ClockLeads leads;
   private final PartitionClocks clocks;
+  private final InputCuts cuts;
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
@@ -84,19 +89,15 @@ final class InputWatermark {
   /** The partition at {@link #lowWatermarkNanos}, or 0 if it is unknown. */
   private long slowestPartitionId;
 
-  // The progress of the slowest ingestor, and of the slowest of the others.
-  private long slowestIngestorKey;
-  private long slowestNanos;
-  private long secondSlowestNanos;
+  // Windows complete by the confirmed progress. The estimate from clocks only shares out memory.
+  private IngestorRanking confirmedRanking = new IngestorRanking();
+  private IngestorRanking estimatedRanking = new IngestorRanking();
 
   /** The ingest time that a window waits for, or {@link Long#MAX_VALUE}. */
   private long dueNanos = Long.MAX_VALUE;
 
   /** When {@link #timer} fires, in monotonic time. */
   private long timerNanos;
-
-  /** Whether the latest scan has lacked the clock of a partition, and so the progress of all. */
-  private boolean awaitsClock;
 
   private long clockRequestNanos;
   private long scanTimeNanos;
@@ -112,6 +113,7 @@ final class InputWatermark {
     clockRequestNanos = nextRoundNanos - MIN_INTERVAL_NANOS;
     leads = new ClockLeads(loop);
     clocks = new PartitionClocks(links, this::onLanesChanged);
+    cuts = new InputCuts(links, this::listComparedLanes, this::getFloorNanos, () -> isStale = true);
   }
 
   /**
@@ -148,15 +150,12 @@ final class InputWatermark {
    * was connected after {@code input}.
    */
   long getOtherIngestorsNanos(Origin input) {
-    long otherNanos = findSlowestOtherNanos(input);
-    if (awaitsClock && otherNanos != Long.MAX_VALUE) {
-      return 0;
-    }
-    long ownNanos = correctTime(input.partitionId(), input.ingestTimeNanos());
-    // The windows of the others must also wait for a partition whose time is ahead.
-    return otherNanos != Long.MAX_VALUE && ownNanos < input.ingestTimeNanos()
-        ? Math.min(otherNanos, ownNanos)
-        : otherNanos;
+    long otherNanos = findSlowestOtherNanos(input, confirmedRanking, this::getConfirmedNanos);
+    // The windows of the others must also wait for this partition, whose clock may be ahead.
+    return otherNanos == Long.MAX_VALUE
+        ? otherNanos
+        : Math.min(
+            otherNanos, cuts.getConfirmedNanos(getProgress(state.getStream(input.partitionId()))));
   }
 
   boolean hasOtherIngestors(Origin input) {
@@ -166,7 +165,8 @@ final class InputWatermark {
             lane -> lane.hasInput() && FlowNode.getNodeKey(lane.getPartitionId()) != ingestorKey);
   }
 
-  private long findSlowestOtherNanos(Origin input) {
+  private long findSlowestOtherNanos(
+      Origin input, IngestorRanking ranking, ToLongFunction<StreamState> progress) {
     long ingestorKey = FlowNode.getNodeKey(input.partitionId());
     Set<Long> waitingKeys =
         successors.findWaitingIngestors(
@@ -179,11 +179,11 @@ final class InputWatermark {
           .filter(stream ->
               stream.head().getRecordCount() > 0
                   || !waitingKeys.contains(FlowNode.getNodeKey(stream.partitionId())))
-          .mapToLong(this::getCorrectedNanos)
+          .mapToLong(progress)
           .min()
           .orElse(Long.MAX_VALUE);
     }
-    return ingestorKey == slowestIngestorKey ? secondSlowestNanos : slowestNanos;
+    return ranking.getSlowestOtherNanos(ingestorKey);
   }
 
   private boolean isConnectedAfter(long partitionId, Origin input) {
@@ -215,7 +215,7 @@ final class InputWatermark {
   /** Returns whether {@code input} is further ahead of another ingestor than idleness explains. */
   boolean isLeadingPartition(Junction current, Origin input) {
     var _ = getOldestPendingNanos(input);
-    long otherNanos = getOtherIngestorsNanos(input);
+    long otherNanos = findSlowestOtherNanos(input, estimatedRanking, this::getCorrectedNanos);
     return otherNanos != Long.MAX_VALUE
         && correctTime(input.partitionId(), input.ingestTimeNanos()) - otherNanos
             > MAX_IDLE_ROUND_COUNT * getIntervalNanos(current);
@@ -304,6 +304,7 @@ final class InputWatermark {
   void close() {
     cancelTimer();
     clocks.requestReadings(Set.of());
+    cuts.close();
   }
 
   private void cancelTimer() {
@@ -320,14 +321,19 @@ final class InputWatermark {
   }
 
   /** Only windows compare the times of two ingestors. */
+  private boolean comparesTimes(Set<Long> partitionIds) {
+    return junction != null
+        && junction.hasWindow()
+        && partitionIds.stream().map(FlowNode::getNodeKey).distinct().count() > 1;
+  }
+
   private void requestClocks(Set<Long> partitionIds) {
     clockRequestNanos = loop.getMonotonicNanos();
-    boolean comparesTimes =
-        junction != null
-            && junction.hasWindow()
-            && partitionIds.stream().map(FlowNode::getNodeKey).distinct().count() > 1;
+    cuts.updateInputs();
     clocks.requestReadings(
-        comparesTimes ? Sets.filter(partitionIds, id -> !isJunctionStream(id)) : Set.of());
+        comparesTimes(partitionIds)
+            ? Sets.filter(partitionIds, id -> !isJunctionStream(id))
+            : Set.of());
   }
 
   /** Such a stream has no clock. Its time is that of the junction's slowest input. */
@@ -351,7 +357,7 @@ final class InputWatermark {
     inputPartitionIds = listInputPartitionIds();
     lineage = lineage.withInputs(inputPartitionIds);
     requestClocks(inputPartitionIds);
-    awaitsClock = lanes.stream().anyMatch(this::awaitsClock);
+
     waitingTimes.keySet().retainAll(inputPartitionIds);
     connections.clear();
     leads.updateBase(inputPartitionIds);
@@ -359,16 +365,16 @@ final class InputWatermark {
     scanTimeNanos = loop.getMonotonicNanos();
     oldestPendingNanos = input.ingestTimeNanos();
     oldestLaggingRevision = Long.MAX_VALUE;
-    slowestIngestorKey = 0;
-    slowestNanos = Long.MAX_VALUE;
-    secondSlowestNanos = Long.MAX_VALUE;
+    confirmedRanking = new IngestorRanking();
+    estimatedRanking = new IngestorRanking();
     for (Lane lane : lanes) {
       StreamState stream = state.getStream(lane.getPartitionId());
       if (lane.hasInput()) {
         Connection connection = findConnection(lane, stream);
         connections.put(lane.getPartitionId(), connection);
         lastConnectedNanos = Math.max(lastConnectedNanos, connection.timeNanos());
-        rankIngestor(FlowNode.getNodeKey(lane.getPartitionId()), getCorrectedNanos(stream));
+        confirmedRanking.addPartition(lane.getPartitionId(), getConfirmedNanos(stream));
+        estimatedRanking.addPartition(lane.getPartitionId(), getCorrectedNanos(stream));
       }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
         oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));
@@ -419,14 +425,28 @@ final class InputWatermark {
         stream.head().ingestTimeNanos(), waitingTimes.getOrDefault(stream.partitionId(), 0L));
   }
 
-  private void rankIngestor(long ingestorKey, long progressNanos) {
-    if (ingestorKey != slowestIngestorKey) {
-      secondSlowestNanos = Math.min(secondSlowestNanos, Math.max(slowestNanos, progressNanos));
-    }
-    if (progressNanos < slowestNanos) {
-      slowestIngestorKey = ingestorKey;
-      slowestNanos = progressNanos;
-    }
+  /** Returns a time before whose entries, in any partition, {@code stream} has no unread record. */
+  private long getConfirmedNanos(StreamState stream) {
+    return Math.min(getProgressNanos(stream), cuts.getConfirmedNanos(getProgress(stream)));
+  }
+
+  private long getFloorNanos() {
+    return cuts.getFloorNanos();
+  }
+
+  private List<InputCuts.Progress> listComparedLanes() {
+    Set<Long> partitionIds = listInputPartitionIds();
+    return comparesTimes(partitionIds)
+        ? partitionIds.stream().map(state::getStream).map(this::getProgress).toList()
+        : List.of();
+  }
+
+  private InputCuts.Progress getProgress(StreamState stream) {
+    return new InputCuts.Progress(
+        stream.partitionId(),
+        getProgressNanos(stream),
+        stream.head().nextRecordNumber(),
+        stream.openRevision() == 0 ? 0 : Math.max(1, stream.connectedNanos()));
   }
 
   private static long getIntervalNanos(Junction current) {
@@ -499,6 +519,7 @@ final class InputWatermark {
         lane.requestHeartbeat();
       }
     }
+    cuts.requestCuts();
     scheduleRequests(junction);
   }
 }

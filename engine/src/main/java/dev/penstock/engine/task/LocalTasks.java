@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, updates and stops this server's tasks to match its slice and its serving logs. */
@@ -135,6 +136,15 @@ public final class LocalTasks {
     if (task != null) {
       task.requestPacing(request.partitionId(), request.intervalNanos());
     }
+  }
+
+  /** Returns false if the log of {@code request} has no task here. */
+  public boolean tryReadUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
+    Task task = tasks.get(request.logId());
+    if (task != null) {
+      task.readUpstreamHeads(request, onLatestTime);
+    }
+    return task != null;
   }
 
   public void stopTask(long taskId) {

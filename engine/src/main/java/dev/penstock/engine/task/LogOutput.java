@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.clock.UpstreamHeads;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.entry.StreamHeader;
@@ -13,6 +14,7 @@ import dev.penstock.engine.link.FailureOutbox;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.task.JunctionRunner.Division;
 import dev.penstock.engine.transfer.StateHandover;
@@ -25,6 +27,7 @@ import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,7 @@ final class LogOutput implements TaskOutput {
   private final JunctionRunner runner;
   private final JunctionState junctionState;
   private final InputWatermark watermark;
+  private final UpstreamHeads upstreamHeads;
   private final JunctionServices services;
   private final BarrierAlignment alignment;
   private final TimeAlignment times;
@@ -78,6 +82,7 @@ final class LogOutput implements TaskOutput {
         new JunctionRunner(
             context, share.getAccount(), usage, state.getStoreTasks(), state.getStore(), wakeLanes);
     watermark = new InputWatermark(context.links(), log, lanes);
+    upstreamHeads = new UpstreamHeads(context.links(), watermark::listInputPartitionIds, false);
     handover =
         new StateHandover(
             context.stateExchange(),
@@ -107,6 +112,11 @@ final class LogOutput implements TaskOutput {
   @Override
   public void onHeldRowsWaiting() {
     capacity.suspendBacklogLimit();
+  }
+
+  @Override
+  public void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
+    upstreamHeads.readLatestTime(onLatestTime);
   }
 
   @Override
@@ -346,6 +356,7 @@ final class LogOutput implements TaskOutput {
     // A deposed primary cannot append, and its standby keeps the store.
     state.getStoreTasks().undoAll();
     watermark.close();
+    upstreamHeads.close();
     alignment.close();
     times.close();
     evictor.close();

@@ -1,10 +1,14 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Origin;
-import dev.penstock.engine.clock.PartitionClocks;
+import dev.penstock.engine.clock.InputCuts;
+import dev.penstock.engine.clock.UpstreamHeads;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.shuffle.ShuffleGroup;
 import dev.penstock.engine.shuffle.ShuffleMember;
@@ -15,6 +19,7 @@ import dev.penstock.slice.Barrier;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import dev.penstock.slice.StreamBarrier;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +28,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +49,16 @@ final class RelayStream implements ShuffleMember {
   private final StreamActivation activation;
   private final ShuffleGroup group;
   private final ShuffleSender sender;
-  private final PartitionClocks clocks;
+  private final InputCuts cuts;
+  private final UpstreamHeads inputHeads;
+
+  /** Partition 0 asks all partitions for the heads of their inputs, and the others ask it. */
+  private final UpstreamHeads relayHeads;
+
   private final Map<Long, StreamBarrier> awaitedBarriersByInputId = new TreeMap<>();
 
-  /** The ingest time of the last step that each lane has passed or waits at. */
-  private final Map<Long, Long> timesByInputId = new HashMap<>();
+  /** The last step that each lane has passed or waits at. */
+  private final Map<Long, Mark> marksByInputId = new HashMap<>();
 
   private long readyRevision;
   private long committedRevision;
@@ -56,6 +68,11 @@ final class RelayStream implements ShuffleMember {
   /** The latest published time, while another partition waits for a later one; otherwise -1. */
   private long outdatedNanos = -1;
 
+  /** The same for the floor. */
+  private long outdatedFloorNanos = -1;
+
+  private long publishedNanos;
+  private long publishedFloorNanos;
   private boolean isHeartbeatRequested;
   private long waitStartNanos;
 
@@ -73,9 +90,20 @@ final class RelayStream implements ShuffleMember {
     state = log.getWriter().getState();
     capacity = new LogCapacity(loop, log, () -> {});
     activation = new StreamActivation(log);
-    clocks = new PartitionClocks(context.links(), this::publishRequestedTime);
+    inputHeads = new UpstreamHeads(context.links(), this::listInputIds, false);
+    Set<Long> askedIds =
+        LongStream.range(0, getIndex() == 0 ? partitionCount : 1)
+            .mapToObj(index -> log.getNodeKey() + index)
+            .collect(Collectors.toSet());
+    relayHeads = new UpstreamHeads(context.links(), () -> askedIds, getIndex() == 0);
     alignment = new StreamAlignment(loop, log, lanes);
     group = context.shuffles().openGroup(log.getNodeKey(), partitionCount);
+    cuts =
+        new InputCuts(
+            context.links(),
+            this::listProgress,
+            () -> group.getSummary().floorNanos(),
+            this::onCut);
     alignment.setAnnouncedBarriers(group.getBarriers());
     sender = group.addMember(getIndex(), this, this::onRowsCommitted);
     reportCommit();
@@ -92,14 +120,17 @@ final class RelayStream implements ShuffleMember {
     hasFlows = !flows.isEmpty();
     alignment.setFlows(flows);
     Set<Long> inputIds = lanes.stream().map(Lane::getPartitionId).collect(Collectors.toSet());
-    timesByInputId.keySet().retainAll(inputIds);
+    marksByInputId.keySet().retainAll(inputIds);
     awaitedBarriersByInputId.keySet().retainAll(inputIds);
     appendDueBarriers();
   }
 
-  /** Takes note that a lane has passed all rows before {@code origin} to the sender. */
-  void advanceTime(Origin origin) {
-    timesByInputId.merge(origin.partitionId(), origin.ingestTimeNanos(), Math::max);
+  /** Takes note that a lane has passed all rows up to {@code header} to the sender. */
+  void advanceTime(StreamHeader header) {
+    marksByInputId.merge(
+        header.origin().partitionId(),
+        header.mark(),
+        (previous, next) -> next.position() > previous.position() ? next : previous);
     publishRequestedTime();
   }
 
@@ -109,7 +140,7 @@ final class RelayStream implements ShuffleMember {
    */
   boolean admitsBarrier(FeedEntry entry) {
     Origin origin = entry.getHeader().origin();
-    advanceTime(origin);
+    advanceTime(entry.getHeader());
     Barrier input = Objects.requireNonNull(entry.getBarrier());
     StreamBarrier own = alignment.findRequiredBarrier(input);
     long revision = own == null ? 0 : own.barrier().revision();
@@ -174,6 +205,10 @@ final class RelayStream implements ShuffleMember {
     group.requestTime(releasesHeldRows);
   }
 
+  void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
+    (request.isFromSibling() ? inputHeads : relayHeads).readLatestTime(onLatestTime);
+  }
+
   boolean delaysHeldRows() {
     return capacity.delaysHeldRows(log.getLogId());
   }
@@ -191,7 +226,9 @@ final class RelayStream implements ShuffleMember {
   }
 
   void close() {
-    clocks.requestReadings(Set.of());
+    cuts.close();
+    inputHeads.close();
+    relayHeads.close();
     group.removeMember(getIndex());
   }
 
@@ -202,7 +239,9 @@ final class RelayStream implements ShuffleMember {
 
   @Override
   public ShuffleMessage.Status getStatus() {
-    requestClocks();
+    cuts.updateInputs();
+    publishedFloorNanos = cuts.getFloorNanos();
+    publishedNanos = computeTimeNanos();
     return new ShuffleMessage.Status(
         getIndex(),
         log.getWriter().getGeneration(),
@@ -210,8 +249,8 @@ final class RelayStream implements ShuffleMember {
         committedRevision,
         activation.getActiveRevision(),
         followsRecords || getStream().head().nextRecordNumber() > 0,
-        computeTimeNanos(),
-        clocks.getSlowestTimeNanos());
+        publishedNanos,
+        publishedFloorNanos);
   }
 
   @Override
@@ -246,8 +285,9 @@ final class RelayStream implements ShuffleMember {
     if (releasesHeldRows) {
       capacity.suspendBacklogLimit();
     }
-    // A heartbeat that precedes the reading of a clock step counts as from before the step.
-    requestClocks();
+    cuts.updateInputs();
+    cuts.requestCuts();
+    outdatedFloorNanos = cuts.getFloorNanos();
     lanes.forEach(Lane::requestHeartbeat);
     outdatedNanos = computeTimeNanos();
     group.publishStatuses();
@@ -258,35 +298,53 @@ final class RelayStream implements ShuffleMember {
     wakeLanes.run();
   }
 
+  private void onCut() {
+    if (cuts.getFloorNanos() != publishedFloorNanos || computeTimeNanos() != publishedNanos) {
+      group.publishStatuses();
+    }
+  }
+
   private void publishRequestedTime() {
+    if (outdatedFloorNanos >= 0 && cuts.getFloorNanos() > outdatedFloorNanos) {
+      outdatedFloorNanos = -1;
+      group.publishStatuses();
+    }
     if (outdatedNanos >= 0 && computeTimeNanos() > outdatedNanos) {
       outdatedNanos = -1;
       group.publishStatuses();
     }
   }
 
-  /** Only the partitions of an ingestor have clocks. */
-  private void requestClocks() {
-    clocks.requestReadings(
-        lanes.stream()
-            .filter(Lane::hasInput)
-            .map(lane -> state.getStream(lane.getPartitionId()))
-            .filter(input -> input.barrierRevision() > 0 && input.head().revisions() == null)
-            .map(StateUpdate.StreamState::partitionId)
-            .collect(Collectors.toSet()));
+  private Set<Long> listInputIds() {
+    return lanes.stream()
+        .filter(Lane::hasInput)
+        .map(Lane::getPartitionId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Every lane counts as connected, because it holds the stream's time back from its start. */
+  private List<InputCuts.Progress> listProgress() {
+    long committedNanos = sender.getCommittedNanos();
+    List<InputCuts.Progress> progress = new ArrayList<>(lanes.size());
+    for (Lane lane : lanes) {
+      if (lane.hasInput()) {
+        Mark mark = marksByInputId.getOrDefault(lane.getPartitionId(), Mark.START);
+        // A row counts as read once its partition of the relay has committed it.
+        progress.add(
+            sender.hasPendingSteps(lane.getPartitionId())
+                ? new InputCuts.Progress(
+                    lane.getPartitionId(), Math.min(mark.ingestTimeNanos(), committedNanos), -1, 1)
+                : new InputCuts.Progress(
+                    lane.getPartitionId(), mark.ingestTimeNanos(), mark.nextRecordNumber(), 1));
+      }
+    }
+    return progress;
   }
 
   private long computeTimeNanos() {
     long timeNanos = hasFlows ? sender.getCommittedNanos() : 0;
-    for (Lane lane : lanes) {
-      if (lane.hasInput()) {
-        long inputId = lane.getPartitionId();
-        long passedNanos =
-            clocks.awaitsReading(inputId, lane::isDisconnected)
-                ? 0
-                : timesByInputId.getOrDefault(inputId, 0L);
-        timeNanos = Math.min(timeNanos, clocks.correctTime(inputId, passedNanos));
-      }
+    for (InputCuts.Progress lane : listProgress()) {
+      timeNanos = Math.min(timeNanos, Math.min(lane.timeNanos(), cuts.getConfirmedNanos(lane)));
     }
     return timeNanos;
   }

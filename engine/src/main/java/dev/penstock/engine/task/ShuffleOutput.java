@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,11 @@ final class ShuffleOutput implements TaskOutput {
   public boolean tryAnswerHeartbeat(LogRequest.RequestHeartbeat request) {
     stream.requestHeartbeat(request.releasesHeldRows());
     return true;
+  }
+
+  @Override
+  public void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
+    stream.readUpstreamHeads(request, onLatestTime);
   }
 
   @Override
@@ -198,7 +204,7 @@ final class ShuffleOutput implements TaskOutput {
                 onCommitted.run();
               });
     }
-    stream.advanceTime(header.origin());
+    stream.advanceTime(header);
     return isSent;
   }
 }

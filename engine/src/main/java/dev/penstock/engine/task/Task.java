@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +176,10 @@ final class Task {
       output.onHeldRowsWaiting();
     }
     listSourceLanes(request.partitionId()).forEach(Lane::requestHeartbeat);
+  }
+
+  void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
+    output.readUpstreamHeads(request, onLatestTime);
   }
 
   /** Returns the lanes whose entries cause those of {@code partitionId} in the task's log. */

@@ -7,6 +7,7 @@ import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ interface TaskOutput {
   default boolean tryAnswerHeartbeat(LogRequest.RequestHeartbeat request) {
     return false;
   }
+
+  /** Reads the latest ingest time of the partitions upstream of the task's own stream. */
+  default void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {}
 
   /** Takes note that a lane opens the cursors of a segment, whose barrier may be yet to come. */
   default void onSegmentOpening(Program program) {}

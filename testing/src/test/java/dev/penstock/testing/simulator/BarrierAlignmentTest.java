@@ -6,9 +6,11 @@ import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.core.data.Batch;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.ExecutionLimits;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.simulation.Simulation;
@@ -163,6 +165,8 @@ final class BarrierAlignmentTest {
     cluster.appendTimes("p.a", 0, 1, 2, 3);
     setPaused(lags);
     cluster.appendTimes("p.a", 4, 6, 8);
+    // The window waits for all that precedes the next cut of the inputs.
+    cluster.simulation.runFor(Duration.ofSeconds(3));
     cluster.appendTimes("p.b", 5, 7);
     setPaused(false);
     releaseHeldRecords();
@@ -374,6 +378,44 @@ final class BarrierAlignmentTest {
     assertSortedAfterLag();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "keyedRelay", "keyedRelayAndIngestor"})
+  void sortsALaggingInputWhoseClockIsSlightlyAhead(String topology) {
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofMillis(-90));
+    startSort(topology);
+    cluster.appendTimes("p.a", 0);
+    cluster.appendRecords("p.b", List.of("other"));
+    cluster.simulation.runFor(Duration.ofMillis(20));
+    cluster.members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.PauseEmitter("p.right", true)));
+    cluster.simulation.runFor(Duration.ofMillis(20));
+
+    submitTime("p.b", 1);
+    submitTime("p.a", 2);
+    submitTime("p.a", 10);
+
+    assertThat(awaitValues("k")).isEmpty();
+    setPaused(false);
+    releaseHeldRecords();
+    assertThat(awaitValues("k")).containsExactly(0L, 1L, 2L, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "keyedRelay", "keyedRelayAndIngestor"})
+  void sortsALaggingInputAfterASlowClockWasCorrectedBeforeAFailover(String topology) {
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(-1));
+    startSort(topology);
+    cluster.appendRecords("p.b", List.of("other"));
+    setPaused(true);
+    appendAlternatingTimes();
+
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(1));
+    cluster.simulation.getServer("data-3").kill();
+    cluster.appendRecords("p.a", List.of("other"));
+
+    assertSortedAfterLag();
+  }
+
   @Test
   void sortsALaggingInputAtTheBarrierOfAnIngestorWhoseClockIsBehind() {
     cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(-1));
@@ -437,6 +479,35 @@ final class BarrierAlignmentTest {
     setPaused(false);
 
     assertThat(awaitValues("k")).containsExactly(0L, 1L, 2L);
+  }
+
+  /** Returns as soon as the record is acknowledged. */
+  private void submitTime(String nodeId, long seconds) {
+    Batch batch =
+        Batch.fromRows(
+            ScriptedCluster.SCHEMA, List.of(List.of("k", Duration.ofSeconds(seconds).toNanos())));
+    assertThat(cluster.submitBatch(cluster.getNode(nodeId), batch))
+        .isInstanceOf(AppendResult.Accepted.class);
+  }
+
+  private void startSort(String topology) {
+    if (topology.equals("direct")) {
+      startGraph(SORT);
+      return;
+    }
+    boolean rekeysBoth = topology.equals("keyedRelay");
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("left", "'a'", ""),
+        createJunction("right", "'b'", ""),
+        createNode(
+            "p.relay",
+            "data-3",
+            "'kind': 'relay', 'key': 'key', 'partitions': 2, 'inputs': [%s]"
+                .formatted(rekeysBoth ? BOTH_INPUTS : "'right'")),
+        createJunction("junction", rekeysBoth ? "'relay'" : "'left', 'relay'", SORT),
+        createEmitter("p.out", 1));
   }
 
   private void appendAlternatingTimes() {

@@ -18,6 +18,9 @@ final class IdleIngestorsTest {
   private static final int INGESTOR_COUNT = 350;
   private static final int WINDOW_COUNT = 15;
 
+  /** At most five cuts, each a request, its response, and a confirmation by two followers. */
+  private static final int CUT_MESSAGE_COUNT = 30;
+
   @Test
   void emitsFrequentWindowsWithoutAHeartbeatOfEveryIngestorForEach() {
     Simulation simulation = new Simulation(1);
@@ -47,6 +50,6 @@ final class IdleIngestorsTest {
     simulation.runUntil(() -> cluster.getOutputs().size() == WINDOW_COUNT, Duration.ofSeconds(3));
 
     assertThat((simulation.getTopology().getMessageCount() - initialMessageCount) / INGESTOR_COUNT)
-        .isLessThan(28);
+        .isLessThan(28 + CUT_MESSAGE_COUNT);
   }
 }
