@@ -16,3 +16,30 @@ records by 4 s had a stall near 0. Such windows no longer count as quiet. That c
 On one idle 32-core machine the largest stall is 26 to 49 ms, so the tail does not appear there. On a shared one, all five slowest windows were simultaneous syncs
 on the common disk, which separate machines do not have. What delays records when each server has two cores, its own disk and a real network? How much
 of it belongs to the load processes, to the servers' collector, and to the machines? `eighth` is the smallest workload with the same load for each server.
+
+One run for each row at `5aeecfd9`, with four sources and two sinks on four-core machines. Packets pass through tunnels that use the machines' cores,
+and the machines differ in speed. Times are in ms.
+
+| Servers | Load processes | Latency p99 | Stall p99 | Control stall p99 | Server pauses over 5 ms | Thousand readings per CPU-second |
+| --- | --- | --- | --- | --- | --- | --- |
+| G1, heap from 256 MiB | G1 | 57 | 129 | 45 | 131 | 34.4 |
+| G1, heap from 768 MiB, 384 MiB young, pre-touched | ZGC | 47 | 74 | 62 | 74 | 35.7 |
+| Shenandoah, 1 GiB, pre-touched | ZGC | 113 | 173 | 95 | 17 | 31.6 |
+
+- **Waiting for a core is the most frequent stop of the shard.** In the first row it had 95 such waits over 15 ms, against 13 computations, 9 collections and 8 suspensions.
+  The shard ran for 0.33 s a second and waited for 0.18. The log writer ran for 0.06 and waited for 0.09, and that wait is part of the 351 syncs over 15 ms.
+- **The machines set a high floor.** A program that does only the I/O had a p99 of 25 to 54 ms on the same machines, by load machine, and maxima of 44 to 137 ms.
+  The hosts took up to 0.66 cores from a server, and up to 2.3 from a source.
+- **A new or removed consumer usually has no baseline**, so its whole latency is its stall: a median of 33 and 23 ms in the second row, against 0 for every other kind.
+  These are a fifth of the changes. So a p99 of 25 ms needs a largest latency below the floor's p99.
+- **Wrong guess: a concurrent collector.** Shenandoah's thread takes one of the two cores. Waits over 15 ms rose to 433.
+- **Wrong guess: the load processes' collector.** With G1 they had 8 pauses over 15 ms. With ZGC they had none, but late sends over 15 ms rose from 85 to 295. They keep G1.
+- All three runs failed P7, because `bench` did not declare `redirectBacklog` when it moved a sink to another host, and 20 to 25 such changes were refused. On one
+  machine all sinks have the same host. It now declares it.
+
+**Decision.** The heap starts at its maximum, and 35 to 40% of it is young. These are percentages so that they follow `-Xmx`. It is not pre-touched, so an idle server stays small.
+
+## Question 2, for ten servers
+
+Linux lets a thread ask for a short time slice, with which it preempts others when it wakes. Does that shorten the waits of the shard and the log writer beside the
+tunnel's threads, which one machine does not have? Half of the servers get it in one run, and the other half in a second.

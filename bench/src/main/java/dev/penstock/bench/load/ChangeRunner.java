@@ -221,6 +221,8 @@ final class ChangeRunner {
     Submission(String id, List<Operation> operations) {
       this.id = id;
       request = JsonNodeFactory.instance.objectNode().put("id", id);
+      // The sinks are separate systems, so a moved emitter leaves its backlog with the old one.
+      request.put("redirectBacklog", false);
       ArrayNode items = request.putArray("operations");
       for (Operation operation : operations) {
         ObjectNode item =
