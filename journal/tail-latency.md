@@ -43,3 +43,21 @@ and the machines differ in speed. Times are in ms.
 
 Linux lets a thread ask for a short time slice, with which it preempts others when it wakes. Does that shorten the waits of the shard and the log writer beside the
 tunnel's threads, which one machine does not have? Half of the servers get it in one run, and the other half in a second.
+
+| Servers | Slice of the shard and log writer | Shard's wait, s a second | Log writer's wait | Waits over 15 ms | Cores taken by the host |
+| --- | --- | --- | --- | --- | --- |
+| Odd | 0.4 and 0.1 ms | 0.271 | 0.097 | 358 | 0.24 |
+| Odd | Default | 0.220 | 0.106 | 68 | 0.09 |
+| Even | 0.4 and 0.1 ms | 0.242 | 0.088 | 81 | 0.06 |
+| Even | Default | 0.214 | 0.106 | 94 | 0.12 |
+
+It does not. The log writer gains less than the shard loses, so it was not built. The long waits follow the time that the host takes. The two runs had the new heap
+settings and other machines. Their stalls had a p99 of 124 and 96 ms, and they had 104 and 105 pauses over 5 ms, so a gain in the stall from the heap is not shown.
+
+What remains is fewer packets, because the machines use 0.6 cores outside the server at 30,000 TCP segments a second, and moving work off a machine
+that loses a large part of a core to its host.
+
+## Question 3, for 80 servers
+
+Data servers now open their sessions ahead of changes. With ten, most pairs are connected anyway, so only 80 show what that gains and what 79 sessions cost.
+What is the change stall of `redwater` with them, and do the same causes lead?
