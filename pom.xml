@@ -39,6 +39,9 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- -DskipModuleTests skips the tests of every module but `testing`, and -DskipSystemTests those of that one. -->
+    <skipModuleTests>false</skipModuleTests>
+    <skipTests>${skipModuleTests}</skipTests>
     <awssdk.version>2.59.7</awssdk.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.arguments>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.arguments>

@@ -9,6 +9,8 @@
   </parent>
   <artifactId>penstock-testing</artifactId>
   <properties>
+    <skipSystemTests>false</skipSystemTests>
+    <skipTests>${skipSystemTests}</skipTests>
     <testing.forkCount>0.25C</testing.forkCount>
   </properties>
   <dependencies>
