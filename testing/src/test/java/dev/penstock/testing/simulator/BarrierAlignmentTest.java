@@ -160,17 +160,22 @@ final class BarrierAlignmentTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failsALateRecordOfAnInputThatIsNewToTheKey(boolean lags) {
+  void failsALateRecordOfAnInputThatIsNewToTheKeyUnlessItLags(boolean lags) {
     startGraph(SORT);
     cluster.appendTimes("p.a", 0, 1, 2, 3);
     setPaused(lags);
     cluster.appendTimes("p.a", 4, 6, 8);
-    // The window waits for all that precedes the next cut of the inputs.
-    cluster.simulation.runFor(Duration.ofSeconds(3));
+
     cluster.appendTimes("p.b", 5, 7);
     setPaused(false);
     releaseHeldRecords();
 
+    if (lags) {
+      // The sort releases nothing until the lagging input has confirmed its progress.
+      assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
+      assertThat(cluster.members.readDeadLetters("p.junction")).isEmpty();
+      return;
+    }
     assertThat(awaitValues()).containsExactly(0L, 1L, 2L, 3L, 4L, 6L, 7L, 8L);
     assertThat(cluster.members.readDeadLetters("p.junction"))
         .singleElement()
