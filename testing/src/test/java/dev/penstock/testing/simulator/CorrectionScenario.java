@@ -103,12 +103,9 @@ final class CorrectionScenario {
       List<Object> window = List.of(total.fields().get("key"), total.fields().get("windowStart"));
       List<Long> sums = sumsByWindow.getOrDefault(window, List.of());
       int recordCount = Math.toIntExact((Long) total.fields().get("recordCount"));
-      assertThat(total.fields()).containsEntry("version", versions.merge(window, 1L, Long::sum));
-      assertThat(recordCount)
-          .as(total::toString)
-          .isGreaterThan(recordCounts.getOrDefault(window, 0))
-          .isLessThan(sums.size());
-      assertThat(total.fields()).containsEntry("wh", sums.get(recordCount));
+      RunChecker.requireEqual("version of " + total.id(), versions.merge(window, 1L, Long::sum), total.fields().get("version"));
+      RunChecker.requireEqual("recordCount of " + total.id() + " has grown, within its inputs", true, recordCount > recordCounts.getOrDefault(window, 0) && recordCount < sums.size());
+      RunChecker.requireEqual("wh of " + total.id(), sums.get(recordCount), total.fields().get("wh"));
       recordCounts.put(window, recordCount);
     }
     RunChecker.requireEqual(
