@@ -124,9 +124,9 @@ final class ReferenceResample {
   }
 
   private boolean isInner(NavigableMap<Long, Read> reads, long time) {
-    return reads.lowerKey(time) instanceof Long before
-        && reads.higherKey(time) instanceof Long after
-        && before / intervalNanos == after / intervalNanos;
+    Long before = reads.lowerKey(time);
+    Long after = reads.higherKey(time);
+    return before != null && after != null && before / intervalNanos == after / intervalNanos;
   }
 
   private void removeIfInner(NavigableMap<Long, Read> reads, long time) {
