@@ -17,8 +17,12 @@ acknowledges them and continues the preview. The submission that appends or drop
 They are stored as source positions, whose names hold the bytes. A stored type of their own would have needed its own snapshot, hand-over and
 compatibility code for the same effect. Looking ahead over an MQTT 5 connection needs no storage, but works only at a broker that has that version.
 
-**Cost.** One commit for each window of redeliveries. Matches beyond 3 MiB count as redeliveries, as those beyond 16 MiB did. If a source is removed
-during a preview and gets no successor, its undecided messages end with its log.
+**Cost.** One commit for each window of redeliveries. Matches beyond 3 MiB count as redeliveries, as those beyond 16 MiB did.
+
+**Removal.** A source that was removed during a preview finished, and its undecided messages ended with its log. Now it does not finish while it has any, so
+only a successor or the audited `abandon-source` ends them, as with a backlog (`keepsARemovedSourceWithUndecidedMessagesForASuccessor`). Appending them is
+impossible behind the barrier of a deletion, and delaying that barrier would make a change wait for a broker. Each position's value names its session, so
+that a source with another `clientId` in the same ingestor does not take them.
 
 **Test.** `MosquittoTest.dropsMoreRedeliveriesThanTheWindowOfVersion3` fails without it, and `deliversAcknowledgedUndecidedMessagesAfterAFailoverIfTheyAreNew`
 covers the other outcome. The original script showed 0 of 12,000 readings with a second id, in one run.

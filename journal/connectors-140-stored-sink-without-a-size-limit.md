@@ -13,4 +13,11 @@ The sink has one connection at a time and finishes each batch first, so the orde
 
 **Test.** `MosquittoTest.rejectsAnOversizedRecordOfAStoredVersion3SinkWithoutASizeLimit`.
 
-**Open.** A broker without MQTT 5 that acknowledges and drops, for which [no fix is possible](connectors-22-mqtt3-oversized.md) without read access. The sink runs and warns.
+**A broker without MQTT 5.** The rule is that a size counts as accepted only on evidence, and that missing evidence causes a retry. There the evidence is the
+record's own copy (`EchoCheck`). The deleted probes took a missing copy for a rejection or a success, and each guess was a bug. A retry is right in both cases.
+So any failure of the MQTT 5 connection may now select this path, which ends the stall at a broker that sends no CONNACK.
+
+**Cost.** Without read access [no evidence exists](connectors-22-mqtt3-oversized.md), so the sink either can lose a record or waits. It waits, repeats that message
+under its id, and names `maxMessageBytes`. That is an exception to the rule that stored graphs keep running, and the changelog has the step.
+
+**Tests.** `keepsAStoredSinkRunningAtABrokerWithoutVersion5` and `keepsTheRecordsOfAStoredSinkWithoutVersion5OrReadAccess`.

@@ -38,12 +38,15 @@ precede that round trip. Only an early reuse reveals such a broker, and from the
 
 **The default.** A declared `drop` accepts that loss, but an undeclared one had it too. The loss needs a run in which one identity has two
 readings: `identity` drops any other repeated run by definition. So without a declaration and without a timestamp in `identity`, `AmbiguityDetector`
-decodes the matched run, and delivers it with a warning if a reading changes in it. A removed source leaves such a run unacknowledged.
+decodes the matched run, and makes dead letters of it if a reading changes in it. A removed source leaves such a run unacknowledged.
 
 | Rejected | Why |
 | --- | --- |
 | Require `redelivery` for every identity without a time | The schema cannot tell `[meter, channel]` from `[meter, counter]`, which is unambiguous. |
 | Default to `deliver` there | An identity with a counter would lose the recognition across schema edits, of dead letters and at removal. |
+| Deliver the run with a warning | The first fix. An ordinary failover then gave readings second ids. |
+| Stop reading until `redelivery` is declared | A failover would stall the source, and the broker's queue would overflow. |
 
-The cost is that an undeclared `[meter, channel]` source can repeat readings under new ids at an ordinary failover, until it declares `drop`.
-The test is `MosquittoTest.deliversARepeatedChangeOfOneIdentityUnlessDropIsDeclared`.
+A dead letter is neither a loss nor a second id. The run equals the end of the appended sequence, so each identity's latest value at the sinks is right either way.
+The cost is up to one window of dead letters for each failover, until the source declares `redelivery`.
+The test is `MosquittoTest.makesDeadLettersOfARepeatedChangeOfOneIdentityWithoutADeclaration`.

@@ -591,6 +591,12 @@ class MosquittoTest {
 
   private void finishSource(String version, long[] hashes) throws InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
+    var _ = startFinishingSource(version, hashes, finished);
+    finished.await();
+  }
+
+  private SourceConnection startFinishingSource(
+      String version, long[] hashes, CountDownLatch finished) {
     var state =
         new SourceConnection.FinalState(
             "north.in",
@@ -598,8 +604,9 @@ class MosquittoTest {
             Map.copyOf(positions),
             hashes,
             update -> CompletableFuture.runAsync(() -> positions.putAll(update)));
-    resources.add(fixture.registry.finishSource(state, finished::countDown)::close);
-    finished.await();
+    SourceConnection removed = fixture.registry.finishSource(state, finished::countDown);
+    resources.add(removed::close);
+    return removed;
   }
 
   @Test
@@ -704,7 +711,7 @@ class MosquittoTest {
   /** The stored messages have the identifiers and bytes of the new ones. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void deliversARepeatedChangeOfOneIdentityUnlessDropIsDeclared(boolean isRemoved)
+  void makesDeadLettersOfARepeatedChangeOfOneIdentityWithoutADeclaration(boolean isRemoved)
       throws Exception {
     startBroker("");
     identityField = "meter";
@@ -724,8 +731,13 @@ class MosquittoTest {
     BlockingQueue<Object> values = openSource("5");
 
     await().until(() -> values.contains(9L));
-    assertThat(values).containsExactly(5L, 7L, 9L);
-    assertThat(latestSource.getWarning()).contains("'redelivery'");
+    assertThat(values).containsExactly(9L);
+    assertThat(letters).allMatch(letter -> letter.error().contains("'redelivery'"));
+    assertThat(letters)
+        .map(letter -> JsonMapper.shared().readTree(letter.dataJson()).path("base64").binaryValue())
+        .containsExactly(
+            createMessage(5, false).getPayloadAsBytes(),
+            createMessage(7, false).getPayloadAsBytes());
   }
 
   @ParameterizedTest
@@ -755,6 +767,25 @@ class MosquittoTest {
 
   @Test
   void deliversAcknowledgedUndecidedMessagesAfterAFailoverIfTheyAreNew() throws Exception {
+    storeNewMessagesAsUndecided();
+    assertNextSourceDeliversUndecidedMessages();
+  }
+
+  @Test
+  void keepsARemovedSourceWithUndecidedMessagesForASuccessor() throws Exception {
+    storeNewMessagesAsUndecided();
+    CountDownLatch finished = new CountDownLatch(1);
+    SourceConnection removed = startFinishingSource("3.1.1", storedHashes, finished);
+
+    await().until(() -> finished.getCount() == 0 || removed.getError() != null);
+
+    assertThat(finished.getCount()).isOne();
+    assertThat(removed.getError()).contains("messageCount=20", "clientId=meters");
+    removed.close();
+    assertNextSourceDeliversUndecidedMessages();
+  }
+
+  private void storeNewMessagesAsUndecided() throws Exception {
     startBroker("");
     appendValues("3.1.1", LongStream.range(0, 300).boxed().toArray(Long[]::new));
     broker.restartProcess();
@@ -775,6 +806,9 @@ class MosquittoTest {
     broker.waitForLog("Received PUBACK from meters", 20);
     latestSource.close();
     broker.waitForLog("Received DISCONNECT from meters\n", 3);
+  }
+
+  private void assertNextSourceDeliversUndecidedMessages() throws Exception {
     publishValues(20, 21);
 
     BlockingQueue<Object> values = openSource("3.1.1");
@@ -807,18 +841,38 @@ class MosquittoTest {
   @Test
   void keepsAStoredSinkRunningAtABrokerWithoutVersion5() throws Exception {
     startBroker("message_size_limit 5000");
-    Version3Proxy proxy = new Version3Proxy(broker.getPort());
-    resources.add(proxy);
-    SinkConnection sink =
-        fixture.openSink(
-            "{'type':'mqtt','address':'%s','topic':'out','version':'3.1.1'}"
-                .formatted(proxy.getAddress()));
-    resources.add(sink::close);
+    SinkConnection sink = openStoredSinkWithoutVersion5("");
 
     assertThat(sendNote(sink, "a", 1)).isEmpty();
     assertThat(sendNote(sink, "a", 4000)).isEmpty();
     broker.waitForLog("Received PUBLISH", 2);
-    assumeThat(sendNote(sink, "a", 6000)).as("Expected failure: bugId=connectors-140").hasSize(1);
+    assertNoteStaysUnacknowledged(sink, 6000);
+  }
+
+  @Test
+  void keepsTheRecordsOfAStoredSinkWithoutVersion5OrReadAccess() throws Exception {
+    startBrokerWithRules("topic write out", "message_size_limit 5000");
+
+    assertNoteStaysUnacknowledged(openStoredSinkWithoutVersion5(",'username':'sink'"), 6000);
+  }
+
+  private SinkConnection openStoredSinkWithoutVersion5(String properties) throws Exception {
+    Version3Proxy proxy = new Version3Proxy(broker.getPort());
+    resources.add(proxy);
+    SinkConnection sink =
+        fixture.openSink(
+            "{'type':'mqtt','address':'%s','topic':'out','version':'3.1.1'%s}"
+                .formatted(proxy.getAddress(), properties));
+    resources.add(sink::close);
+    return sink;
+  }
+
+  private static void assertNoteStaysUnacknowledged(SinkConnection sink, int noteLength) {
+    var outcome = startSendingNote(sink, "a", noteLength);
+    await()
+        .until(
+            () -> outcome.isDone() || String.valueOf(sink.getError()).contains("maxMessageBytes"));
+    assertThat(outcome).isNotDone();
   }
 
   @Test
@@ -914,6 +968,11 @@ class MosquittoTest {
 
   private static List<RecordFailure> sendNote(SinkConnection sink, String key, int noteLength)
       throws Exception {
+    return startSendingNote(sink, key, noteLength).get();
+  }
+
+  private static CompletableFuture<List<RecordFailure>> startSendingNote(
+      SinkConnection sink, String key, int noteLength) {
     Schema schema =
         Schema.of(
             new Field("meter", FieldType.STRING, false),
@@ -922,7 +981,7 @@ class MosquittoTest {
     Records records = Records.of(new Origin(7, 0, 3, 0), batch, batch.columns().getFirst());
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
     sink.send(new SinkConnection.Delivery(records, "json", true, outcome::complete));
-    return outcome.get();
+    return outcome;
   }
 
   @ParameterizedTest

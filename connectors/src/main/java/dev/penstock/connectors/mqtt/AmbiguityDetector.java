@@ -14,8 +14,8 @@ import tools.jackson.databind.JsonNode;
  * may send such a sequence again, whereas {@code identity} would drop any other repeated one.
  */
 record AmbiguityDetector(MqttSource source, JsonNode ingestor, Schema schema) {
-  static final String WARNING =
-      "Messages that may be redeliveries got new ids, because a reading of one identity changes among them; add a time or a counter to 'identity', or set 'redelivery' to drop or deliver";
+  static final String ERROR =
+      "The message is either a redelivery of an appended one or an equal new one, so replay it only if its publisher has sent it twice. To prevent this, add a time or a counter to 'identity', or set 'redelivery' to drop or deliver";
 
   boolean isAmbiguous(Collection<MqttLink.Received> messages) {
     if (ingestor.path("source").has("redelivery")

@@ -45,7 +45,7 @@ final class MqttInbox {
 
   MqttInbox(boolean isVersion5, UndecidedMessages undecided) {
     lag = new LagTracker(isVersion5);
-    this.undecided = new UndecidedMessages(undecided.getPositions());
+    this.undecided = undecided.copyMessages();
     restored = new ArrayDeque<>(undecided.listMessages());
     restored.forEach(_ -> lag.recordReception());
     expectsCopies = !restored.isEmpty();

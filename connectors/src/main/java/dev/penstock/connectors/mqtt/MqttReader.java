@@ -72,7 +72,7 @@ final class MqttReader implements SessionThread.Body {
 
   MqttReader(MqttSource settings, SourceConnection.Context context) {
     this.settings = settings;
-    undecided = new UndecidedMessages(context.positions());
+    undecided = new UndecidedMessages(settings.clientId(), context.positions());
     ambiguity = new AmbiguityDetector(settings, context.ingestor(), context.schema());
     List<TopicPattern> all =
         settings.topics().stream().map(topic -> new TopicPattern(topic, context.schema())).toList();
@@ -330,8 +330,7 @@ final class MqttReader implements SessionThread.Body {
                     filter.matchesStored(
                         message.topic().toString(), message.payload(), message.header()))
                 .toList())) {
-      filter.finishPreview(false);
-      session.reportWarning(AmbiguityDetector.WARNING, WARNING_DURATION);
+      writer.rejectRedeliveries(AmbiguityDetector.ERROR);
     }
     return inbox.previewed.isEmpty() ? null : inbox.previewed.removeFirst();
   }

@@ -138,6 +138,13 @@ public record MqttSource(
   @Override
   public void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)
       throws Exception {
+    int undecidedCount = new UndecidedMessages(clientId, state.positions()).getPositions().size();
+    if (undecidedCount > 0) {
+      // The log has their only copy, and accepts no further record of this source.
+      throw new IllegalStateException(
+          "It has acknowledged messages that only a source with its clientId can append; add one, since abandoning this one discards them: messageCount=%d, clientId=%s"
+              .formatted(undecidedCount, clientId));
+    }
     if (state.messageHashes().length == 0) {
       return;
     }

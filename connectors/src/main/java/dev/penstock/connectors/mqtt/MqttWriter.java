@@ -1,7 +1,5 @@
 package dev.penstock.connectors.mqtt;
 
-import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
-import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAckReasonCode;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.session.SessionSink;
@@ -85,12 +83,10 @@ final class MqttWriter implements SessionSink.Writer {
     try {
       link = openLink(needsVersion5);
     } catch (ExecutionException e) {
-      if (!(e.getCause() instanceof Mqtt5ConnAckException refusal)
-          || refusal.getMqttMessage().getReasonCode()
-              != Mqtt5ConnAckReasonCode.UNSUPPORTED_PROTOCOL_VERSION) {
-        throw new IOException(
-            "Cannot reconnect to find the broker's size limit; set maxMessageBytes", e.getCause());
+      if (!needsVersion5) {
+        throw e;
       }
+      // A broker may refuse the version by closing the connection without a CONNACK.
       lacksVersion5 = true;
       link = openLink(false);
     }
@@ -117,14 +113,33 @@ final class MqttWriter implements SessionSink.Writer {
                     .formatted(message.payload().length, maxMessageBytes)));
       }
     }
-    int sizeBytes =
-        messages.stream().mapToInt(outgoing -> outgoing.payload().length).max().orElse(0);
     if (lacksSizeLimit) {
-      selectVersion(sizeBytes);
+      selectVersion(getMaxPayloadBytes(messages));
     }
+    int startIndex = 0;
+    for (int index = 0; lacksVersion5 && index < messages.size(); index++) {
+      if (messages.get(index).payload().length > acceptedBytes) {
+        // Later messages wait, since they would overtake this one if it is dropped.
+        EchoCheck echo = new EchoCheck(session, link, messages.get(index));
+        publishMessages(chunk, messages.subList(startIndex, index + 1));
+        echo.waitForCopy();
+        acceptedBytes = messages.get(index).payload().length;
+        startIndex = index + 1;
+      }
+    }
+    if (startIndex < messages.size()) {
+      publishMessages(chunk, messages.subList(startIndex, messages.size()));
+      acceptedBytes = Math.max(acceptedBytes, getMaxPayloadBytes(messages));
+    }
+  }
+
+  private static int getMaxPayloadBytes(List<MqttLink.Outgoing> messages) {
+    return messages.stream().mapToInt(message -> message.payload().length).max().orElse(0);
+  }
+
+  private void publishMessages(Chunk chunk, List<MqttLink.Outgoing> messages) throws Exception {
     try {
       session.waitFor(link.publishMessages(messages, needsSubscriber));
-      acceptedBytes = Math.max(acceptedBytes, sizeBytes);
     } catch (ExecutionException e) {
       Throwable cause = ReasonCodes.addReason(Objects.requireNonNullElse(e.getCause(), e));
       if (link.isRejection(e.getCause())) {
@@ -134,7 +149,7 @@ final class MqttWriter implements SessionSink.Writer {
       String advice =
           link instanceof Mqtt3Link && link.isDisconnected()
               ? " of up to sizeBytes=%d; if this repeats, check maxMessageBytes and the user's permissions"
-                  .formatted(sizeBytes)
+                  .formatted(getMaxPayloadBytes(messages))
               : "";
       throw new IOException("Cannot publish " + chunk.describeRecords() + advice, cause);
     }

@@ -21,14 +21,33 @@ final class UndecidedMessages {
 
   private static final String PREFIX = "mqtt-undecided\n";
 
+  private final String clientId;
+
   /** The name of a position holds a message, and its value orders the messages. */
   private final SequencedMap<String, Long> positions = new LinkedHashMap<>();
 
-  UndecidedMessages(Map<String, Long> storedPositions) {
+  UndecidedMessages(String clientId, Map<String, Long> storedPositions) {
+    this.clientId = clientId;
     storedPositions.entrySet().stream()
         .filter(position -> position.getKey().startsWith(PREFIX) && position.getValue() >= 0)
+        .filter(position -> isOwnValue(position.getValue()))
         .sorted(Map.Entry.comparingByValue())
         .forEach(position -> positions.put(position.getKey(), position.getValue()));
+  }
+
+  /** The upper half of a value identifies the session, since an edit can replace the client id. */
+  private long getFirstValue() {
+    return (long) (clientId.hashCode() & Integer.MAX_VALUE) << Integer.SIZE;
+  }
+
+  /** A value without a session belongs to each. */
+  private boolean isOwnValue(long value) {
+    long firstValue = value >>> Integer.SIZE << Integer.SIZE;
+    return firstValue == 0 || firstValue == getFirstValue();
+  }
+
+  UndecidedMessages copyMessages() {
+    return new UndecidedMessages(clientId, positions);
   }
 
   boolean isEmpty() {
@@ -52,7 +71,7 @@ final class UndecidedMessages {
 
   /** Returns the positions to commit, or none if {@code messages} exceed the limit. */
   Map<String, Long> addMessages(Collection<Received> messages) {
-    long firstIndex = isEmpty() ? 0 : positions.lastEntry().getValue() + 1;
+    long firstIndex = isEmpty() ? getFirstValue() : positions.lastEntry().getValue() + 1;
     Map<String, Long> added = new LinkedHashMap<>();
     messages.forEach(message -> added.put(encodeMessage(message), firstIndex + added.size()));
     if (sumLengths(positions) + sumLengths(added) > MAX_LENGTH) {

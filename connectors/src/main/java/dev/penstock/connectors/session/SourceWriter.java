@@ -94,6 +94,9 @@ public final class SourceWriter<M> {
   /** What the next submission reports. */
   private @Nullable String warning;
 
+  /** The error with which this connection's redeliveries become dead letters, or null. */
+  private @Nullable String redeliveryError;
+
   /** The last added message, if it is decoded only when it is submitted. */
   private @Nullable Deferred<M> deferred;
 
@@ -143,6 +146,12 @@ public final class SourceWriter<M> {
     discardMessages();
     endLargeInput();
     recentMessages.startConnection();
+    redeliveryError = null;
+  }
+
+  /** Makes dead letters of this connection's apparent redeliveries, instead of dropping them. */
+  public void rejectRedeliveries(String error) {
+    redeliveryError = error;
   }
 
   public MessageFilter getMessageFilter() {
@@ -179,7 +188,11 @@ public final class SourceWriter<M> {
     if (hasher != null
         && !recentMessages.addMessage(
             locationGetter.apply(message), payload, headerGetter.apply(message))) {
-      redeliveryCount.incrementAndGet();
+      if (redeliveryError == null) {
+        redeliveryCount.incrementAndGet();
+      } else {
+        addDeadLetter(message, key, redeliveryError);
+      }
       return;
     }
     if (payload.length == 0) {
@@ -445,6 +458,13 @@ public final class SourceWriter<M> {
       batches.add(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {
+      addDeadLetter(message, prepared.key(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void addDeadLetter(M message, byte @Nullable [] key, String error) {
+      byte[] payload = payloadGetter.apply(message);
+      int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
       String location = locationGetter.apply(message);
       byte[] kept = Arrays.copyOf(payload, Math.min(payload.length, MAX_MESSAGE_BYTES));
       ObjectNode data =
@@ -453,16 +473,14 @@ public final class SourceWriter<M> {
               .put("location", location)
               .put("sizeBytes", messageBytes)
               .put("base64", Base64.getEncoder().encodeToString(kept));
-      byte[] key = prepared.key();
       if (key != null) {
         data.put("keyBase64", Base64.getEncoder().encodeToString(key));
         sizeBytes += 2L * key.length;
       }
       undecodables.add(
           new SourceConnection.Undecodable(
-              shortenError(String.valueOf(e.getMessage())), data.toString()));
+              shortenError(error), data.toString()));
       sizeBytes += 2L * kept.length + location.length() + MAX_ERROR_LENGTH + LETTER_OVERHEAD_BYTES;
-    }
   }
 
   private static String shortenError(String error) {
