@@ -2,6 +2,7 @@ package dev.penstock.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.testing.KnownBugs;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,11 @@ final class ClusterSimulationTest {
   @Test
   void conservesHeldRecordsUnderRandomChangesAndFaults() throws InterruptedException {
     checkSeeds(StreamRun::runSeed, 200);
+  }
+
+  @Test
+  void conservesHeldRecordsAtSinksThatRoll() throws InterruptedException {
+    checkSeeds(StreamRun::runSeedWithRollingSinks, 40);
   }
 
   @Test
@@ -51,6 +57,11 @@ final class ClusterSimulationTest {
   @Test
   void deliversHeldRecordsAfterLaterSegmentsOfAnotherSinkHaveRetired() {
     assertThat(StreamRun.runSeed(3976).outputCount()).isPositive();
+  }
+
+  @Test
+  void deliversTheLastWindowAfterAnUpstreamWindowStepIsRemoved() {
+    KnownBugs.expectFailure("streams-9", () -> StreamRun.runSeedWithKeyedRelays(1444));
   }
 
   @Test

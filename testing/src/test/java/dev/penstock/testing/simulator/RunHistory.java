@@ -93,6 +93,10 @@ final class RunHistory {
   /** In arrival order, duplicates included. */
   final List<Output> outputs = new ArrayList<>();
 
+  /** Whether three in four destinations have a {@code rollAfter}. */
+  boolean hasRollingSinks;
+
+
   final TreeMap<Long, Change> changes = new TreeMap<>();
   final List<Repair> repairs = new ArrayList<>();
   final List<Reprocess> reprocesses = new ArrayList<>();

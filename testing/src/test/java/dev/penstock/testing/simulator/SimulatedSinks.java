@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 /** The sinks as one server process reaches them: ordered connections with delays and stalls. */
 final class SimulatedSinks implements Connectors {
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final List<Integer> ROLL_AFTER_MILLIS = List.of(0, 150, 150, 1500);
   private static final long STALL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
@@ -76,7 +77,9 @@ final class SimulatedSinks implements Connectors {
 
   @Override
   public Duration getRollAfter(JsonNode sink) {
-    return Duration.ofSeconds(sink.path("rollAfterSeconds").asLong(0));
+    return history.hasRollingSinks
+        ? Duration.ofMillis(ROLL_AFTER_MILLIS.get(sink.path("destination").asInt() % ROLL_AFTER_MILLIS.size()))
+        : Duration.ofSeconds(sink.path("rollAfterSeconds").asLong(0));
   }
 
   @Override

@@ -44,6 +44,8 @@ enum StreamFeature {
    * Relays shuffle the records by their key. Only {@link StreamRun#runSeedWithKeyedRelays} has it.
    */
   KEYED_RELAYS(0),
+  /** Sinks have a {@code rollAfter}. Only {@link StreamRun#runSeedWithRollingSinks} has it. */
+  ROLLING_SINKS(0),
   /** Operators pause and resume emitters and junctions. */
   PAUSES(30),
   /** Junctions and relays have a small {@code maxBacklog}. */

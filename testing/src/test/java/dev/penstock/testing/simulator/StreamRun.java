@@ -37,6 +37,7 @@ final class StreamRun {
     features = StreamFeature.pickFeatures(random);
     features.addAll(requiredFeatures);
     cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
+    cluster.history.hasRollingSinks = features.contains(StreamFeature.ROLLING_SINKS);
     faults = new FaultSchedule(cluster);
     faults.stepsClocks = !features.contains(StreamFeature.SHARED_KEYS);
     generator = new StreamEditGenerator(random, cluster.dataServers, features);
@@ -75,6 +76,10 @@ final class StreamRun {
 
   static ClusterRun.Summary runSeedWithKeyedRelays(long seed) {
     return runSeed(seed, Set.of(StreamFeature.KEYED_RELAYS));
+  }
+
+  static ClusterRun.Summary runSeedWithRollingSinks(long seed) {
+    return runSeed(seed, Set.of(StreamFeature.ROLLING_SINKS));
   }
 
   private ClusterRun.Summary runPhases() {
