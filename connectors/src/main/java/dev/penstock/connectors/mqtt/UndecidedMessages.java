@@ -42,7 +42,7 @@ final class UndecidedMessages {
 
   /** A value without a session belongs to each. */
   private boolean isOwnValue(long value) {
-    long firstValue = value >>> Integer.SIZE << Integer.SIZE;
+    long firstValue = (value >>> Integer.SIZE) << Integer.SIZE;
     return firstValue == 0 || firstValue == getFirstValue();
   }
 
