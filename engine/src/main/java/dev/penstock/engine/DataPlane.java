@@ -117,7 +117,7 @@ public final class DataPlane implements SliceConsumer {
             storeWorker,
             stateExchange);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
-    preparations = new Preparations(loop, programs, logs, connectors, handovers, reports);
+    preparations = new Preparations(loop, programs, logs, connectors, handovers, tasks, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);
     logService = logServiceFactory.apply(logs);
     network.addPeerListener((server, _) -> {

@@ -224,7 +224,10 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     return openPooledSink(new SinkPool(), nodeId, sink);
   }
 
-  private SinkConnection openPooledSink(SinkPool pool, String nodeId, JsonNode sink) {
+  @Override
+public boolean canConnectBeforeCommit(JsonNode sink) { SinkType type = getSinkType(sink); return type instanceof NativeSinkType || type instanceof HttpSinkType; }
+
+private SinkConnection openPooledSink(SinkPool pool, String nodeId, JsonNode sink) {
     return pool.openConnection(
         nodeId,
         getDestination(sink),

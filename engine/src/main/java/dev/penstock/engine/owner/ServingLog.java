@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A log on its primary, for one generation: the writer and the services that consumers use. */
 public final class ServingLog {
-  private final LogWriter writer;
+  private final EventLoop loop;
+private final LogWriter writer;
   private final Network.Endpoint<LogResponse> responses;
   private final Checkpointer checkpointer;
   private final CursorService cursors;
@@ -41,6 +42,8 @@ public final class ServingLog {
 
   private final Set<String> clientServers = new LinkedHashSet<>();
   private SliceItem.Log item;
+private boolean hasCommitted;
+private long lastCommitNanos;
 
   ServingLog(
       EventLoop loop,
@@ -52,7 +55,8 @@ public final class ServingLog {
       LargeEntryPacer pacer,
       StateAccount stateAccount) {
 
-    this.stateAccount = stateAccount;
+    this.loop = loop;
+this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
     writer =
@@ -297,7 +301,9 @@ public final class ServingLog {
     }
   }
 
-  void onCommit() {
+  public boolean hasCommittedWithin(long periodNanos) { return hasCommitted && loop.getMonotonicNanos() - lastCommitNanos < periodNanos; }
+
+void onCommit() { hasCommitted = true; lastCommitNanos = loop.getMonotonicNanos();
     publisher.onCommit();
     writer.onCommit();
   }

@@ -59,7 +59,7 @@ final class EmitterOutput implements TaskOutput {
       emitterId = item.nodeId();
       JsonNode settings = JsonMapper.shared().readTree(json);
       SinkConnection prepared = move == null ? null : move.takeConnection(json);
-      connection = prepared != null ? prepared : connectors.openSink(item.nodeId(), settings);
+      connection = prepared != null ? prepared : preparedSinks.openSink(item.nodeId(), settings);
       rollAfterNanos = connectors.getRollAfter(settings).toNanos();
       buffer =
           rollAfterNanos == 0
@@ -149,6 +149,7 @@ final class EmitterOutput implements TaskOutput {
 
   private final EventLoop loop;
   private final Connectors connectors;
+private final PreparedSinks preparedSinks;
   private final @Nullable IncomingMove move;
   private final SinkWindows windows;
   private final RollBuffers rollBuffers;
@@ -164,14 +165,14 @@ final class EmitterOutput implements TaskOutput {
   EmitterOutput(
       TaskContext context,
       SliceItem.Task item,
-      Connectors connectors,
-      @Nullable IncomingMove move,
+      Connectors connectors, PreparedSinks preparedSinks, @Nullable IncomingMove move,
       SinkWindows windows,
       RollBuffers rollBuffers,
       Counters counters,
       Runnable wakeLanes) {
     this.loop = context.loop();
     this.connectors = connectors;
+this.preparedSinks = preparedSinks;
     this.move = move;
     this.windows = windows;
     this.rollBuffers = rollBuffers;

@@ -53,6 +53,9 @@ final class Lane implements Scheduler.Pollable {
   /** Covers an emitter's deliveries since the last restart. */
   private @Nullable SendLease lease;
 
+/** The cursor that the next renewal may claim although the log has not answered for it. */
+private @Nullable RemoteCursor openingCursor;
+
   private long activeRevision;
 
   /** Whether an operator has paused a junction that the lane evaluates. */
@@ -366,9 +369,12 @@ final class Lane implements Scheduler.Pollable {
     }
   }
 
-  SendLease useLease() {
+  /** Acquires the lease while the log opens {@code cursors}, so that no record waits for it. */
+void acquireLeaseAhead(SegmentCursors cursors) { if (lease == null) { openingCursor = cursors.getCursor(0); useLease(); } }
+
+SendLease useLease() {
     if (lease == null) {
-      lease = server.leases().createLease(this::findEarliestOpenCursor, this::rewind);
+      lease = server.leases().createLease(this::selectClaimedCursor, this::rewind);
     }
     lease.markUsed();
     return lease;
@@ -426,12 +432,10 @@ final class Lane implements Scheduler.Pollable {
     return readers.isEmpty() ? lastOpenRevision : readers.getFirst().getOpenRevision() - 1;
   }
 
-  private @Nullable RemoteCursor findEarliestOpenCursor() {
+  private @Nullable RemoteCursor selectClaimedCursor() { RemoteCursor opening = openingCursor; openingCursor = null;
     return streamCursors()
         .map(cursors -> cursors.getCursor(0))
-        .filter(RemoteCursor::isOpen)
-        .findFirst()
-        .orElse(null);
+        .filter(RemoteCursor::isOpen).findFirst().orElse(opening);
   }
 
   private Stream<SegmentCursors> streamCursors() {

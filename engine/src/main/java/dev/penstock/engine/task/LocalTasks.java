@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import tools.jackson.databind.JsonNode;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalTasks {
   private final TaskContext context;
   private final Connectors connectors;
+private final PreparedSinks preparedSinks;
   private final LocalLogs logs;
   private final TaskHandovers handovers;
   private final SinkWindows sinkWindows;
@@ -79,6 +81,7 @@ public final class LocalTasks {
             stateExchange,
             reports);
     this.connectors = connectors;
+this.preparedSinks = new PreparedSinks(connectors);
     this.logs = logs;
     this.handovers = handovers;
   }
@@ -111,7 +114,13 @@ public final class LocalTasks {
     context.predecessors().removeItem(item);
   }
 
-  /** Applies the puts and removals since the last call. */
+  /** Connects an emitter to {@code sink} if that is a new destination. Returns the release action. */
+public Runnable prepareSink(FlowNode emitter, JsonNode sink) {
+boolean isOpen = itemsByNodeKey.getOrDefault(emitter.nodeKey(), Map.of()).values().stream().anyMatch(item -> item.sinkJsonByDestination().containsKey(emitter.destination()));
+return isOpen || !connectors.canConnectBeforeCommit(sink) ? () -> {} : preparedSinks.prepareSink(emitter.nodeId(), sink);
+}
+
+/** Applies the puts and removals since the last call. */
   public void applyChanges() {
     List<Long> nodeKeys = List.copyOf(changedNodeKeys);
     changedNodeKeys.clear();
@@ -300,7 +309,7 @@ public final class LocalTasks {
         (counters, wakeLanes, _, share) ->
             !item.sinkJsonByDestination().isEmpty()
                 ? new EmitterOutput(
-                    context, item, connectors, move, sinkWindows, rollBuffers, counters, wakeLanes)
+                    context, item, connectors, preparedSinks, move, sinkWindows, rollBuffers, counters, wakeLanes)
                 : new StatelessOutput(context, item, counters, wakeLanes, share.getWriteWindow()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import java.util.function.Consumer;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.core.data.RecordFailure;
 import java.util.ArrayList;
@@ -51,7 +52,10 @@ final class RunHistory {
     }
   }
 
-  /** A committed change. */
+  /** A delivery as an emitter passed it to its sink connection. */
+record Submission(String nodeId, long timeNanos, long connectionAgeNanos, boolean isPermitted) {}
+
+/** A committed change. */
   record Change(ChangeSpec spec, ChangeView view, long submitNanos, long activeNanos) {}
 
   /**
@@ -100,7 +104,8 @@ final class RunHistory {
   final TreeMap<Long, Change> changes = new TreeMap<>();
   final List<Repair> repairs = new ArrayList<>();
   final List<Reprocess> reprocesses = new ArrayList<>();
-  final FenceChecker fences = new FenceChecker();
+  Consumer<Submission> submissionListener = _ -> {};
+final FenceChecker fences = new FenceChecker();
   final List<Pause> pauses = new ArrayList<>();
   final Map<Integer, List<RecordFailure>> deadLetters = new TreeMap<>();
 

@@ -76,6 +76,9 @@ final class SimulatedSinks implements Connectors {
   }
 
   @Override
+public boolean canConnectBeforeCommit(JsonNode sink) { return true; }
+
+@Override
   public Duration getRollAfter(JsonNode sink) {
     return history.hasRollingSinks
         ? Duration.ofMillis(ROLL_AFTER_MILLIS.get(sink.path("destination").asInt() % ROLL_AFTER_MILLIS.size()))
@@ -111,6 +114,7 @@ final class SimulatedSinks implements Connectors {
     private final ArrayDeque<Delivery> queue = new ArrayDeque<>();
     private final List<Delivery> unflushed = new ArrayList<>();
     private final boolean needsFlush;
+private final long openedNanos = clock.getAsLong();
     private boolean isScheduled;
 
     Connection(String nodeId, int destination, int stallId, boolean needsFlush) {
@@ -122,7 +126,8 @@ final class SimulatedSinks implements Connectors {
 
     @Override
     public void send(Delivery delivery) {
-      unflushed.add(delivery);
+      long nowNanos = clock.getAsLong(); history.submissionListener.accept(new RunHistory.Submission(nodeId, nowNanos, nowNanos - openedNanos, delivery.permit().isGranted()));
+unflushed.add(delivery);
       if (!needsFlush) {
         flush();
       }
