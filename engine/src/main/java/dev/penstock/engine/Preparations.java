@@ -1,12 +1,12 @@
 package dev.penstock.engine;
 
-import dev.penstock.engine.task.LocalTasks;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.task.LocalTasks;
 import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.EventLoop;
@@ -36,15 +36,15 @@ final class Preparations {
   private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long CONNECT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-/** A partition that has committed an entry within this time needs no test entry. */
-private static final long RECENT_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** A partition that has committed an entry within this time needs no test entry. */
+  private static final long RECENT_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
   private final Programs programs;
   private final LocalLogs logs;
   private final Connectors connectors;
   private final TaskHandovers handovers;
-private final LocalTasks tasks;
+  private final LocalTasks tasks;
   private final Consumer<Report> reports;
   private final Map<Long, Preparation> preparations = new TreeMap<>();
 
@@ -53,13 +53,15 @@ private final LocalTasks tasks;
       Programs programs,
       LocalLogs logs,
       Connectors connectors,
-      TaskHandovers handovers, LocalTasks tasks, Consumer<Report> reports) {
+      TaskHandovers handovers,
+      LocalTasks tasks,
+      Consumer<Report> reports) {
     this.loop = loop;
     this.programs = programs;
     this.logs = logs;
     this.connectors = connectors;
     this.handovers = handovers;
-this.tasks = tasks;
+    this.tasks = tasks;
     this.reports = reports;
   }
 
@@ -115,8 +117,13 @@ this.tasks = tasks;
 
     void testPartition(long partitionId) {
       ServingLog log = logs.findServing(partitionId);
-      if (log == null || !untestedPartitionIds.contains(partitionId)) { return; }
-if (log.hasCommittedWithin(RECENT_COMMIT_NANOS)) { untestedPartitionIds.remove(partitionId); scheduleCheck(); } else {
+      if (log == null || !untestedPartitionIds.contains(partitionId)) {
+        return;
+      }
+      if (log.hasCommittedWithin(RECENT_COMMIT_NANOS)) {
+        untestedPartitionIds.remove(partitionId);
+        scheduleCheck();
+      } else {
         log.getWriter().appendUpdates(List.of(), true);
         log.getWriter()
             .runAfterCommit(() -> {
@@ -183,16 +190,11 @@ if (log.hasCommittedWithin(RECENT_COMMIT_NANOS)) { untestedPartitionIds.remove(p
     }
 
     private void checkSink(FlowNode node, String emitterJson) {
-JsonNode emitter = JsonMapper.shared().readTree(emitterJson);
-Runnable release = tasks.prepareSink(node, emitter.path("sink"));
-// The update that removes the preparation can also have the task that takes the connection.
-releaseActions.add(() -> loop.execute(release));
-      runCheck(
-          node.nodeId(),
-          "sink",
-          () ->
-              connectors.checkEmitter(
-                  emitter, node.outputSchema()));
+      JsonNode emitter = JsonMapper.shared().readTree(emitterJson);
+      Runnable release = tasks.prepareSink(node, emitter.path("sink"));
+      // The update that removes the preparation can also have the task that takes the connection.
+      releaseActions.add(() -> loop.execute(release));
+      runCheck(node.nodeId(), "sink", () -> connectors.checkEmitter(emitter, node.outputSchema()));
     }
 
     private void runCheck(String nodeId, String property, Supplier<List<Problem>> check) {

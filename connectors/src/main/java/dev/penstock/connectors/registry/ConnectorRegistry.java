@@ -225,9 +225,12 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
   }
 
   @Override
-public boolean canConnectBeforeCommit(JsonNode sink) { SinkType type = getSinkType(sink); return type instanceof NativeSinkType || type instanceof HttpSinkType; }
+  public boolean canConnectBeforeCommit(JsonNode sink) {
+    SinkType type = getSinkType(sink);
+    return type instanceof NativeSinkType || type instanceof HttpSinkType;
+  }
 
-private SinkConnection openPooledSink(SinkPool pool, String nodeId, JsonNode sink) {
+  private SinkConnection openPooledSink(SinkPool pool, String nodeId, JsonNode sink) {
     return pool.openConnection(
         nodeId,
         getDestination(sink),

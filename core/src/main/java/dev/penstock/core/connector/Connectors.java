@@ -112,8 +112,10 @@ public interface Connectors {
   /** Creates a connection for one emitter instance and destination, without blocking. */
   SinkConnection openSink(String nodeId, JsonNode sink);
 
-/** Returns whether a connection without deliveries has no effect on {@code sink}. */
-default boolean canConnectBeforeCommit(JsonNode sink) { return false; }
+  /** Returns whether a connection without deliveries has no effect on {@code sink}. */
+  default boolean canConnectBeforeCommit(JsonNode sink) {
+    return false;
+  }
 
   /** Like {@link #openSink}, but the connection shares its queue with no other. */
   default SinkConnection openExclusiveSink(String nodeId, JsonNode sink) {

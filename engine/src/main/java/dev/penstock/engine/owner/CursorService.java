@@ -131,7 +131,10 @@ final class CursorService {
     }
   }
 
-  /** Returns whether the claimed cursor is unfinished, and no later generation has opened it. That holds for every generation before the opening barrier. */
+  /**
+   * Returns whether the claimed cursor is unfinished, and no later generation has opened it. That
+   * holds for every generation before the opening barrier.
+   */
   boolean isClaimValid(Claim claim) {
     Cursor cursor = writer.getState().getCursors().find(claim.key());
     return cursor == null ? !hasOpened(claim.key()) : isAdmitted(cursor, claim.generation());

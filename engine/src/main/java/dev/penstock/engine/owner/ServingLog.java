@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A log on its primary, for one generation: the writer and the services that consumers use. */
 public final class ServingLog {
   private final EventLoop loop;
-private final LogWriter writer;
+  private final LogWriter writer;
   private final Network.Endpoint<LogResponse> responses;
   private final Checkpointer checkpointer;
   private final CursorService cursors;
@@ -42,8 +42,8 @@ private final LogWriter writer;
 
   private final Set<String> clientServers = new LinkedHashSet<>();
   private SliceItem.Log item;
-private boolean hasCommitted;
-private long lastCommitNanos;
+  private boolean hasCommitted;
+  private long lastCommitNanos;
 
   ServingLog(
       EventLoop loop,
@@ -56,7 +56,7 @@ private long lastCommitNanos;
       StateAccount stateAccount) {
 
     this.loop = loop;
-this.stateAccount = stateAccount;
+    this.stateAccount = stateAccount;
     this.responses = responses;
     this.item = item;
     writer =
@@ -301,9 +301,13 @@ this.stateAccount = stateAccount;
     }
   }
 
-  public boolean hasCommittedWithin(long periodNanos) { return hasCommitted && loop.getMonotonicNanos() - lastCommitNanos < periodNanos; }
+  public boolean hasCommittedWithin(long periodNanos) {
+    return hasCommitted && loop.getMonotonicNanos() - lastCommitNanos < periodNanos;
+  }
 
-void onCommit() { hasCommitted = true; lastCommitNanos = loop.getMonotonicNanos();
+  void onCommit() {
+    hasCommitted = true;
+    lastCommitNanos = loop.getMonotonicNanos();
     publisher.onCommit();
     writer.onCommit();
   }

@@ -149,7 +149,7 @@ final class EmitterOutput implements TaskOutput {
 
   private final EventLoop loop;
   private final Connectors connectors;
-private final PreparedSinks preparedSinks;
+  private final PreparedSinks preparedSinks;
   private final @Nullable IncomingMove move;
   private final SinkWindows windows;
   private final RollBuffers rollBuffers;
@@ -165,14 +165,16 @@ private final PreparedSinks preparedSinks;
   EmitterOutput(
       TaskContext context,
       SliceItem.Task item,
-      Connectors connectors, PreparedSinks preparedSinks, @Nullable IncomingMove move,
+      Connectors connectors,
+      PreparedSinks preparedSinks,
+      @Nullable IncomingMove move,
       SinkWindows windows,
       RollBuffers rollBuffers,
       Counters counters,
       Runnable wakeLanes) {
     this.loop = context.loop();
     this.connectors = connectors;
-this.preparedSinks = preparedSinks;
+    this.preparedSinks = preparedSinks;
     this.move = move;
     this.windows = windows;
     this.rollBuffers = rollBuffers;

@@ -53,8 +53,8 @@ final class Lane implements Scheduler.Pollable {
   /** Covers an emitter's deliveries since the last restart. */
   private @Nullable SendLease lease;
 
-/** The cursor that the next renewal may claim although the log has not answered for it. */
-private @Nullable RemoteCursor openingCursor;
+  /** The cursor that the next renewal may claim although the log has not answered for it. */
+  private @Nullable RemoteCursor openingCursor;
 
   private long activeRevision;
 
@@ -370,9 +370,14 @@ private @Nullable RemoteCursor openingCursor;
   }
 
   /** Acquires the lease while the log opens {@code cursors}, so that no record waits for it. */
-void acquireLeaseAhead(SegmentCursors cursors) { if (lease == null) { openingCursor = cursors.getCursor(0); useLease(); } }
+  void acquireLeaseAhead(SegmentCursors cursors) {
+    if (lease == null) {
+      openingCursor = cursors.getCursor(0);
+      useLease();
+    }
+  }
 
-SendLease useLease() {
+  SendLease useLease() {
     if (lease == null) {
       lease = server.leases().createLease(this::selectClaimedCursor, this::rewind);
     }
@@ -432,10 +437,14 @@ SendLease useLease() {
     return readers.isEmpty() ? lastOpenRevision : readers.getFirst().getOpenRevision() - 1;
   }
 
-  private @Nullable RemoteCursor selectClaimedCursor() { RemoteCursor opening = openingCursor; openingCursor = null;
+  private @Nullable RemoteCursor selectClaimedCursor() {
+    RemoteCursor opening = openingCursor;
+    openingCursor = null;
     return streamCursors()
         .map(cursors -> cursors.getCursor(0))
-        .filter(RemoteCursor::isOpen).findFirst().orElse(opening);
+        .filter(RemoteCursor::isOpen)
+        .findFirst()
+        .orElse(opening);
   }
 
   private Stream<SegmentCursors> streamCursors() {

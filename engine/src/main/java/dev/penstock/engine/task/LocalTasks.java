@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import tools.jackson.databind.JsonNode;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
@@ -35,12 +34,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Starts, updates and stops this server's tasks to match its slice and its serving logs. */
 public final class LocalTasks {
   private final TaskContext context;
   private final Connectors connectors;
-private final PreparedSinks preparedSinks;
+  private final PreparedSinks preparedSinks;
   private final LocalLogs logs;
   private final TaskHandovers handovers;
   private final SinkWindows sinkWindows;
@@ -81,7 +81,7 @@ private final PreparedSinks preparedSinks;
             stateExchange,
             reports);
     this.connectors = connectors;
-this.preparedSinks = new PreparedSinks(connectors);
+    this.preparedSinks = new PreparedSinks(connectors);
     this.logs = logs;
     this.handovers = handovers;
   }
@@ -114,13 +114,19 @@ this.preparedSinks = new PreparedSinks(connectors);
     context.predecessors().removeItem(item);
   }
 
-  /** Connects an emitter to {@code sink} if that is a new destination. Returns the release action. */
-public Runnable prepareSink(FlowNode emitter, JsonNode sink) {
-boolean isOpen = itemsByNodeKey.getOrDefault(emitter.nodeKey(), Map.of()).values().stream().anyMatch(item -> item.sinkJsonByDestination().containsKey(emitter.destination()));
-return isOpen || !connectors.canConnectBeforeCommit(sink) ? () -> {} : preparedSinks.prepareSink(emitter.nodeId(), sink);
-}
+  /**
+   * Connects an emitter to {@code sink} if that is a new destination. Returns the release action.
+   */
+  public Runnable prepareSink(FlowNode emitter, JsonNode sink) {
+    boolean isOpen =
+        itemsByNodeKey.getOrDefault(emitter.nodeKey(), Map.of()).values().stream()
+            .anyMatch(item -> item.sinkJsonByDestination().containsKey(emitter.destination()));
+    return isOpen || !connectors.canConnectBeforeCommit(sink)
+        ? () -> {}
+        : preparedSinks.prepareSink(emitter.nodeId(), sink);
+  }
 
-/** Applies the puts and removals since the last call. */
+  /** Applies the puts and removals since the last call. */
   public void applyChanges() {
     List<Long> nodeKeys = List.copyOf(changedNodeKeys);
     changedNodeKeys.clear();
@@ -309,7 +315,15 @@ return isOpen || !connectors.canConnectBeforeCommit(sink) ? () -> {} : preparedS
         (counters, wakeLanes, _, share) ->
             !item.sinkJsonByDestination().isEmpty()
                 ? new EmitterOutput(
-                    context, item, connectors, preparedSinks, move, sinkWindows, rollBuffers, counters, wakeLanes)
+                    context,
+                    item,
+                    connectors,
+                    preparedSinks,
+                    move,
+                    sinkWindows,
+                    rollBuffers,
+                    counters,
+                    wakeLanes)
                 : new StatelessOutput(context, item, counters, wakeLanes, share.getWriteWindow()));
   }
 }

@@ -194,7 +194,10 @@ final class SegmentReader {
         cursors = inputs.openSegment(key, context.task().generation(), program);
         state = State.OPENING_CURSORS;
         output.onSegmentOpening(program);
-SliceItem.Segment known = findSliceSegment(); if (context.destination() != null && known != null && !known.active()) { lane.acquireLeaseAhead(cursors); }
+        SliceItem.Segment known = findSliceSegment();
+        if (context.destination() != null && known != null && !known.active()) {
+          lane.acquireLeaseAhead(cursors);
+        }
       } else if (program != null
           && (findSliceSegment() != null || !lane.getOrder().hasOlderReader(this))) {
         // Until the slice arrives, older segments wait: the change may have redirected them.

@@ -1,10 +1,10 @@
 package dev.penstock.testing.simulator;
 
-import dev.penstock.core.data.Batch;
-import dev.penstock.engine.api.Partitions.AppendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.core.data.Batch;
+import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
@@ -41,7 +41,7 @@ final class FirstRecordTest {
     cluster.simulation.getTopology().setDelay(ONE_WAY_DELAY, ONE_WAY_DELAY);
     NodePlacement ingestor = cluster.getNode("p.in");
     cluster.appendRecords(ingestor, List.of("before"));
-cluster.simulation.runFor(Duration.ofMillis(100));
+    cluster.simulation.runFor(Duration.ofMillis(100));
     List<RunHistory.Submission> submissions = new ArrayList<>();
     cluster.members.history.submissionListener = submissions::add;
     cluster.members.sliceListener =

@@ -1,12 +1,12 @@
 package dev.penstock.testing.simulator;
 
-import java.util.function.Consumer;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.core.data.RecordFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** What the sources, sinks and operators of one run sent and received. */
 final class RunHistory {
@@ -53,9 +53,9 @@ final class RunHistory {
   }
 
   /** A delivery as an emitter passed it to its sink connection. */
-record Submission(String nodeId, long timeNanos, long connectionAgeNanos, boolean isPermitted) {}
+  record Submission(String nodeId, long timeNanos, long connectionAgeNanos, boolean isPermitted) {}
 
-/** A committed change. */
+  /** A committed change. */
   record Change(ChangeSpec spec, ChangeView view, long submitNanos, long activeNanos) {}
 
   /**
@@ -105,7 +105,7 @@ record Submission(String nodeId, long timeNanos, long connectionAgeNanos, boolea
   final List<Repair> repairs = new ArrayList<>();
   final List<Reprocess> reprocesses = new ArrayList<>();
   Consumer<Submission> submissionListener = _ -> {};
-final FenceChecker fences = new FenceChecker();
+  final FenceChecker fences = new FenceChecker();
   final List<Pause> pauses = new ArrayList<>();
   final Map<Integer, List<RecordFailure>> deadLetters = new TreeMap<>();
 
