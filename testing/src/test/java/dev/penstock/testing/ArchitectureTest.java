@@ -42,7 +42,7 @@ final class ArchitectureTest {
           Map.entry("ingest", List.of("engine", "client")),
           Map.entry("connectors", List.of("client")),
           Map.entry("server", List.of("consensus", "control", "ingest", "connectors")),
-          Map.entry("bench", List.of("client")),
+          Map.entry("bench", List.of("client", "runtime")),
           Map.entry("cli", List.of("server", "bench")));
 
   private static final String[] PROTOCOL_PACKAGES = {

@@ -62,9 +62,10 @@ final class KeyedUpsert {
   static List<String> listMissingPrivileges(TargetTable table, Schema written) {
     List<String> names =
         listUpdatedNames(table, written).stream()
-            .filter(name ->
-                table.columns().get(name) instanceof TargetTable.TableColumn column
-                    && !(column.readable() && column.updatable()))
+            .filter(name -> {
+              TargetTable.TableColumn column = table.columns().get(name);
+              return column != null && !(column.readable() && column.updatable());
+            })
             .toList();
     return names.isEmpty()
         ? List.of()

@@ -463,24 +463,22 @@ public final class SourceWriter<M> {
   }
 
   private void addDeadLetter(M message, byte @Nullable [] key, String error) {
-      byte[] payload = payloadGetter.apply(message);
-      int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
-      String location = locationGetter.apply(message);
-      byte[] kept = Arrays.copyOf(payload, Math.min(payload.length, MAX_MESSAGE_BYTES));
-      ObjectNode data =
-          JsonMapper.shared()
-              .createObjectNode()
-              .put("location", location)
-              .put("sizeBytes", messageBytes)
-              .put("base64", Base64.getEncoder().encodeToString(kept));
-      if (key != null) {
-        data.put("keyBase64", Base64.getEncoder().encodeToString(key));
-        sizeBytes += 2L * key.length;
-      }
-      undecodables.add(
-          new SourceConnection.Undecodable(
-              shortenError(error), data.toString()));
-      sizeBytes += 2L * kept.length + location.length() + MAX_ERROR_LENGTH + LETTER_OVERHEAD_BYTES;
+    byte[] payload = payloadGetter.apply(message);
+    int messageBytes = payload.length + headerGetter.apply(message).omittedBytes();
+    String location = locationGetter.apply(message);
+    byte[] kept = Arrays.copyOf(payload, Math.min(payload.length, MAX_MESSAGE_BYTES));
+    ObjectNode data =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("location", location)
+            .put("sizeBytes", messageBytes)
+            .put("base64", Base64.getEncoder().encodeToString(kept));
+    if (key != null) {
+      data.put("keyBase64", Base64.getEncoder().encodeToString(key));
+      sizeBytes += 2L * key.length;
+    }
+    undecodables.add(new SourceConnection.Undecodable(shortenError(error), data.toString()));
+    sizeBytes += 2L * kept.length + location.length() + MAX_ERROR_LENGTH + LETTER_OVERHEAD_BYTES;
   }
 
   private static String shortenError(String error) {

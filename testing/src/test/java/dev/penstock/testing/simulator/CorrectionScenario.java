@@ -1,7 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.penstock.bench.reference.ReferenceSteps;
 import dev.penstock.graph.Operation;
 import dev.penstock.testing.simulator.RepartitionSource.Row;
@@ -103,9 +101,16 @@ final class CorrectionScenario {
       List<Object> window = List.of(total.fields().get("key"), total.fields().get("windowStart"));
       List<Long> sums = sumsByWindow.getOrDefault(window, List.of());
       int recordCount = Math.toIntExact((Long) total.fields().get("recordCount"));
-      RunChecker.requireEqual("version of " + total.id(), versions.merge(window, 1L, Long::sum), total.fields().get("version"));
-      RunChecker.requireEqual("recordCount of " + total.id() + " has grown, within its inputs", true, recordCount > recordCounts.getOrDefault(window, 0) && recordCount < sums.size());
-      RunChecker.requireEqual("wh of " + total.id(), sums.get(recordCount), total.fields().get("wh"));
+      RunChecker.requireEqual(
+          "version of " + total.id(),
+          versions.merge(window, 1L, Long::sum),
+          total.fields().get("version"));
+      RunChecker.requireEqual(
+          "recordCount of " + total.id() + " has grown, within its inputs",
+          true,
+          recordCount > recordCounts.getOrDefault(window, 0) && recordCount < sums.size());
+      RunChecker.requireEqual(
+          "wh of " + total.id(), sums.get(recordCount), total.fields().get("wh"));
       recordCounts.put(window, recordCount);
     }
     RunChecker.requireEqual(

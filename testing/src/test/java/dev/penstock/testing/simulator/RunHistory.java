@@ -100,7 +100,6 @@ final class RunHistory {
   /** Whether three in four destinations have a {@code rollAfter}. */
   boolean hasRollingSinks;
 
-
   final TreeMap<Long, Change> changes = new TreeMap<>();
   final List<Repair> repairs = new ArrayList<>();
   final List<Reprocess> reprocesses = new ArrayList<>();

@@ -23,7 +23,8 @@ final class SeedRunner {
   /**
    * Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. {@code
    * -Dsimulation.run} selects {@code cluster} (the default), {@code sharedKeys}, {@code streams},
-   * {@code shuffledStreams}, {@code rollingStreams}, {@code repartition}, {@code repartitionedCluster} or {@code rekey}.
+   * {@code shuffledStreams}, {@code rollingStreams}, {@code repartition}, {@code
+   * repartitionedCluster} or {@code rekey}.
    */
   static void main(String[] arguments) throws InterruptedException {
     long seedCount = Long.parseLong(arguments[1]);
@@ -41,7 +42,7 @@ final class SeedRunner {
           case "shuffledStreams" -> StreamRun::runSeedWithKeyedRelays;
           case "corrections" -> RepartitionRun::runSeedWithCorrections;
           case "rollingStreams" -> StreamRun::runSeedWithRollingSinks;
- case "rekey" -> RekeyRun::runSeed;
+          case "rekey" -> RekeyRun::runSeed;
           case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);
         };
     Result result = runSeeds(run, Long.parseLong(arguments[0]), seedCount, threadCount);

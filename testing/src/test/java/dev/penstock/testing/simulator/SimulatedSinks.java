@@ -76,12 +76,15 @@ final class SimulatedSinks implements Connectors {
   }
 
   @Override
-public boolean canConnectBeforeCommit(JsonNode sink) { return true; }
+  public boolean canConnectBeforeCommit(JsonNode sink) {
+    return true;
+  }
 
-@Override
+  @Override
   public Duration getRollAfter(JsonNode sink) {
     return history.hasRollingSinks
-        ? Duration.ofMillis(ROLL_AFTER_MILLIS.get(sink.path("destination").asInt() % ROLL_AFTER_MILLIS.size()))
+        ? Duration.ofMillis(
+            ROLL_AFTER_MILLIS.get(sink.path("destination").asInt() % ROLL_AFTER_MILLIS.size()))
         : Duration.ofSeconds(sink.path("rollAfterSeconds").asLong(0));
   }
 
@@ -114,7 +117,7 @@ public boolean canConnectBeforeCommit(JsonNode sink) { return true; }
     private final ArrayDeque<Delivery> queue = new ArrayDeque<>();
     private final List<Delivery> unflushed = new ArrayList<>();
     private final boolean needsFlush;
-private final long openedNanos = clock.getAsLong();
+    private final long openedNanos = clock.getAsLong();
     private boolean isScheduled;
 
     Connection(String nodeId, int destination, int stallId, boolean needsFlush) {
@@ -126,8 +129,11 @@ private final long openedNanos = clock.getAsLong();
 
     @Override
     public void send(Delivery delivery) {
-      long nowNanos = clock.getAsLong(); history.submissionListener.accept(new RunHistory.Submission(nodeId, nowNanos, nowNanos - openedNanos, delivery.permit().isGranted()));
-unflushed.add(delivery);
+      long nowNanos = clock.getAsLong();
+      history.submissionListener.accept(
+          new RunHistory.Submission(
+              nodeId, nowNanos, nowNanos - openedNanos, delivery.permit().isGranted()));
+      unflushed.add(delivery);
       if (!needsFlush) {
         flush();
       }
