@@ -50,8 +50,6 @@ final class StateHistory {
       boolean changesInput,
       ScratchStream laterStream) {}
 
-  private final ReplayContext context;
-
   /** The nodes by the id that they have at the revision being read. */
   private Map<String, FlowNode> nodesById = new HashMap<>();
 
@@ -84,7 +82,6 @@ final class StateHistory {
   }
 
   private StateHistory(ReplayContext context) {
-    this.context = context;
     context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
     context
         .listStatefulNodes()
