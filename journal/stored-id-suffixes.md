@@ -52,6 +52,18 @@ whether a path has gained an edge, for a replay and a reprocess alike. It replac
 
 redirect-1 was similar: a use of a sink named its stream, and the ingestors behind a deleted `sort` were derived from the current graph. The use now stores them.
 
+## A backlog keeps the suffix that it has at a sink
+
+redirect-2 (`cluster`, seed 1774): a redirect was refused because its hold had ended, and was repeated with a suffix. The backlog was already at that sink and partly delivered.
+A stated suffix that no range needed applied to all ranges, so those outputs got a second id. The rule also depended on the lag: one command kept a range's ids
+while another range needed the suffix, and replaced them once that range had finished, or when the command was repeated.
+
+| Option | Outcome |
+| --- | --- |
+| State a suffix in the simulator only after a refusal that asks for one | Hides the dependence on the lag, which an operator who follows the refusal meets too. |
+| Ignore a suffix that no range needs | No second id, but an operator who expects new ids is not told, as in T2-1. |
+| Apply it only where it is needed, and refuse one that no range gets | Built. The cost: new ids for a backlog, also after a wrongly stated suffix, now take a replay. |
+
 ## Wrong guess
 
 The first replay looked up the suffixes of every entry. A barrier has the revision before it, in which a new emitter had no sink, and nine tests

@@ -33,7 +33,6 @@ public final class BacklogSuffixes {
   private final Map<String, Map<Long, List<SinkUse>>> usesByDestination = new HashMap<>();
   private final Map<String, List<FlowRecord>> movedFlowsByDestination = new TreeMap<>();
   private @Nullable String conflict;
-  private boolean needsStatedSuffix;
 
   private BacklogSuffixes(ControlState state, List<NodeRecord> emitters, boolean isReprocess) {
     this.state = state;
@@ -85,7 +84,9 @@ public final class BacklogSuffixes {
       SharedIdCheck sharedIds = new SharedIdCheck();
       ranges.forEach(range -> suffixes.checkInputs(range, reprocess, sharedIds));
     }
-    suffixes.overrideStoredSuffixes(ranges, command);
+    if (suffixes.conflict == null) {
+      suffixes.conflict = suffixes.findUnusedSuffix(ranges, command);
+    }
     return suffixes;
   }
 
@@ -121,7 +122,7 @@ public final class BacklogSuffixes {
     return suffixes;
   }
 
-  /** Returns why the request must state {@code idSuffix}, or null. */
+  /** Returns why the request must state or omit {@code idSuffix}, or null. */
   public @Nullable String findConflict() {
     return conflict;
   }
@@ -145,8 +146,9 @@ public final class BacklogSuffixes {
     String stated =
         command.idSuffix() != null ? command.idSuffix() : emitter.definition().findDeclaredSuffix();
     for (FlowRecord.Segment segment : range.segments()) {
-      if (!history.sharesIds(segment.version().destination(), destination)
-          && !selectSuffix(flow, segment, destination, stated)) {
+      if (history.sharesIds(segment.version().destination(), destination)) {
+        selectForMirror(flow, segment, destination, command.idSuffix());
+      } else if (!selectSuffix(flow, segment, destination, stated)) {
         conflict = IdHistory.describeMissingSuffix(current, destination, segment.openRevision());
         return;
       }
@@ -154,22 +156,36 @@ public final class BacklogSuffixes {
   }
 
   /**
-   * A stated suffix that no segment needs applies to all. The empty one removes none, because
-   * another emitter has the ids without it.
+   * The mirror of a topic can have the ids of another emitter, so {@code stated} applies to a
+   * segment that moves to that emitter's address. The empty suffix removes none.
    */
-  private void overrideStoredSuffixes(
+  private void selectForMirror(
+      FlowRecord flow, FlowRecord.Segment segment, String destination, @Nullable String stated) {
+    if (stated != null
+        && !stated.isEmpty()
+        && !destination.equals(segment.version().destination())
+        && listOtherUses(flow, destination).stream()
+            .anyMatch(use -> use.destination().equals(destination))) {
+      putSuffix(flow, segment, stated);
+    }
+  }
+
+  /**
+   * Returns why no segment gets the stated suffix, or null. A segment keeps a suffix that it has at
+   * the sink, because the sink may have stored some of its outputs without acknowledging them.
+   */
+  private @Nullable String findUnusedSuffix(
       List<BacklogRange> ranges, AdminCommand.EmitterCommand command) {
     String stated = command.idSuffix();
-    if (needsStatedSuffix || stated == null || stated.isEmpty()) {
-      return;
-    }
-    for (BacklogRange range : ranges) {
-      FlowNode node = getProgram(range.current());
-      if (node.destination() != null
-          && state.getNode(node.nodeKey()).definition().nodeId().equals(command.nodeId())) {
-        range.segments().forEach(segment -> putSuffix(range.flow(), segment, stated));
-      }
-    }
+    List<String> selected =
+        ranges.stream()
+            .flatMap(
+                range -> range.segments().stream().map(segment -> getSuffix(range.flow(), segment)))
+            .toList();
+    return stated == null || stated.isEmpty() || selected.isEmpty() || selected.contains(stated)
+        ? null
+        : "The backlog of %s has the id suffix '%s' at this sink, so '%s' could give its outputs a second id. Omit idSuffix (--id-suffix). A replay can deliver the records again with another suffix"
+            .formatted(command.nodeId(), selected.getFirst(), stated);
   }
 
   /** Checks the ids on the inputs that the segments of {@code range} did not have. */
@@ -220,7 +236,6 @@ public final class BacklogSuffixes {
       if (suffix == null || (stated == null && suffix.equals(stored))) {
         return IdHistory.describeSharedIds(emitter, stored, newInputs);
       }
-      needsStatedSuffix = true;
       putSuffix(flow, segment, suffix);
     }
     String selected = getSuffix(flow, segment);
@@ -276,7 +291,6 @@ public final class BacklogSuffixes {
         history.findEmitterSuffix(
             id.nodeKey(), id.ingestorKey(), segment.openRevision(), destination);
     String suffix = stored != null ? stored : stated;
-    needsStatedSuffix |= stored == null;
     if (suffix == null) {
       return state
           .getNode(id.nodeKey())

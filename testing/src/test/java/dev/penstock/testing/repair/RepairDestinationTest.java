@@ -346,14 +346,16 @@ final class RepairDestinationTest {
   }
 
   @Test
-  void reprocessesWithAStatedSuffixInsteadOfTheStoredOne() throws IOException {
+  void refusesToReprocessWithAStatedSuffixInsteadOfTheStoredOne() throws IOException {
     sink.setStatus(name, 503);
     pipeline.applyGraph(SCALE, name);
     String id = sendRecord(0);
     pipeline.applyGraph("{set: {value: value * 20}}", name);
-    runReprocess("--id-suffix=/fresh");
+    assertThat(runReprocess("--id-suffix=/fresh")).contains("second id", "Omit idSuffix");
+    runReprocess();
     sink.setStatus(name, 200);
-    waitUntil(() -> assertThat(listOutputs()).contains(id + "/fresh=20"));
+    waitUntil(() -> assertThat(listOutputs()).contains(id + "=20"));
+    assertThat(listOutputs()).allMatch(output -> output.startsWith(id + "="));
   }
 
   @Test

@@ -208,10 +208,63 @@ final class OutputIdTest {
     assertThat(reprocessAndListSuffixes()).containsOnly("/p.out");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesASuffixThatWouldReplaceThatOfABacklogAtItsSink(boolean isReprocess) {
+    cluster.members.stalledDestinations.add(1);
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createEmitter("p.out", "'in'", 1)));
+    appendAndDeliver("a");
+    cluster.applyChange(List.of(createSplit(5), createEmitter("p.out", "'split'", 1)));
+
+    assertThat(repairWithSuffix(isReprocess, "/moved")).contains("Omit idSuffix");
+    assertThat(deliverAndListSuffixes()).containsOnly("");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSuffixOfEachRangeWhenARepairIsRepeated(boolean isReprocess) {
+    cluster.members.stalledDestinations.addAll(List.of(1, 2));
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", ScriptedCluster.INGESTOR),
+            createEmitter("p.out", "'in'", 2)));
+    appendAndDeliver("a");
+    cluster.applyChange(List.of(createEmitter("p.out", "'in'", 1)));
+    appendAndDeliver("b");
+    cluster.applyChange(List.of(createSplit(5), createEmitter("p.out", "'split'", 1)));
+
+    assertThat(repairWithSuffix(isReprocess, "/moved")).isEmpty();
+    assertThat(repairWithSuffix(isReprocess, "/moved")).isEmpty();
+    assertThat(repairWithSuffix(isReprocess, "/other")).contains("Omit idSuffix");
+    assertThat(deliverAndListSuffixes()).containsOnly("/moved", "");
+  }
+
+  /** Returns the refusal, or an empty string. */
+  private String repairWithSuffix(boolean isReprocess, String suffix) {
+    AdminCommand command =
+        isReprocess
+            ? new AdminCommand.ReprocessBacklog(
+                "p.out", Long.MAX_VALUE, null, Map.of(), true, 0, true, suffix, Map.of())
+            : new AdminCommand.RedirectBacklog(
+                "p.out", Long.MAX_VALUE, "1", "{\"destination\":1}", null, suffix);
+    return cluster.members.await(member ->
+        member
+            .control()
+            .runCommand("operator", command)
+            .handle((_, failure) -> failure == null ? "" : failure.toString()));
+  }
+
   private List<String> reprocessAndListSuffixes() {
     AdminCommand command =
         new AdminCommand.ReprocessBacklog("p.out", Long.MAX_VALUE, null, Map.of(), true, 0, true);
     cluster.members.await(member -> member.control().runCommand("operator", command));
+    return deliverAndListSuffixes();
+  }
+
+  private List<String> deliverAndListSuffixes() {
     cluster.simulation.runFor(Duration.ofSeconds(3));
     cluster.members.stalledDestinations.clear();
     cluster.simulation.runFor(Duration.ofSeconds(10));
