@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RepartitioningTest {
   private static final String COUNTER =
@@ -114,6 +115,23 @@ final class RepartitioningTest {
     assertThat(merge.discards()).isEmpty();
     assertThat(revert.instances()).isEmpty();
     assertThat(split.instances()).contains(new Instances("p.count", 1, 8, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'maxBacklog':'1GiB'"})
+  void keepsTheLogsOfAReplicatedRelayThatIsSubmittedAgain(String addedProperty) {
+    String relay = "{'kind':'relay','durability':'replicated','inputs':['in']%s}";
+    graph.commit(
+        putIngestor("p.in", 3),
+        put("p.relay", relay.formatted("")),
+        putJunction("p.window", "'steps':[{'window':{'time':'time','size':'1m'}}]", "relay"));
+    long nodeKey = graph.getNode("p.relay").nodeKey();
+
+    PlanSummary plan = graph.commit(put("p.relay", relay.formatted(addedProperty))).summary();
+
+    assertThat(graph.getNode("p.relay").partitionCount()).isEqualTo(3);
+    assertThat(graph.getNode("p.relay").nodeKey()).isEqualTo(nodeKey);
+    assertThat(plan.gates()).isEmpty();
   }
 
   private static Operation putIngestor(String nodeId, int partitionCount) {
