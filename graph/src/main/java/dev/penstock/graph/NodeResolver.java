@@ -122,7 +122,9 @@ final class NodeResolver {
         resolveLogic(definition, kept),
         definition.getEdges(),
         definition.server(),
-        kept != null && LogCounts.followsInputs(kept) ? kept.partitionCount() : definition.partitionCount(),
+        kept != null && LogCounts.followsInputs(kept)
+            ? kept.partitionCount()
+            : definition.partitionCount(),
         definition.maxBacklogBytes(),
         ownsLog,
         inputSchema,

@@ -18,20 +18,24 @@ import java.util.stream.Stream;
 
 /**
  * Releases the logs of the deleted ingestors that have no receipts, or have kept them long enough.
- * One whose windows were split counts as having receipts, so that the next ingestor of its name
- * marks their other parts as partial.
+ * One whose records may have entered windows counts as having receipts, so that the next ingestor
+ * of its name marks their other parts as partial.
  */
 final class ReceiptReleaser {
   private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int MAX_HOLDER_COUNT = 4096;
+  private static final Set<PlanSummary.WindowEffect> SORT_EFFECTS =
+      Set.of(PlanSummary.WindowEffect.HOLD, PlanSummary.WindowEffect.DRAIN);
 
   private final LeaderContext context;
   private final ControlState state;
   private final HolderAges ages;
   private final Map<Long, Set<Long>> emptyPartitionIdsByIngestor = new HashMap<>();
 
-  /** The ingestors of the windows that changes up to {@link #scannedRevision} have split. */
-  private final Set<Long> splitIngestorKeys = new HashSet<>();
+  /**
+   * The ingestors of the windows that changes up to {@link #scannedRevision} have split or kept.
+   */
+  private final Set<Long> windowIngestorKeys = new HashSet<>();
 
   private long scannedRevision;
   private boolean isProposing;
@@ -45,7 +49,7 @@ final class ReceiptReleaser {
   void handleEmptyPartition(Report.NoReceipts report) {
     long partitionId = report.partitionId();
     long ingestorKey = FlowNode.getNodeKey(partitionId);
-    if (isHolder(ingestorKey) && !(report.hadRecords() && hasSplitWindows(ingestorKey))) {
+    if (isHolder(ingestorKey) && !mayHaveFedWindows(ingestorKey, report.hadRecords())) {
       emptyPartitionIdsByIngestor
           .computeIfAbsent(ingestorKey, _ -> new HashSet<>())
           .add(partitionId);
@@ -78,17 +82,24 @@ final class ReceiptReleaser {
     }
   }
 
-  private boolean hasSplitWindows(long ingestorKey) {
+  /** Every change that disconnects an ingestor from a window lists that window in its plan. */
+  private boolean mayHaveFedWindows(long ingestorKey, boolean hadRecords) {
     if (scannedRevision < state.getHistory().getRevision()) {
       state.getHistory().copyCommittedAfter(scannedRevision).stream()
           .flatMap(change -> Stream.ofNullable(change.view().plan()))
           .flatMap(plan -> plan.windows().stream())
-          .filter(windows -> windows.effect() == PlanSummary.WindowEffect.SPLIT)
-          .forEach(windows -> splitIngestorKeys.addAll(windows.ingestorKeys()));
-      splitIngestorKeys.removeIf(key -> state.findNode(key) == null);
+          .filter(windows -> !SORT_EFFECTS.contains(windows.effect()))
+          .forEach(windows -> windowIngestorKeys.addAll(windows.ingestorKeys()));
+      Set<Long> formerKeys = new HashSet<>(state.getGraph().mapFormerKeys().keySet());
+      for (ReceiptHolders.ReceiptHolder holder : state.getReceiptHolders().getAll()) {
+        formerKeys.addAll(state.getNode(holder.ingestorKey()).definition().formerKeys());
+      }
+      windowIngestorKeys.removeIf(key -> state.findNode(key) == null && !formerKeys.contains(key));
       scannedRevision = state.getHistory().getRevision();
     }
-    return splitIngestorKeys.contains(ingestorKey);
+    return (hadRecords && windowIngestorKeys.contains(ingestorKey))
+        || state.getNode(ingestorKey).definition().formerKeys().stream()
+            .anyMatch(windowIngestorKeys::contains);
   }
 
   private boolean isHolder(long ingestorKey) {

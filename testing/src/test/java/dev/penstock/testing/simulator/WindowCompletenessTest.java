@@ -495,6 +495,25 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("3 true", "2 true");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksTheRestOfAKeptWindowAsPartialAfterItsIngestorIsRestored(boolean isRepartitioned) {
+    startGraph(createJunction("minutes", "'a'", MINUTE), createNode("p.b", "data-2", INGESTOR));
+    cluster.appendTimes("p.a", 60, 61, 62);
+    cluster.applyChange(
+        List.of(createJunction("minutes", "'b'", MINUTE), new Operation.KeepWindows()));
+    if (isRepartitioned) {
+      cluster.applyChange(List.of(createNode("p.a", "data-1", INGESTOR + ", 'partitions': 2")));
+    }
+    cluster.applyChange(List.of(Operation.delete("p.a")));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.applyChange(Stream.of("p.minutes", "p.out").map(Operation::delete).toList());
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 63, 64, 120);
+
+    assertThat(awaitWindows()).containsExactly("3 true", "2 true");
+  }
+
   /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
   private void appendLaterMinute() {
     cluster.simulation.runFor(Duration.ofSeconds(130));
