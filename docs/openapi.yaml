@@ -578,6 +578,49 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/token-batches:
+    post:
+      operationId: createBoundTokens
+      summary: Create one bound token for each value, and return their secrets once
+      x-permission: administer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role, bindField, values]
+              properties:
+                id: {type: string}
+                role: {enum: [producer]}
+                scopes: {type: array, items: {type: string}}
+                expiresAt: {type: string, format: date-time}
+                bindField: {type: string}
+                prefix: {type: string}
+                values: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: The name and the secret of each token, in the order of the values
+          content: {application/json: {schema: {type: object, required: [tokens]}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/token-revocations:
+    post:
+      operationId: revokeTokens
+      summary: Revoke those of the named tokens that exist
+      x-permission: administer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [names]
+              properties:
+                id: {type: string}
+                names: {type: array, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens/{name}:
     delete:
       operationId: revokeToken
@@ -1089,6 +1132,9 @@ components:
         name: {type: string}
         role: {enum: [viewer, producer, operator, admin]}
         scopes: {type: array, items: {type: string}}
+        expiresAt: {type: string, format: date-time}
+        bindField: {type: string}
+        bindValue: {type: string}
         secret: {type: string, readOnly: true}
     Audit:
       type: object

@@ -37,6 +37,7 @@ load:
   maxNoteBytes: 0          # a quarter of the readings carry a text of up to this size
   format: json             # json, csv or binary
   httpShare: 0             # of the sites; the others use the native protocol
+  siteTokens: false        # whether each site sends with its own token, bound to its value of `site`
   bursts: []               # {at, duration, factor}: the rate is multiplied
   # {at, duration, factor, pipeline, pipelineCount}, in order: a burst beyond capacity, of all pipelines or of pipelineCount
   # (default 1) from the index pipeline on; 0 is the busiest. Sites discard what they have not sent by its end.

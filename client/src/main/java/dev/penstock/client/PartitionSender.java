@@ -179,6 +179,11 @@ final class PartitionSender {
               refused.sequence(),
               null,
               new PenstockException(PenstockException.Code.INVALID_RECORDS, refused.detail()));
+      case UNAUTHORIZED ->
+          completeRequest(
+              refused.sequence(),
+              null,
+              new PenstockException(PenstockException.Code.UNAUTHORIZED, refused.detail()));
       case PARTITION_CLOSED -> {
         closedSequence = Math.min(closedSequence, refused.sequence());
         removeAnsweredRequests();

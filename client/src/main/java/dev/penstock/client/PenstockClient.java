@@ -23,7 +23,17 @@ public final class PenstockClient implements AutoCloseable {
    */
   public CompletableFuture<Producer> openProducer(
       String ingestorId, ProducerOptions producerOptions) {
-    ProducerSession session = new ProducerSession(threads.next(), options, ingestorId);
+    return openProducer(ingestorId, producerOptions, options.token());
+  }
+
+  /** Opens a producer that presents {@code token} instead of the client's. */
+  public CompletableFuture<Producer> openProducer(
+      String ingestorId, ProducerOptions producerOptions, String token) {
+    ProducerSession session =
+        new ProducerSession(
+            threads.next(),
+            new ClientOptions(options.servers(), token, options.tls(), options.threadCount()),
+            ingestorId);
     sessions.add(session);
     session.addEndListener(() -> sessions.remove(session));
     return session.refreshLayout().thenApply(_ -> new BatchingProducer(session, producerOptions));

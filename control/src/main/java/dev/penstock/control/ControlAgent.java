@@ -9,6 +9,7 @@ import dev.penstock.control.agent.LocalSlice;
 import dev.penstock.control.agent.PeerProber;
 import dev.penstock.control.agent.ReadinessProbe;
 import dev.penstock.control.agent.ServerDirectory;
+import dev.penstock.control.agent.TokenCache;
 import dev.penstock.control.agent.UnansweredHellos;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.Job;
@@ -19,6 +20,7 @@ import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.control.protocol.Result;
+import dev.penstock.control.protocol.StoredTokens;
 import dev.penstock.graph.Planner;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.Consensus;
@@ -83,6 +85,7 @@ public final class ControlAgent {
   private final Network.Endpoint<AgentMessage> peers;
   private final @Nullable LocalSlice slice;
   private final ServerDirectory directory;
+  private final TokenCache tokens;
   private final CallDispatcher dispatcher;
   private final PeerProber prober;
   private final LoadMonitor loadMonitor;
@@ -132,7 +135,8 @@ public final class ControlAgent {
     this.options = options;
     this.addressListener = addressListener;
     this.slice = consumer == null ? null : new LocalSlice(consumer);
-    this.directory = new ServerDirectory(options.bootstrapToken(), addressListener);
+    this.directory = new ServerDirectory(addressListener);
+    this.tokens = new TokenCache(options.bootstrapToken());
     this.peers = network.openEndpoint(AgentMessage.class, this::receiveMessage);
     this.controllers = network.openEndpoint(ControllerMessage.class, this::forwardToController);
     this.dispatcher =
@@ -147,6 +151,7 @@ public final class ControlAgent {
             loop,
             dispatcher,
             directory,
+            tokens,
             () -> ready,
             new ReadinessProbe(loop, network, options.info(), directory, dispatcher));
     network.addPeerListener(this::handleReset);
@@ -239,12 +244,11 @@ public final class ControlAgent {
   /**
    * Keeps a restart without a leader from undoing a revocation. Called before {@link #start}.
    *
-   * @param stored what {@code writer} last received in an earlier run, if anything
+   * @param stored what {@code writer} last received in an earlier run
    * @param writer receives each new version of the tokens' hashes, and must not block
    */
-  public void setTokenStore(
-      AgentMessage.@Nullable Directory stored, Consumer<AgentMessage.Directory> writer) {
-    directory.setTokenStore(stored, writer);
+  public void setTokenStore(StoredTokens stored, Consumer<StoredTokens> writer) {
+    tokens.setStore(stored, writer);
   }
 
   /**
@@ -291,7 +295,10 @@ public final class ControlAgent {
     if (!hasDirectory) {
       Stream.concat(options.controlServers().stream(), probingPeers.stream())
           .forEach(server ->
-              peers.send(server, Network.Lane.CONTROL, new AgentMessage.DirectoryRequest()));
+              peers.send(
+                  server,
+                  Network.Lane.CONTROL,
+                  new AgentMessage.DirectoryRequest(tokens.getInitialDigest())));
       loop.schedule(DIRECTORY_DELAY_NANOS, this::requestDirectory);
     }
   }
@@ -322,15 +329,19 @@ public final class ControlAgent {
           closeSession();
         }
       }
-      case AgentMessage.DirectoryRequest _ -> {
+      case AgentMessage.DirectoryRequest(long tokenDigest) -> {
         if (hasDirectory) {
-          peers.send(sender, Network.Lane.CONTROL, directory.createCopy());
+          peers.send(
+              sender,
+              Network.Lane.CONTROL,
+              tokens.createCopy(directory.listServers(), tokenDigest));
         }
       }
       case AgentMessage.Directory copy -> {
         if (appliedUpdateCount == 0) {
           hasDirectory = true;
           directory.applyCopy(copy);
+          tokens.applyCopy(copy);
         }
       }
       case AgentMessage.Probe _ -> {
@@ -401,9 +412,10 @@ public final class ControlAgent {
     term = update.term();
     appliedUpdateCount = update.complete() ? 1 : appliedUpdateCount + 1;
     directory.applyUpdate(update);
-    hasDirectory = true;
-    if (directory.getDigest() != update.directoryDigest()) {
-      // An earlier leader has changed the directory since the hello.
+    boolean hasTokens = tokens.applyUpdate(update);
+    hasDirectory |= hasTokens;
+    if (!hasTokens || directory.getDigest() != update.directoryDigest()) {
+      // An earlier leader or a peer has changed the directory or the tokens since the hello.
       restartSession();
       return;
     }
@@ -503,7 +515,8 @@ public final class ControlAgent {
             directory.getDigest(),
             historyId,
             isMissingTables,
-            slice == null ? ObservedState.NONE : slice.getObservedState()));
+            slice == null ? ObservedState.NONE : slice.getObservedState(),
+            tokens.getDigest()));
   }
 
   private void scheduleUrgentStatus() {

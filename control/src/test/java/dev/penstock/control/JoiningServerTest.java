@@ -81,6 +81,7 @@ class JoiningServerTest {
         0,
         null,
         false,
-        ObservedState.NONE);
+        ObservedState.NONE,
+        0);
   }
 }

@@ -5,6 +5,7 @@ import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Decoder;
@@ -35,16 +36,22 @@ final class AppendDecoder {
   static final String OTHER_SCHEMA = "The records did not fit the schema when they first arrived";
 
   /** What to append. It stands for an invalid request if there is an {@code error}. */
-  record Decoded(AppendRequest request, @Nullable String error) {}
+  record Decoded(AppendRequest request, @Nullable String error, Frame.Status errorStatus) {
+    Decoded(AppendRequest request, @Nullable String error) {
+      this(request, error, Frame.Status.INVALID_RECORDS);
+    }
+  }
 
   private record CachedDecoder(
       String format, Schema schema, Map<String, String> options, Decoder decoder) {}
 
   private final String producerId;
+  private final @Nullable FieldBinding binding;
   private final SchemaHashCache schemaHashes = new SchemaHashCache();
   private @Nullable CachedDecoder cachedDecoder;
 
-  AppendDecoder(String producerId) {
+  AppendDecoder(String producerId, @Nullable FieldBinding binding) {
+    this.binding = binding;
     this.producerId = producerId;
   }
 
@@ -54,6 +61,7 @@ final class AppendDecoder {
     long contentHash = hashContent(append);
     Batch batch;
     String error = null;
+    Frame.Status errorStatus = Frame.Status.INVALID_RECORDS;
     try {
       if (append.schemaHash() != 0
           && append.schemaHash() != schemaHashes.getHash(target.schema())) {
@@ -74,6 +82,11 @@ final class AppendDecoder {
       if (batch == null) {
         return null;
       }
+      String violation = binding == null ? null : binding.findViolation(batch);
+      if (violation != null) {
+        errorStatus = Frame.Status.UNAUTHORIZED;
+        throw new FormatException(violation);
+      }
       checkPartition(batch, target, append.partitionId());
     } catch (FormatException e) {
       batch = Batch.fromRows(target.schema(), List.of());
@@ -88,7 +101,8 @@ final class AppendDecoder {
                 error == null ? contentHash : ~contentHash,
                 batch)
             .withOptions(target.options()),
-        error);
+        error,
+        errorStatus);
   }
 
   /** Returns the request for the receipt of an append to a former partition of {@code target}. */

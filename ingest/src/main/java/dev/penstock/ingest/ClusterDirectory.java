@@ -1,8 +1,10 @@
 package dev.penstock.ingest;
 
+import dev.penstock.core.data.FieldBinding;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the entry points need from the control plane. */
 public interface ClusterDirectory {
@@ -32,11 +34,19 @@ public interface ClusterDirectory {
     record Unavailable() implements Lookup {}
   }
 
-  /** The outcome of a token check. */
-  enum Authorization {
-    GRANTED,
-    DENIED,
+  /** The outcome of a token check, with the binding of a token that is granted. */
+  record Authorization(Kind kind, @Nullable FieldBinding binding) {
+    public static final Authorization GRANTED = new Authorization(Kind.GRANTED, null);
+    public static final Authorization DENIED = new Authorization(Kind.DENIED, null);
+
     /** This server may lack the cluster's latest tokens. */
-    UNAVAILABLE
+    public static final Authorization UNAVAILABLE = new Authorization(Kind.UNAVAILABLE, null);
+
+    /** Whether the producer may send. */
+    public enum Kind {
+      GRANTED,
+      DENIED,
+      UNAVAILABLE
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.penstock.ingest;
 
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BinaryFormat;
 import dev.penstock.core.format.DecodeOptions;
@@ -50,6 +51,7 @@ final class HttpBody implements AutoCloseable {
   private final DecodeOptions requestOptions;
   private final @Nullable String exactOptionsHash;
   private final @Nullable InfluxWrite influxWrite;
+  private final @Nullable FieldBinding binding;
   private final String interpretation;
   private final boolean isCompressed;
   private final boolean requiresExactSchema;
@@ -89,6 +91,7 @@ final class HttpBody implements AutoCloseable {
             && "true".equals(request.headers().apply("Penstock-Exact-Schema"));
     exactOptionsHash =
         requiresExactSchema ? request.headers().apply("Penstock-Exact-Options") : null;
+    binding = request.binding();
     interpretation = format + parameters;
     declaredBytes = parseLength(request.headers().apply("Content-Length"));
     if (declaredBytes > MAX_BYTES) {
@@ -166,6 +169,11 @@ final class HttpBody implements AutoCloseable {
     Batch batch =
         getDecoder(route.schema(), route.options()).tryDecode(data, 0, length, MAX_INLINE_BYTES);
     return batch == null ? null : reserveBatch(batch);
+  }
+
+  /** Returns why the token may not send {@code batch}, or null if it may. */
+  @Nullable String findBindingViolation(Batch batch) {
+    return binding == null ? null : binding.findViolation(batch);
   }
 
   /** Describes the invalid lines that the decoded batch omits, or returns null if it omits none. */

@@ -102,8 +102,11 @@ final class HttpSubmission {
     try {
       decoded = isInline ? body.tryDecodeInline(route) : body.decodeBatch(route);
     } catch (FormatException e) {
-      return rejectRequest(route, partitionId, e)
-          .thenCompose(verdict -> followVerdict(route, null, verdict));
+      String detail = String.valueOf(e.getMessage());
+      return rejectRequest(
+          route,
+          partitionId,
+          new HttpFailure(400, detail, body.requiresExactSchema() ? route : null));
     }
     if (decoded == null) {
       decodedSizeListener.accept(HttpBody.MAX_INLINE_BYTES);
@@ -111,6 +114,10 @@ final class HttpSubmission {
           .thenComposeAsync(same -> requestVerdict(same, false), workers);
     }
     decodedSizeListener.accept(decoded.getSizeBytes());
+    String violation = body.findBindingViolation(decoded);
+    if (violation != null) {
+      return rejectRequest(route, partitionId, new HttpFailure(403, violation));
+    }
     List<Share> shares = splitBatch(decoded, getLayout(route));
     Batch batch = null;
     List<EncodedShare> otherShares = new ArrayList<>(0);
@@ -175,26 +182,25 @@ final class HttpSubmission {
   }
 
   /**
-   * Handles a body that is invalid under the route's schema. The partition checks that the schema
-   * is current, and returns the verdict of an earlier attempt or else stores the rejection, so that
-   * a delayed attempt cannot be accepted under a later schema. The sequence stays unused, so the
-   * source may send corrected records under it.
+   * Handles a body that is invalid or forbidden under the route's schema. The partition checks that
+   * the schema is current, and returns the verdict of an earlier attempt or else stores the
+   * rejection, so that a delayed attempt cannot be accepted under a later schema. The sequence
+   * stays unused, so the source may send corrected records under it.
    */
-  private CompletableFuture<AppendOutcome> rejectRequest(
-      IngestorRoute route, long partitionId, FormatException error) {
+  private CompletableFuture<Appended> rejectRequest(
+      IngestorRoute route, long partitionId, HttpFailure failure) {
     RequestId rejectionId =
         new RequestId(Partitions.REJECTION_PREFIX + id.producerId(), id.sequence());
     Batch empty = Batch.fromRows(route.schema(), List.of());
     return append(route, createRequest(partitionId, rejectionId, empty, List.of()))
-        .thenApply(outcome -> {
-          if (outcome.isRefusal(Reason.REJECTED)) {
-            if (body.requiresExactSchema()) {
-              throw new HttpFailure(400, String.valueOf(error.getMessage()), route);
-            }
-            context.rejections.recordRejection(ingestorId, String.valueOf(error.getMessage()));
-            throw new HttpFailure(400, String.valueOf(error.getMessage()));
+        .thenCompose(outcome -> {
+          if (!outcome.isRefusal(Reason.REJECTED)) {
+            return followVerdict(route, null, outcome);
           }
-          return outcome;
+          if (failure.getRoute() == null) {
+            context.rejections.recordRejection(ingestorId, String.valueOf(failure.getMessage()));
+          }
+          throw failure;
         });
   }
 

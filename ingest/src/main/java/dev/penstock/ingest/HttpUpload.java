@@ -195,6 +195,8 @@ final class HttpUpload implements Upload {
           "Penstock-Sequence must be a non-negative 64-bit integer, found '%s'"
               .formatted(sequence));
     }
-    return new RequestId(Partitions.HTTP_PRODUCER_PREFIX + producerId, number);
+    return new RequestId(
+        Partitions.HTTP_PRODUCER_PREFIX + Payloads.qualifyProducerId(producerId, request.binding()),
+        number);
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.core.data.FieldBinding;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the first value of each query parameter
  * @param isInfluxWrite whether it is InfluxDB's write call, which accepts the valid lines of any
  *     body
+ * @param binding that of the token
  */
 public record IngestRequest(
     String ingestorId,
     Function<String, @Nullable String> headers,
     Map<String, String> parameters,
-    boolean isInfluxWrite) {
+    boolean isInfluxWrite,
+    @Nullable FieldBinding binding) {
   /** Is {@code true} if the source's protocol defines epoch numbers as nanoseconds by default. */
   public static final String DEFAULT_NANOS_HEADER = "Penstock-Default-Nanoseconds";
 
@@ -24,6 +27,6 @@ public record IngestRequest(
       String ingestorId,
       Function<String, @Nullable String> headers,
       Map<String, String> parameters) {
-    this(ingestorId, headers, parameters, false);
+    this(ingestorId, headers, parameters, false, null);
   }
 }

@@ -5,6 +5,7 @@ import dev.penstock.client.protocol.Frame.Status;
 import dev.penstock.client.protocol.FrameHandler;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
@@ -65,6 +66,7 @@ final class NativeSession extends FrameHandler {
   private final Context context;
   private Frame.@Nullable Hello hello;
   private String producerId = "";
+  private @Nullable FieldBinding binding;
   private @Nullable IngestorRoute route;
   private @Nullable Producer producer;
   private @Nullable Future<?> timeout;
@@ -213,14 +215,16 @@ final class NativeSession extends FrameHandler {
           "producerId must have 1 to %d characters".formatted(Payloads.MAX_PRODUCER_ID_LENGTH));
     } else if (authorize(received)) {
       hello = received;
-      producerId = Partitions.NATIVE_PRODUCER_PREFIX + received.producerId();
+      producerId =
+          Partitions.NATIVE_PRODUCER_PREFIX
+              + Payloads.qualifyProducerId(received.producerId(), binding);
       PipelineAccounts.Account account = context.accounts.getAccount(received.nodeId());
       producer =
           new Producer(
               received.nodeId(),
               account,
               new RequestQueue(getChannel(), account, this::decodeRequest),
-              new AppendDecoder(producerId),
+              new AppendDecoder(producerId, binding),
               context.handOffs.apply(getChannel().eventLoop()));
       setMaxFrameBytes(Frame.MAX_PAYLOAD_BYTES + Frame.MAX_HANDSHAKE_BYTES);
       locateIngestor(received.nodeId());
@@ -231,15 +235,18 @@ final class NativeSession extends FrameHandler {
   private boolean authorize(Frame.Hello credentials) {
     Authorization authorization =
         context.directory.authorizeProducer(credentials.token(), credentials.nodeId());
-    switch (authorization) {
-      case GRANTED -> authorizedNanos = System.nanoTime();
+    switch (authorization.kind()) {
+      case GRANTED -> {
+        authorizedNanos = System.nanoTime();
+        binding = authorization.binding();
+      }
       case DENIED -> confirmDenial(credentials);
       case UNAVAILABLE ->
           failConnection(
               Status.UNAVAILABLE,
               "The server does not know the token, and is starting or has no control leader");
     }
-    return authorization == Authorization.GRANTED;
+    return authorization.kind() == Authorization.Kind.GRANTED;
   }
 
   /**
@@ -253,10 +260,11 @@ final class NativeSession extends FrameHandler {
             .confirmDenial(credentials.token(), credentials.nodeId())
             .thenAcceptAsync(
                 confirmed -> {
-                  if (confirmed == Authorization.DENIED) {
+                  if (confirmed.kind() == Authorization.Kind.DENIED) {
                     failConnection(
                         Status.UNAUTHORIZED,
-                        "The token may not send to ingestor " + credentials.nodeId());
+                        "The token is unknown, expired or revoked, or may not send to ingestor "
+                            + credentials.nodeId());
                   } else {
                     failConnection(
                         Status.UNAVAILABLE, "The server's tokens may have been outdated");
@@ -525,7 +533,7 @@ final class NativeSession extends FrameHandler {
               new Frame.SchemaMismatch(append.partitionId(), append.sequence(), accepted.schema()));
         } else {
           context.rejections.recordRejection(getProducer().ingestorId, error);
-          refuseAppend(append, Status.INVALID_RECORDS, error);
+          refuseAppend(append, decoded.errorStatus(), error);
         }
       }
       case AppendOutcome.Answered(AppendResult.AcceptedShares _) ->

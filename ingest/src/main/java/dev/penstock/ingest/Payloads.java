@@ -1,13 +1,19 @@
 package dev.penstock.ingest;
 
+import dev.penstock.core.data.FieldBinding;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** What both entry points do with the bytes that a source sends. */
 final class Payloads {
   static final int MAX_PRODUCER_ID_LENGTH = 200;
 
   private Payloads() {}
+
+  static String qualifyProducerId(String producerId, @Nullable FieldBinding binding) {
+    return binding == null ? producerId : binding.qualifyProducerId(producerId);
+  }
 
   /**
    * Returns the hash by which a reused sequence is told from a retry: two hardware-accelerated

@@ -5,8 +5,11 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.ingest.ClusterDirectory;
+import dev.penstock.ingest.ClusterDirectory.Authorization;
+import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.ingest.IngestorRoute;
 import dev.penstock.server.api.TokenSynchronizer;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -79,8 +82,10 @@ public final class ControlDirectory implements ClusterDirectory {
           : Authorization.UNAVAILABLE;
     }
     boolean inScope = token.scopes().isEmpty() || token.scopes().contains(ingestorId);
-    return token.role() == Token.Role.ADMIN || (token.role() == Token.Role.PRODUCER && inScope)
-        ? Authorization.GRANTED
+    boolean mayProduce =
+        token.role() == Token.Role.ADMIN || (token.role() == Token.Role.PRODUCER && inScope);
+    return mayProduce && !token.isExpiredAt(Instant.now())
+        ? new Authorization(Authorization.Kind.GRANTED, token.binding())
         : Authorization.DENIED;
   }
 

@@ -230,8 +230,7 @@ public final class Server {
                   return tokens;
                 },
                 _ -> {},
-                failure ->
-                    LOG.warn("Cannot record the tokens of term={}", tokens.term(), failure)));
+                failure -> LOG.warn("Cannot record the tokens", failure)));
     loops.startMonitoring(agent::handleDataReset);
     if (config.hasRole(ServerConfig.CONTROL_ROLE)) {
       RatisConsensus.Options options =

@@ -32,12 +32,14 @@ final class SiteConnector implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 8L << 20;
 
   private final ClusterAccess cluster;
+  private final SiteTokens tokens;
   private final PenstockClient client;
   private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
   private final Format format;
   private final Encoder encoder;
 
-  SiteConnector(ClusterAccess cluster, LoadPlan plan) throws IOException {
+  SiteConnector(ClusterAccess cluster, LoadPlan plan, SiteTokens tokens) throws IOException {
+    this.tokens = tokens;
     this.cluster = cluster;
     Workload workload = plan.getWorkload();
     client =
@@ -51,11 +53,15 @@ final class SiteConnector implements AutoCloseable {
   CompletableFuture<SiteConnection> openConnection(LoadPlan.Site site) {
     String ingestor = site.pipeline().getNodeId(LoadPlan.INGESTOR);
     if (site.usesHttp()) {
-      return CompletableFuture.completedFuture(new HttpConnection(ingestor, site.index()));
+      return CompletableFuture.completedFuture(
+          new HttpConnection(ingestor, site.index(), tokens.getSecret(site)));
     }
     String producerFormat = format.getName().equals("json") ? "json" : "binary";
     return client
-        .openProducer(ingestor, new ProducerOptions(producerFormat, Integer.MAX_VALUE))
+        .openProducer(
+            ingestor,
+            new ProducerOptions(producerFormat, Integer.MAX_VALUE),
+            tokens.getSecret(site))
         .thenApply(NativeConnection::new);
   }
 
@@ -136,12 +142,14 @@ final class SiteConnector implements AutoCloseable {
   /** Has one request in flight. */
   private final class HttpConnection implements SiteConnection {
     private final String path;
+    private final String authorization;
     private final int serverHint;
     private final String producerId = UUID.randomUUID().toString();
     private CompletableFuture<?> request = CompletableFuture.completedFuture(null);
     private long sequence;
 
-    HttpConnection(String ingestor, int serverHint) {
+    HttpConnection(String ingestor, int serverHint, String secret) {
+      authorization = "Bearer " + secret;
       path = "/v1/ingestors/" + ingestor + "/records?receipts=true";
       this.serverHint = serverHint;
     }
@@ -155,6 +163,8 @@ final class SiteConnector implements AutoCloseable {
     public CompletableFuture<Receipts> sendBatch(Batch batch) {
       Map<String, String> headers =
           Map.of(
+              "Authorization",
+              authorization,
               "Content-Type",
               format.getContentType(),
               "Penstock-Producer-Id",

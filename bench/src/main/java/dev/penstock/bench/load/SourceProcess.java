@@ -32,15 +32,23 @@ public final class SourceProcess {
     LoadPlan plan = new LoadPlan(workload);
     String token = cluster.readClusterFile().token();
     SourceProcess source = new SourceProcess();
+    int threadCount = workload.processes().threads();
+    List<List<LoadPlan.Site>> sitesByThread =
+        IntStream.range(0, threadCount)
+            .mapToObj(
+                i -> plan.listSites(shard.index() * threadCount + i, shard.count() * threadCount))
+            .toList();
+    List<LoadPlan.Site> sitesWithTokens =
+        workload.load().siteTokens()
+            ? sitesByThread.stream().flatMap(List::stream).toList()
+            : List.of();
     try (var coordinator =
             new CoordinatorClient(
                 coordinatorAddress, token, Coordination.Role.SOURCE, shard, workload);
-        var connector = new SiteConnector(cluster, plan);
+        var tokens = new SiteTokens(cluster, sitesWithTokens);
+        var connector = new SiteConnector(cluster, plan, tokens);
         var probe = new DelayProbe()) {
-      int threadCount = workload.processes().threads();
-      for (int i = 0; i < threadCount; i++) {
-        List<LoadPlan.Site> sites =
-            plan.listSites(shard.index() * threadCount + i, shard.count() * threadCount);
+      for (List<LoadPlan.Site> sites : sitesByThread) {
         source.processors.add(new ReceiptProcessor(plan, coordinator.getGraphs()));
         source.schedulers.add(
             new SiteScheduler(
@@ -51,6 +59,8 @@ public final class SourceProcess {
           .withDelays(
               List.of(probe.buildHistory("source-" + shard.index(), coordinator.getClock())))
           .writeFile(historyDirectory, "source-" + shard.index());
+      // The coordinator may stop the cluster after the last status.
+      tokens.revokeTokens();
       coordinator.exchangeStatus(source.getProgress(), true);
     }
   }

@@ -127,6 +127,7 @@ public record Workload(
       int maxNoteBytes,
       String format,
       double httpShare,
+      boolean siteTokens,
       List<Burst> bursts,
       List<Overload> overloads,
       List<Interruption> outages) {

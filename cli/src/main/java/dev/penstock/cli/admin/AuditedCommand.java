@@ -22,7 +22,7 @@ abstract class AuditedCommand extends ApiCommand {
     }
   }
 
-  abstract Request createRequest();
+  abstract Request createRequest() throws IOException;
 
   @Override
   protected final int runCommand(ApiClient api, Terminal terminal) throws IOException {

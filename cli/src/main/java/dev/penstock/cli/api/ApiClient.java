@@ -218,7 +218,7 @@ public final class ApiClient implements AutoCloseable {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(server.url() + path))
             .header("Authorization", "Bearer " + cluster.token());
-    headers.forEach(request::header);
+    headers.forEach(request::setHeader);
     return request;
   }
 

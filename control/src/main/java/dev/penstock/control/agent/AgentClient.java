@@ -44,6 +44,7 @@ public final class AgentClient implements ControlClient {
   private final EventLoop loop;
   private final CallDispatcher dispatcher;
   private final ServerDirectory directory;
+  private final TokenCache tokens;
   private final BooleanSupplier readiness;
   private final ReadinessProbe probe;
   private volatile boolean isStopping;
@@ -52,11 +53,13 @@ public final class AgentClient implements ControlClient {
       EventLoop loop,
       CallDispatcher dispatcher,
       ServerDirectory directory,
+      TokenCache tokens,
       BooleanSupplier readiness,
       ReadinessProbe probe) {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.directory = directory;
+    this.tokens = tokens;
     this.readiness = readiness;
     this.probe = probe;
   }
@@ -229,7 +232,7 @@ public final class AgentClient implements ControlClient {
 
   @Override
   public @Nullable Token authenticate(String secret) {
-    return directory.authenticate(secret);
+    return tokens.authenticate(secret);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.penstock.control.api;
 
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.graph.NodeIds;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An audited operator command. Repeating one is harmless. */
@@ -39,11 +41,35 @@ public sealed interface AdminCommand {
   /** Forgets an ingestor's removed sources, although their brokers may redeliver messages. */
   record AbandonSource(String nodeId) implements AdminCommand {}
 
+  /** A command on the tokens. */
+  sealed interface TokenCommand extends AdminCommand {}
+
   /** Adds a token. Only the hash of its secret is stored. */
-  record CreateToken(Token token, String secretHash) implements AdminCommand {}
+  record CreateToken(Token token, String secretHash) implements TokenCommand {}
 
   /** Removes a token. */
-  record RevokeToken(String name) implements AdminCommand {}
+  record RevokeToken(String name) implements TokenCommand {}
+
+  /**
+   * Adds one token for each of {@code values}, or none.
+   *
+   * @param template its name is the prefix of the names, and its binding has their field
+   * @param secretHashes one for each value
+   */
+  record CreateBoundTokens(Token template, List<String> values, List<String> secretHashes)
+      implements TokenCommand {
+    public Token createToken(String value) {
+      return new Token(
+          template.name() + value,
+          template.role(),
+          template.scopes(),
+          template.expiresNanos(),
+          new FieldBinding(Objects.requireNonNull(template.binding()).field(), value));
+    }
+  }
+
+  /** Removes those of the tokens that exist. */
+  record RevokeTokens(List<String> names) implements TokenCommand {}
 
   /** Audits a repair that runs outside the control plane, such as a replay. */
   record RecordAction(String action) implements AdminCommand {}

@@ -133,7 +133,12 @@ final class CallHandler {
       case Call.GetAuditRecords(int limit) ->
           callback.accept(
               new Result.AuditRecords(state.getAccess().getAuditRecords(Math.max(0, limit))));
-      case Call.ListTokens _ -> callback.accept(queries.listTokens());
+      case Call.ListTokens _ ->
+          context.runOnWorker(
+              context.environment.previewWorker(),
+              queries.createTokenLister()::get,
+              callback,
+              failure -> callback.accept(createUnavailable("Cannot list the tokens: " + failure)));
       case Call.ListUsedTables _ ->
           context.runOnWorker(
               context.environment.previewWorker(),

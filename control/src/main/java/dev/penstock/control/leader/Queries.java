@@ -9,6 +9,7 @@ import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.Result;
+import dev.penstock.control.protocol.TokenSet;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ChangeRecord;
 import dev.penstock.control.state.ControlState;
@@ -259,11 +260,12 @@ final class Queries {
             leader, state.getHistory().getRevision(), servers, state.getFeatureLevel()));
   }
 
-  Result listTokens() {
-    return new Result.Tokens(
-        state.getAccess().getTokensByHash().values().stream()
-            .sorted(Comparator.comparing(Token::name))
-            .toList());
+  /** The returned supplier may run on another thread. */
+  Supplier<Result> createTokenLister() {
+    TokenSet tokens = state.getAccess().getTokens();
+    return () ->
+        new Result.Tokens(
+            tokens.listTokens().stream().sorted(Comparator.comparing(Token::name)).toList());
   }
 
   /** Returns the server's logs without a serving primary. */

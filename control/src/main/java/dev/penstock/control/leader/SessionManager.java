@@ -224,7 +224,7 @@ final class SessionManager {
       }
       if (!session.admitted) {
         session.admitted = true;
-        slices.openStream(server, hello.sessionId(), hello.directoryDigest());
+        slices.openStream(server, hello);
         health.setConnected(server, true);
       }
     } else if (!session.registering) {

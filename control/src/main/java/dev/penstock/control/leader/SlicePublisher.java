@@ -3,9 +3,10 @@ package dev.penstock.control.leader;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.penstock.control.api.ServerInfo;
-import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.Hashes;
+import dev.penstock.control.protocol.TokenUpdate;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.FlowId;
@@ -58,6 +59,7 @@ final class SlicePublisher {
     long appliedUpdateCount;
     boolean needsDirectory;
     boolean tokensStale = true;
+    long tokenDigest;
 
     /** Whether the server holds parts of an update, and waits for the last one. */
     boolean awaitsLastPart;
@@ -96,7 +98,6 @@ final class SlicePublisher {
   private long directoryDigest;
   private boolean directoryFlushScheduled;
   private boolean continuationScheduled;
-  private Map<String, Token> publishedTokens;
   private long tokenEditCount;
   private int featureLevel;
 
@@ -107,7 +108,6 @@ final class SlicePublisher {
 
     this.featureLevel = state.getFeatureLevel();
     this.flushTrigger = context.createTrigger(this::flushUpdates);
-    this.publishedTokens = state.getAccess().getTokensByHash();
   }
 
   void indexState() {
@@ -120,10 +120,11 @@ final class SlicePublisher {
     staleSources.markUrgent();
   }
 
-  void openStream(String server, long sessionId, long knownDirectoryDigest) {
-    Stream stream = new Stream(sessionId);
+  void openStream(String server, ControllerMessage.Hello hello) {
+    Stream stream = new Stream(hello.sessionId());
+    stream.tokenDigest = hello.tokenDigest();
     stream.staleKeys.addAll(needs.getKeys(server));
-    stream.needsDirectory = knownDirectoryDigest != directoryDigest;
+    stream.needsDirectory = hello.directoryDigest() != directoryDigest;
     streams.put(server, stream);
     if (context.getSlowdownFactor() > 1 && state.getServer(server).info().control()) {
       staleStreams.addFirst(server); // It forwards no call before its first update.
@@ -199,8 +200,7 @@ final class SlicePublisher {
       featureLevel = state.getFeatureLevel();
       state.getFlows().getAll().forEach(flow -> invalidateFlow(flow.id()));
     }
-    if (!delta.tokenNames().isEmpty()) {
-      publishedTokens = state.getAccess().getTokensByHash();
+    if (!delta.tokenHashes().isEmpty()) {
       tokenEditCount++;
       streams.values().forEach(stream -> stream.tokensStale = true);
       scheduleAllStreams();
@@ -404,6 +404,12 @@ final class SlicePublisher {
     return needs.getKeys(server).contains(key);
   }
 
+  private TokenUpdate createTokenUpdate(Stream stream) {
+    TokenUpdate update = state.getAccess().createTokenUpdate(stream.tokenDigest);
+    stream.tokenDigest = update.digest();
+    return update;
+  }
+
   private static boolean isBlocked(Stream stream) {
     return stream.sentUpdateCount - stream.appliedUpdateCount >= MAX_UNACKNOWLEDGED_UPDATE_COUNT;
   }
@@ -448,7 +454,7 @@ final class SlicePublisher {
                   .toList(),
               stream.staleServers.stream().filter(s -> !publishedServers.containsKey(s)).toList(),
               directoryDigest,
-              stream.tokensStale ? publishedTokens : null,
+              stream.tokensStale ? createTokenUpdate(stream) : null,
               part.programs.build(),
               hasMoreParts,
               tokenEditCount,

@@ -19,7 +19,7 @@ public sealed interface AgentMessage {
    * @param complete true for a session's first message, whose update replaces everything
    * @param servers in a complete update, all servers, or none if the hello had their digest
    * @param directoryDigest the digest of all servers after this update
-   * @param tokensByHash all tokens, or null if they are unchanged
+   * @param tokens null if they are unchanged, except in a complete update
    * @param programs further upserts, which are node versions; null from release 0.2.0
    * @param hasMoreParts whether the slice items apply only together with those of the next message
    * @param tokenEditCount how often the tokens have changed in {@code term}
@@ -36,7 +36,7 @@ public sealed interface AgentMessage {
       List<ServerInfo> servers,
       List<String> removedServers,
       long directoryDigest,
-      @Nullable Map<String, Token> tokensByHash,
+      @Nullable TokenUpdate tokens,
       @Nullable ProgramTable programs,
       boolean hasMoreParts,
       long tokenEditCount,
@@ -51,11 +51,20 @@ public sealed interface AgentMessage {
   record Response(long requestId, Result result) implements AgentMessage {}
 
   /** The sender has started and found no leader. */
-  record DirectoryRequest() implements AgentMessage {}
+  record DirectoryRequest(long tokenDigest) implements AgentMessage {}
 
-  /** The servers and tokens that the sender has last heard of, and the version of the tokens. */
+  /**
+   * The servers and tokens that the sender has last heard of, and the version of the tokens.
+   *
+   * @param tokensByHash empty, except in a file of a release before 0.4.0
+   * @param tokens null in such a file
+   */
   record Directory(
-      List<ServerInfo> servers, Map<String, Token> tokensByHash, long term, long tokenEditCount)
+      List<ServerInfo> servers,
+      Map<String, Token> tokensByHash,
+      long term,
+      long tokenEditCount,
+      @Nullable TokenUpdate tokens)
       implements AgentMessage {}
 
   /** The leader asks for a status, because a peer suspects the receiver. */

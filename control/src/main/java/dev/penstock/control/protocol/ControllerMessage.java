@@ -16,6 +16,7 @@ public sealed interface ControllerMessage {
    * @param historyId the only control history that the agent follows, or null if it follows any
    * @param isMissingTables whether a control server has yet to copy lookup tables
    * @param observed null from release 0.2.0
+   * @param tokenDigest the digest of the tokens that the agent has
    */
   record Hello(
       ServerInfo info,
@@ -25,7 +26,8 @@ public sealed interface ControllerMessage {
       long directoryDigest,
       @Nullable Long historyId,
       boolean isMissingTables,
-      @Nullable ObservedState observed)
+      @Nullable ObservedState observed,
+      long tokenDigest)
       implements ControllerMessage {}
 
   /**

@@ -1,33 +1,56 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AuditRecord;
-import dev.penstock.control.api.Token;
-import java.util.Collections;
+import dev.penstock.control.protocol.TokenEdit;
+import dev.penstock.control.protocol.TokenSet;
+import dev.penstock.control.protocol.TokenUpdate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens and the audit records. */
 public final class AccessTable {
   private static final int MAX_AUDIT_RECORD_COUNT = 100_000;
 
+  private static final int MAX_RECENT_EDIT_COUNT = 1024;
+
+  /** The edits of one command, and the digest of the tokens before them. */
+  private record EditBatch(long baseDigest, List<TokenEdit> edits) {}
+
   private final UpdateRecorder recorder;
   private final LinkedHashMap<Long, AuditRecord> auditRecordsByCommandId = new LinkedHashMap<>();
-  private Map<String, Token> tokensByHash = Map.of();
+  private TokenSet tokens = TokenSet.EMPTY;
+
+  /** In no snapshot, since a server whose tokens precede them gets all tokens. */
+  private final ArrayDeque<EditBatch> recentBatches = new ArrayDeque<>();
+
+  private int recentEditCount;
 
   AccessTable(UpdateRecorder recorder) {
     this.recorder = recorder;
   }
 
-  /** Returns an immutable map. */
-  public Map<String, Token> getTokensByHash() {
-    return tokensByHash;
+  public TokenSet getTokens() {
+    return tokens;
   }
 
-  public boolean hasToken(String name) {
-    return tokensByHash.values().stream().anyMatch(token -> token.name().equals(name));
+  /** Returns the update for a server whose tokens have {@code knownDigest}. */
+  public TokenUpdate createTokenUpdate(long knownDigest) {
+    List<TokenEdit> newestFirst = new ArrayList<>();
+    long digest = tokens.digest();
+    for (Iterator<EditBatch> batches = recentBatches.descendingIterator();
+        digest != knownDigest && batches.hasNext(); ) {
+      EditBatch batch = batches.next();
+      newestFirst.addAll(batch.edits.reversed());
+      digest = batch.baseDigest;
+    }
+    return digest == knownDigest
+        ? new TokenUpdate(null, List.copyOf(newestFirst.reversed()), tokens.digest())
+        : TokenUpdate.createReplacement(tokens);
   }
 
   public boolean hasCommand(long commandId) {
@@ -60,23 +83,17 @@ public final class AccessTable {
     }
   }
 
-  void revokeToken(String name) {
-    tokensByHash.forEach((secretHash, token) -> {
-      if (token.name().equals(name)) {
-        setToken(secretHash, null);
-      }
-    });
+  void editTokens(List<TokenEdit> edits) {
+    recorder.recordUpdate(() -> new TableUpdate.EditTokens(edits));
+    recentBatches.add(new EditBatch(tokens.digest(), edits));
+    recentEditCount += edits.size();
+    while (recentEditCount > MAX_RECENT_EDIT_COUNT) {
+      recentEditCount -= recentBatches.remove().edits.size();
+    }
+    tokens = tokens.applyEdits(edits);
   }
 
-  /** Stores {@code token}, or removes {@code secretHash} for null. */
-  void setToken(String secretHash, @Nullable Token token) {
-    recorder.recordUpdate(() -> new TableUpdate.SetToken(secretHash, token));
-    Map<String, Token> tokens = new TreeMap<>(tokensByHash);
-    tokens.compute(secretHash, (_, _) -> token);
-    restoreTokens(tokens);
-  }
-
-  void restoreTokens(Map<String, Token> tokens) {
-    tokensByHash = Collections.unmodifiableMap(tokens);
+  void restoreTokens(TokenSet restored) {
+    tokens = restored;
   }
 }

@@ -2,16 +2,11 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlException;
-import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.Result;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions of operator commands, checked before the proposal and again when applying. */
 public final class AdminValidator {
-  private static final int MAX_TOKEN_COUNT = 10_000;
-  private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}");
-
   private AdminValidator() {}
 
   /** Returns why {@code command} cannot run in {@code state}, or null if it can. */
@@ -33,13 +28,8 @@ public final class AdminValidator {
           state.removedSources.findByNodeId(nodeId).isEmpty()
               ? createConflict("No removed source is unfinished: nodeId=" + nodeId)
               : null;
-      case AdminCommand.CreateToken creation -> checkToken(state, creation.token().name());
-      case AdminCommand.RevokeToken(String name) when name.equals(Token.BOOTSTRAP.name()) ->
-          new Result.Failure(
-              ControlException.Code.INVALID,
-              "The token 'admin' comes from each server's file admin.token; to revoke it, replace that file and restart the servers one at a time");
-      case AdminCommand.RevokeToken(String name) ->
-          state.access.hasToken(name) ? null : createNotFound("Unknown token: name=" + name);
+      case AdminCommand.TokenCommand edit ->
+          TokenCommands.findFailure(state.access.getTokens(), edit);
     };
   }
 
@@ -80,19 +70,6 @@ public final class AdminValidator {
     return pin == null
         ? checkDataServer(state, move.server())
         : createConflict("Node " + move.nodeId() + " has server=" + pin + "; edit that property");
-  }
-
-  private static Result.@Nullable Failure checkToken(ControlState state, String name) {
-    if (!TOKEN_NAME.matcher(name).matches()) {
-      return new Result.Failure(
-          ControlException.Code.INVALID, "A token's name must match " + TOKEN_NAME);
-    }
-    if (name.equals(Token.BOOTSTRAP.name()) || state.access.hasToken(name)) {
-      return createConflict("The token already exists: name=" + name);
-    }
-    return state.access.getTokensByHash().size() >= MAX_TOKEN_COUNT
-        ? createConflict("Too many tokens: limit=" + MAX_TOKEN_COUNT)
-        : null;
   }
 
   private static Result.Failure createConflict(String detail) {

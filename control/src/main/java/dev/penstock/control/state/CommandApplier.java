@@ -2,7 +2,6 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
-import dev.penstock.control.api.Token;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
@@ -185,16 +184,7 @@ public final class CommandApplier {
         state.removedSources.findByNodeId(nodeId).forEach(revisions::releaseSource);
         yield "abandon the removed source of " + nodeId;
       }
-      case AdminCommand.CreateToken(Token token, String secretHash) -> {
-        state.access.setToken(secretHash, token);
-        delta.tokenNames().add(token.name());
-        yield "create token " + token.name() + " as " + token.role() + " for " + token.scopes();
-      }
-      case AdminCommand.RevokeToken(String name) -> {
-        state.access.revokeToken(name);
-        delta.tokenNames().add(name);
-        yield "revoke token " + name;
-      }
+      case AdminCommand.TokenCommand edit -> TokenCommands.runCommand(state.access, delta, edit);
     };
   }
 

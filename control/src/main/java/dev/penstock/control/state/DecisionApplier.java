@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.protocol.TokenEdit;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,8 @@ public final class DecisionApplier {
       case TableUpdate.SetReplayPart(var job, var part) -> state.replays.setPart(job, part);
       case TableUpdate.AddGateTime(var gate) -> state.history.addGateTime(gate);
       case TableUpdate.SetToken(String secretHash, var token) ->
-          state.access.setToken(secretHash, token);
+          state.access.editTokens(List.of(new TokenEdit(secretHash, token)));
+      case TableUpdate.EditTokens(var edits) -> state.access.editTokens(edits);
       case TableUpdate.AddAuditRecord(long commandId, var auditRecord) ->
           state.access.addAuditRecord(commandId, auditRecord);
       case TableUpdate.PutSinkUse(var use) -> state.sinkUses.putUse(use);

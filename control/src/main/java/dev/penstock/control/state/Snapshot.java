@@ -2,6 +2,7 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Token;
+import dev.penstock.control.protocol.TokenSet;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flows empty, except from releases before 0.3.0
  * @param programs likewise
+ * @param tokensByHash empty, except from releases before 0.4.0
+ * @param tokens null from those
  */
 public record Snapshot(
     GraphDelta graph,
@@ -29,6 +32,7 @@ public record Snapshot(
     List<ChangeRecord> changes,
     List<Report.GatePassed> gateTimes,
     Map<String, Token> tokensByHash,
+    @Nullable TokenSet tokens,
     Map<Long, AuditRecord> auditRecords,
     List<PlainIdClaim> plainIdClaims,
     List<SinkUse> sinkUses,
@@ -54,7 +58,7 @@ public record Snapshot(
     List<PendingRecord> pendingChanges = List.copyOf(state.getPendingChanges());
     List<ChangeRecord> changes = state.history.copyAll();
     List<Report.GatePassed> gateTimes = state.history.copyGateTimes();
-    Map<String, Token> tokens = state.access.getTokensByHash();
+    TokenSet tokens = state.access.getTokens();
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
 
     List<PlainIdClaim> plainIdClaims = List.copyOf(state.getPlainIdClaims());
@@ -73,6 +77,7 @@ public record Snapshot(
             pendingChanges,
             changes,
             gateTimes,
+            Map.of(),
             tokens,
             auditRecords,
             plainIdClaims,
@@ -96,7 +101,7 @@ public record Snapshot(
     state.history.expiredIds.restoreFilter(expiredChangeIdFilter);
     changes.forEach(state.history::add);
     gateTimes.forEach(state.history::addGateTime);
-    state.access.restoreTokens(tokensByHash);
+    state.access.restoreTokens(tokens == null ? TokenSet.fromMap(tokensByHash) : tokens);
     auditRecords.forEach(state.access::addAuditRecord);
 
     state.getPlainIdClaims().addAll(plainIdClaims);

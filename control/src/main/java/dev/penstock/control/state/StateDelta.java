@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -10,7 +11,7 @@ public record StateDelta(
     Set<Long> nodeKeys,
     Set<FlowId> flowIds,
     Set<Long> pendingRevisions,
-    Set<String> tokenNames) {
+    Set<String> tokenHashes) {
   public StateDelta() {
     this(
         new TreeSet<>(),
@@ -18,6 +19,6 @@ public record StateDelta(
         new TreeSet<>(),
         new TreeSet<>(),
         new TreeSet<>(),
-        new TreeSet<>());
+        new LinkedHashSet<>());
   }
 }

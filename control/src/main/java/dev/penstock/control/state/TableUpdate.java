@@ -6,6 +6,7 @@ import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.Token;
+import dev.penstock.control.protocol.TokenEdit;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.LogRecovery;
@@ -98,7 +99,10 @@ public sealed interface TableUpdate {
 
   record AddGateTime(Report.GatePassed gate) implements TableUpdate {}
 
+  /** Only releases before 0.4.0 write it. */
   record SetToken(String secretHash, @Nullable Token token) implements TableUpdate {}
+
+  record EditTokens(List<TokenEdit> edits) implements TableUpdate {}
 
   record AddAuditRecord(long commandId, AuditRecord auditRecord) implements TableUpdate {}
 

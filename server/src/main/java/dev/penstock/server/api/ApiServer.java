@@ -22,6 +22,7 @@ import io.javalin.http.HttpResponseException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,7 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(new ActivityEndpoints(control, history).getEndpoints());
     endpoints.addAll(new TableEndpoints(tables).getEndpoints());
     endpoints.addAll(new AdminEndpoints(control).getEndpoints());
+    endpoints.addAll(new TokenEndpoints(control).getEndpoints());
     endpoints.addAll(new BacklogEndpoints(repair).getEndpoints());
     endpoints.addAll(new ReplayEndpoints(repair).getEndpoints());
     endpoints.add(
@@ -240,6 +242,12 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static Token requirePermission(Token token, Permission permission) {
+    if (token.isExpiredAt(Instant.now())) {
+      throw new HttpProblem(
+          401,
+          "Token '%s' expired at %s"
+              .formatted(token.name(), Instant.ofEpochSecond(0, token.expiresNanos())));
+    }
     if (!permission.isGrantedTo(token.role())) {
       throw new HttpProblem(
           403,

@@ -1,5 +1,6 @@
 package dev.penstock.server.api;
 
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.ingest.IngestRequest;
 import dev.penstock.ingest.IngestResponse;
 import dev.penstock.server.response.HttpProblem;
@@ -51,7 +52,9 @@ final class InfluxApi {
 
   /** The body is line protocol, whatever content type the client names. */
   static IngestRequest createRequest(
-      Function<String, @Nullable String> headers, Map<String, String> parameters) {
+      Function<String, @Nullable String> headers,
+      Map<String, String> parameters,
+      @Nullable FieldBinding binding) {
     String database = parameters.getOrDefault("bucket", parameters.getOrDefault("db", ""));
     // InfluxDB 2 clients may append a retention policy.
     String ingestorId = database.replaceFirst("/(autogen)?$", "");
@@ -68,7 +71,11 @@ final class InfluxApi {
     impliedHeaders.put("Content-Type", "text/plain");
     impliedHeaders.put(IngestRequest.DEFAULT_NANOS_HEADER, "true");
     return new IngestRequest(
-        ingestorId, name -> impliedHeaders.getOrDefault(name, headers.apply(name)), options, true);
+        ingestorId,
+        name -> impliedHeaders.getOrDefault(name, headers.apply(name)),
+        options,
+        true,
+        binding);
   }
 
   /** Clients expect 204, and read the cause of an error from {@code error} or {@code message}. */

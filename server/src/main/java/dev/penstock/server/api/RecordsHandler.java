@@ -98,8 +98,14 @@ final class RecordsHandler extends Handler.Wrapper {
               .thenAccept(granted -> {
                 IngestRequest records =
                     ingestorId == null
-                        ? InfluxApi.createRequest(headers::get, parseQuery(request))
-                        : new IngestRequest(ingestorId, headers::get, parseQuery(request));
+                        ? InfluxApi.createRequest(
+                            headers::get, parseQuery(request), granted.binding())
+                        : new IngestRequest(
+                            ingestorId,
+                            headers::get,
+                            parseQuery(request),
+                            false,
+                            granted.binding());
                 Call.requireScope(granted, records.ingestorId());
                 exchange.startUpload(uploads.apply(records));
               })

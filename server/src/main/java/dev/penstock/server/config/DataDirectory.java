@@ -2,6 +2,7 @@ package dev.penstock.server.config;
 
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ObservedState;
+import dev.penstock.control.protocol.StoredTokens;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Release;
 import dev.penstock.runtime.system.FileDisk;
@@ -32,6 +33,7 @@ public final class DataDirectory implements Closeable {
   private static final String OBSERVED_STATE_FILE = "observed-state";
   private static final String HISTORY_FILE_PREFIX = "history-";
   private static final String TOKEN_FILE = "token-hashes";
+  private static final String TOKEN_DELTA_FILE = "token-edits";
   private static final String CHECKSUM_PREFIX = " checksum=";
   private static final Pattern VERSION_PATTERN = Pattern.compile("formatVersion=([\\w.-]{1,32})");
   private static final long LOCK_RETRY_NANOS = 50_000_000;
@@ -39,6 +41,7 @@ public final class DataDirectory implements Closeable {
 
   private final Path path;
   private final FileChannel lockChannel;
+  private AgentMessage.@Nullable Directory recordedTokenBase;
 
   private DataDirectory(Path path, FileChannel lockChannel) {
     this.path = path;
@@ -116,13 +119,25 @@ public final class DataDirectory implements Closeable {
   }
 
   /** Records the hashes of the newest tokens that this server has heard of. */
-  public void recordTokens(AgentMessage.Directory tokens) throws IOException {
-    writeValue(TOKEN_FILE, AgentMessage.class, tokens);
+  @SuppressWarnings("ReferenceEquality") // An unchanged base is the same instance.
+  public synchronized void recordTokens(StoredTokens tokens) throws IOException {
+    if (tokens.base() != null && tokens.base() != recordedTokenBase) {
+      writeValue(TOKEN_FILE, AgentMessage.class, tokens.base());
+      recordedTokenBase = tokens.base();
+    }
+    if (tokens.delta() == null) {
+      new FileDisk(path).deleteFile(TOKEN_DELTA_FILE);
+    } else {
+      writeValue(TOKEN_DELTA_FILE, AgentMessage.class, tokens.delta());
+    }
   }
 
-  /** Returns what {@link #recordTokens} has written, or null if that is absent or corrupt. */
-  public AgentMessage.@Nullable Directory readTokens() throws IOException {
-    return (AgentMessage.Directory) readValue(TOKEN_FILE, AgentMessage.class);
+  /** Returns what {@link #recordTokens} has written, without a part that is absent or corrupt. */
+  public synchronized StoredTokens readTokens() throws IOException {
+    recordedTokenBase = (AgentMessage.Directory) readValue(TOKEN_FILE, AgentMessage.class);
+    return new StoredTokens(
+        recordedTokenBase,
+        (AgentMessage.Directory) readValue(TOKEN_DELTA_FILE, AgentMessage.class));
   }
 
   /** Returns the recorded state, or {@link ObservedState#NONE} if the file is absent or corrupt. */

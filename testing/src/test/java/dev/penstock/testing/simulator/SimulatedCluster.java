@@ -6,7 +6,7 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ServerInfo;
-import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.control.protocol.StoredTokens;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.DataPlane;
@@ -89,7 +89,7 @@ final class SimulatedCluster {
   LogConfig logConfig = LogConfig.createSmall();
 
   private final EngineLimits limits;
-  private final Map<String, AgentMessage.Directory> storedTokens = new HashMap<>();
+  private final Map<String, StoredTokens> storedTokens = new HashMap<>();
   private final Map<String, Member> members = new HashMap<>();
 
   SimulatedCluster(Simulation simulation, int dataServerCount) {
@@ -327,7 +327,8 @@ final class SimulatedCluster {
           process.getConsensus(), new Planner(COMPILER, sinks), Math.min(3, dataServers.size()));
     }
     agent[0].setTokenStore(
-        storedTokens.get(process.getName()), tokens -> storedTokens.put(process.getName(), tokens));
+        storedTokens.getOrDefault(process.getName(), StoredTokens.NONE),
+        tokens -> storedTokens.put(process.getName(), tokens));
     Inspector inspector = new InspectorClient(shard, network, dataPlane);
     GuardService guards =
         new GuardService(
