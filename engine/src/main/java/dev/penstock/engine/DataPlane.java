@@ -5,6 +5,7 @@ import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.NodeActivity;
 import dev.penstock.engine.api.Partitions;
+import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.LocalRetention;
@@ -296,20 +297,27 @@ public final class DataPlane implements SliceConsumer {
   }
 
   private void readHead(String server, LogRequest.ReadHead request) {
-    BiConsumer<Long, Long> sendHead =
-        (timeNanos, nextRecordNumber) ->
+    BiConsumer<HeadTimes, Long> sendHead =
+        (times, nextRecordNumber) ->
             responses.send(
                 server,
                 Network.Lane.LIVE,
                 new LogResponse.Head(
-                    request.logId(), request.requestId(), timeNanos, nextRecordNumber));
+                    request.logId(),
+                    request.requestId(),
+                    times.latestNanos(),
+                    nextRecordNumber,
+                    times.earliestNanos()));
     Partition partition = partitions.findPartition(request.logId());
     if (partition != null) {
       partition
           .getLog()
-          .readHead(head -> sendHead.accept(head.ingestTimeNanos(), head.nextRecordNumber()));
+          .readHead(head ->
+              sendHead.accept(
+                  new HeadTimes(head.ingestTimeNanos(), head.ingestTimeNanos()),
+                  head.nextRecordNumber()));
     } else if (!tasks.tryReadUpstreamHeads(
-        request, timeNanos -> sendHead.accept(timeNanos, LogResponse.Head.NO_RECORD_NUMBER))) {
+        request, times -> sendHead.accept(times, LogResponse.Head.NO_RECORD_NUMBER))) {
       logs.handleRequest(server, request);
     }
   }

@@ -206,9 +206,10 @@ public final class InputCuts {
       cuts.remove(index);
     }
     cuts.add(new Cut(input.requestFloorNanos, head));
-    if (head.nextRecordNumber() != LogResponse.Head.NO_RECORD_NUMBER
-        && head.timeNanos() > input.headNanos) {
-      input.headNanos = head.timeNanos();
+    long previousNanos = input.headNanos;
+    // The floor of a stream without a clock decreases if it gains an input whose clock is behind.
+    input.headNanos = head.floorNanos() == Long.MAX_VALUE ? 0 : head.floorNanos();
+    if (input.headNanos > previousNanos) {
       intervalNanos = INTERVAL.minNanos();
       scheduleRound(input.hasResponded ? intervalNanos : HEARTBEAT_DELAY_NANOS);
     }

@@ -61,8 +61,10 @@ public sealed interface LogResponse {
   /**
    * The last committed entry of an ingestor's partition. Any other stream answers with the latest
    * such time upstream, and with {@link #NO_RECORD_NUMBER}.
+   *
+   * @param floorNanos the earliest such time, or {@link Long#MAX_VALUE} if the stream has no input
    */
-  record Head(long logId, long requestId, long timeNanos, long nextRecordNumber)
+  record Head(long logId, long requestId, long timeNanos, long nextRecordNumber, long floorNanos)
       implements LogResponse {
     public static final long NO_RECORD_NUMBER = Long.MAX_VALUE;
   }

@@ -62,6 +62,7 @@ final class InputWatermark {
   private final ClockLeads leads;
   private final PartitionClocks clocks;
   private final InputCuts cuts;
+  private final HeartbeatRetries retries;
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
@@ -114,6 +115,7 @@ final class InputWatermark {
     leads = new ClockLeads(loop);
     clocks = new PartitionClocks(links, this::onLanesChanged);
     cuts = new InputCuts(links, this::listComparedLanes, this::getFloorNanos, () -> isStale = true);
+    retries = new HeartbeatRetries(loop, lanes, id -> getProgressNanos(state.getStream(id)));
   }
 
   /**
@@ -305,6 +307,7 @@ final class InputWatermark {
     cancelTimer();
     clocks.requestReadings(Set.of());
     cuts.close();
+    retries.cancel();
   }
 
   private void cancelTimer() {
@@ -503,6 +506,7 @@ final class InputWatermark {
       recordNumbers.put(
           lane.getPartitionId(), state.getStream(lane.getPartitionId()).head().nextRecordNumber());
     }
+    retries.cancel();
     // Without new records the state does not grow, so only open windows and a large state need the
     // time.
     if (junction == null
@@ -513,10 +517,13 @@ final class InputWatermark {
       return;
     }
     for (Lane lane : lanes) {
-      if (isJunctionStream(lane.getPartitionId())
-          || Objects.equals(
-              recordNumbers.get(lane.getPartitionId()), previous.get(lane.getPartitionId()))) {
+      long partitionId = lane.getPartitionId();
+      boolean lacksClock = isJunctionStream(partitionId);
+      if (lacksClock || Objects.equals(recordNumbers.get(partitionId), previous.get(partitionId))) {
         lane.requestHeartbeat();
+      }
+      if (lacksClock && junction.hasWindow()) {
+        retries.expectTime(partitionId, leads.estimateCurrentTime(partitionId));
       }
     }
     cuts.requestCuts();

@@ -5,6 +5,7 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.NodeActivity;
+import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.execution.Evaluators;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.feed.Feeds;
@@ -32,7 +33,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -154,10 +154,10 @@ public final class LocalTasks {
   }
 
   /** Returns false if the log of {@code request} has no task here. */
-  public boolean tryReadUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
+  public boolean tryReadUpstreamHeads(LogRequest.ReadHead request, Consumer<HeadTimes> onHeads) {
     Task task = tasks.get(request.logId());
     if (task != null) {
-      task.readUpstreamHeads(request, onLatestTime);
+      task.readUpstreamHeads(request, onHeads);
     }
     return task != null;
   }

@@ -3,6 +3,7 @@ package dev.penstock.engine.task;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.clock.UpstreamHeads;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
@@ -27,7 +28,7 @@ import dev.penstock.slice.StreamBarrier;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,8 +116,8 @@ final class LogOutput implements TaskOutput {
   }
 
   @Override
-  public void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
-    upstreamHeads.readLatestTime(onLatestTime);
+  public void readUpstreamHeads(LogRequest.ReadHead request, Consumer<HeadTimes> onHeads) {
+    upstreamHeads.readHeads(onHeads);
   }
 
   @Override

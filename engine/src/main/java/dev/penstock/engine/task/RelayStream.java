@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.clock.InputCuts;
 import dev.penstock.engine.clock.UpstreamHeads;
 import dev.penstock.engine.entry.Mark;
@@ -28,7 +29,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -205,8 +205,8 @@ final class RelayStream implements ShuffleMember {
     group.requestTime(releasesHeldRows);
   }
 
-  void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
-    (request.isFromSibling() ? inputHeads : relayHeads).readLatestTime(onLatestTime);
+  void readUpstreamHeads(LogRequest.ReadHead request, Consumer<HeadTimes> onHeads) {
+    (request.isFromSibling() ? inputHeads : relayHeads).readHeads(onHeads);
   }
 
   boolean delaysHeldRows() {

@@ -5,6 +5,7 @@ import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.feed.FeedEntry;
@@ -21,7 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,8 +81,8 @@ final class ShuffleOutput implements TaskOutput {
   }
 
   @Override
-  public void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
-    stream.readUpstreamHeads(request, onLatestTime);
+  public void readUpstreamHeads(LogRequest.ReadHead request, Consumer<HeadTimes> onHeads) {
+    stream.readUpstreamHeads(request, onHeads);
   }
 
   @Override

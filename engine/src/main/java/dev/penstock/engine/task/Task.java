@@ -2,6 +2,7 @@ package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.NodeActivity;
+import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.protocol.LogRequest;
@@ -20,7 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,8 +179,8 @@ final class Task {
     listSourceLanes(request.partitionId()).forEach(Lane::requestHeartbeat);
   }
 
-  void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {
-    output.readUpstreamHeads(request, onLatestTime);
+  void readUpstreamHeads(LogRequest.ReadHead request, Consumer<HeadTimes> onHeads) {
+    output.readUpstreamHeads(request, onHeads);
   }
 
   /** Returns the lanes whose entries cause those of {@code partitionId} in the task's log. */

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
@@ -7,7 +8,7 @@ import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,8 @@ interface TaskOutput {
     return false;
   }
 
-  /** Reads the latest ingest time of the partitions upstream of the task's own stream. */
-  default void readUpstreamHeads(LogRequest.ReadHead request, LongConsumer onLatestTime) {}
+  /** Reads the head times of the partitions upstream of the task's own stream. */
+  default void readUpstreamHeads(LogRequest.ReadHead request, Consumer<HeadTimes> onHeads) {}
 
   /** Takes note that a lane opens the cursors of a segment, whose barrier may be yet to come. */
   default void onSegmentOpening(Program program) {}

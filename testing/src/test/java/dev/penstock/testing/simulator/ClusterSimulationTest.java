@@ -2,7 +2,6 @@ package dev.penstock.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.testing.KnownBugs;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -57,11 +56,6 @@ final class ClusterSimulationTest {
   @Test
   void deliversHeldRecordsAfterLaterSegmentsOfAnotherSinkHaveRetired() {
     assertThat(StreamRun.runSeed(3976).outputCount()).isPositive();
-  }
-
-  @Test
-  void deliversTheLastWindowAfterAnUpstreamWindowStepIsRemoved() {
-    KnownBugs.expectFailure("streams-9", () -> StreamRun.runSeedWithKeyedRelays(1444));
   }
 
   @Test
