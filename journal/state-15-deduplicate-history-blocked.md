@@ -11,6 +11,6 @@ Cost: the history still grows during a lag, and the other inputs can wait for me
 is compared with a key's latest pass, but may miss earlier ones.
 
 No bound in memory is exact. If a key can pass in each of n intervals that are more than twice `within` apart, the lagging input can ask about any of them, which needs n bits.
-Only state on disk would end the wait. `StateLimitTest.aLaggingInputStopsNoOtherInputOfADeduplicate` has it as an expected failure.
+[State on disk](state-on-disk.md) has ended the wait: `StateLimitTest.aLaggingInputStopsNoOtherInputOfADeduplicate`.
 
 Test: `StateLimitTest.aLaggingInputReleasesThePassHistoryThatHasFilledTheMemory`.

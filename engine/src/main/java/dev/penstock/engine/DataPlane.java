@@ -10,6 +10,7 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.LocalRetention;
 import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.owner.StateBudget;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.partition.PartitionWriter;
@@ -25,6 +26,7 @@ import dev.penstock.engine.task.TaskHandovers;
 import dev.penstock.engine.transfer.StateExchange;
 import dev.penstock.log.LogService;
 import dev.penstock.log.LogStatus;
+import dev.penstock.operator.state.StateDisk;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
@@ -71,24 +73,14 @@ public final class DataPlane implements SliceConsumer {
       Function<LogService.Listener, LogService> logServiceFactory,
       Connectors connectors,
       JunctionCompiler compiler,
-      Consumer<Report> reports) {
-    this(loop, network, logServiceFactory, connectors, compiler, reports, EngineLimits.DEFAULT);
-  }
-
-  public DataPlane(
-      EventLoop loop,
-      Network network,
-      Function<LogService.Listener, LogService> logServiceFactory,
-      Connectors connectors,
-      JunctionCompiler compiler,
       Consumer<Report> reports,
-      EngineLimits limits) {
+      EngineLimits limits,
+      StateDisk stateDisk) {
     this.loop = loop;
     this.reports = reports;
     links = new LogLinks(loop, network.openEndpoint(LogRequest.class, this::onLogRequest));
     responses = network.openEndpoint(LogResponse.class, links::onResponse);
-    StoreWorker storeWorker =
-        new StoreWorker(loop.createWorker("keyed-state"), limits.storeWorkerBytes());
+    StoreWorker storeWorker = StoreWorker.create(loop, limits.storeWorkerBytes());
     retention = new LocalRetention(loop);
     logs =
         new LocalLogs(
@@ -96,11 +88,11 @@ public final class DataPlane implements SliceConsumer {
             network.getLocalName(),
             responses,
             new LogListener(),
-            limits.stateBytes(),
+            new StateBudget(loop, limits.stateBytes(), stateDisk),
             storeWorker);
     programs = new Programs(loop, compiler);
     warmer = new StandbyWarmer(loop, network, programs);
-    partitions = new LocalPartitions(loop, network, links, logs, reports);
+    partitions = new LocalPartitions(loop, network, links, logs, reports, limits.receiptBytes());
     stateExchange =
         new StateExchange(loop, network, storeWorker, limits.subscriptionWindowBytes(), reports);
     handovers = new TaskHandovers(loop, network, connectors);

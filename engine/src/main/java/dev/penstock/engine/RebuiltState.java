@@ -5,7 +5,6 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.protocol.InspectionMessage;
 import dev.penstock.engine.task.LocalTasks;
-import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTransfer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,15 +27,27 @@ final class RebuiltState {
       callback.accept(new InspectionMessage.Failure(request.requestId(), obstacle));
       return;
     }
-    StateStore store = log.getWriter().getState().getStore();
-    StateTransfer.addEntries(store, request.delta());
-    byte[] delta = store.drainDelta();
-    if (delta.length > 0) {
-      log.getWriter().appendUpdates(List.of(new StateUpdate.StoreDelta(delta)), true);
-      log.getStateAccount().updateUsage();
-    }
     log.getWriter()
-        .runAfterCommit(() -> callback.accept(new InspectionMessage.Done(request.requestId())));
+        .getState()
+        .callStore(
+            log.getStateAccount().getStoreWorker(),
+            store -> {
+              StateTransfer.addEntries(store, request.delta());
+              return store.drainDelta();
+            },
+            delta -> {
+              if (delta.length > 0) {
+                log.getWriter().appendUpdates(List.of(new StateUpdate.StoreDelta(delta)), true);
+                log.getStateAccount().updateUsage();
+              }
+              log.getWriter()
+                  .runAfterCommit(
+                      () -> callback.accept(new InspectionMessage.Done(request.requestId())));
+            },
+            () ->
+                callback.accept(
+                    new InspectionMessage.Failure(
+                        request.requestId(), "the junction's primary has changed")));
   }
 
   private static @Nullable String findObstacle(ServingLog log, LocalTasks tasks, long revision) {

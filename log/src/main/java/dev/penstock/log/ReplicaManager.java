@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.agrona.collections.LongHashSet;
 
 /** The {@link LogService} of one server. Used only on the event loop. */
@@ -62,6 +63,11 @@ public final class ReplicaManager implements LogService {
   /** Returns how long the unfinished write and its sync have taken, or 0. Thread-safe. */
   public long getWriteAgeNanos() {
     return context.store().getWriteAgeNanos();
+  }
+
+  /** See {@link LogStore#chargeExternalFiles}. */
+  public void chargeExternalFiles(LongSupplier sizeBytes) {
+    context.store().chargeExternalFiles(sizeBytes);
   }
 
   @Override

@@ -19,6 +19,8 @@ public final class WorkMeter {
   private final LongPredicate shouldStop;
   private long cost;
   private long nextCheckCost;
+  private boolean mayBlock;
+  private boolean hasBlocked;
 
   /** Stops an evaluation. It has no stack trace, because it is an expected outcome. */
   public static final class StoppedException extends RuntimeException {
@@ -69,6 +71,28 @@ public final class WorkMeter {
   /** Returns the result of {@code evaluation}, or throws {@link StoppedException}. */
   public <T extends @Nullable Object> T runMetered(Supplier<T> evaluation) {
     return ScopedValue.where(CURRENT, this).call(evaluation::get);
+  }
+
+  /**
+   * Call it before disk I/O. It stops an evaluation whose thread must not block, or that should
+   * stop anyway.
+   */
+  public static void beforeBlocking() {
+    if (CURRENT.isBound()) {
+      WorkMeter meter = CURRENT.get();
+      meter.hasBlocked = true;
+      meter.nextCheckCost = meter.mayBlock ? Math.min(meter.nextCheckCost, 0) : -1;
+      meter.addCost(0);
+    }
+  }
+
+  /** Lets the evaluation pass {@link #beforeBlocking}. */
+  public void allowBlocking() {
+    mayBlock = true;
+  }
+
+  public boolean hasBlocked() {
+    return hasBlocked;
   }
 
   public long getCost() {

@@ -10,8 +10,10 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.protocol.ObservedState;
+import dev.penstock.core.HeapBudget;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
+import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Planner;
 import dev.penstock.ingest.IngestService;
@@ -33,6 +35,7 @@ import dev.penstock.server.config.DataDirectory;
 import dev.penstock.server.config.ServerConfig;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.metrics.MetricsService;
+import dev.penstock.server.state.RocksStateDisk;
 import dev.penstock.server.table.DeferredTableResolver;
 import dev.penstock.server.table.TableService;
 import dev.penstock.slice.Report;
@@ -83,6 +86,7 @@ public final class Server {
   private volatile @Nullable ControlAgent agent;
   private volatile @Nullable MetricsService metrics;
   private @Nullable DataPlane plane;
+  private volatile @Nullable RocksStateDisk stateDisk;
   private @Nullable IngestService ingest;
   private @Nullable RatisConsensus consensus;
 
@@ -152,6 +156,9 @@ public final class Server {
       consensus.announceShutdown();
     }
     closeConnections();
+    if (stateDisk != null) {
+      stateDisk.cancelCompactions();
+    }
   }
 
   /**
@@ -305,18 +312,24 @@ public final class Server {
             SyncDelay.createHook(
                 Objects.requireNonNull(dataDirectory.getLogDirectory().getParent())));
     LogConfig logConfig = createLogConfig();
+    RocksStateDisk spilledState =
+        new RocksStateDisk(dataDirectory.getStateDirectory(), HeapBudget.STATE_CACHE_BYTES);
+    stateDisk = spilledState;
     return new DataPlane(
         loop,
         network,
         listener -> {
           ReplicaManager logs =
               new ReplicaManager(loop, network, disk, incarnation, logConfig, listener);
+          logs.chargeExternalFiles(spilledState::measureSizeBytes);
           loops.supervisor.execute(() -> monitorHealth(disk, logs));
           return logs;
         },
         connectors,
         compiler,
-        this::sendReport);
+        this::sendReport,
+        EngineLimits.DEFAULT,
+        spilledState);
   }
 
   /** Runs on the supervisor's loop. */

@@ -29,6 +29,7 @@ class WorkloadTest {
         "acceptance",
         "soak",
         "keyed-state",
+        "large-state",
         "burst",
         "thousand",
         "faults",

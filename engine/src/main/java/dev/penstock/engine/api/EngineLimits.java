@@ -12,6 +12,7 @@ import dev.penstock.core.HeapBudget;
  *     have positions in logs, so it must be equal on all servers and must never change.
  * @param stateBytes the keyed state of all primaries and standbys
  * @param storeWorkerBytes the size from which a batch or a delta updates keyed state on a worker
+ * @param receiptBytes the receipts of all partitions
  */
 public record EngineLimits(
     int subscriptionWindowBytes,
@@ -20,7 +21,10 @@ public record EngineLimits(
     int sliceBytes,
     long stateBytes,
     int storeWorkerBytes,
-    ExecutionLimits execution) {
+    ExecutionLimits execution,
+    long receiptBytes) {
+  private static final int STATE_BYTES_PER_RECEIPT_BYTE = 4;
+
   public static final EngineLimits DEFAULT =
       new EngineLimits(
           1 << 20,
@@ -30,4 +34,24 @@ public record EngineLimits(
           HeapBudget.STATE_BYTES,
           8 << 10,
           ExecutionLimits.DEFAULT);
+
+  /** Gives receipts a fixed fraction of {@code stateBytes}. */
+  public EngineLimits(
+      int subscriptionWindowBytes,
+      long retainedFeedBytes,
+      long sinkWindowBytes,
+      int sliceBytes,
+      long stateBytes,
+      int storeWorkerBytes,
+      ExecutionLimits execution) {
+    this(
+        subscriptionWindowBytes,
+        retainedFeedBytes,
+        sinkWindowBytes,
+        sliceBytes,
+        stateBytes,
+        storeWorkerBytes,
+        execution,
+        stateBytes / STATE_BYTES_PER_RECEIPT_BYTE);
+  }
 }

@@ -51,7 +51,9 @@ public final class Evaluators {
 
   /** Returns whether an evaluation like the finished {@code job} would fit on the shard easily. */
   public boolean isCheap(WorkerPool.Job<?> job) {
-    return job.getCost() <= limits.maxShardCost() / 2 && job.getRunNanos() <= MAX_SHARD_NANOS / 2;
+    return !job.hasBlocked()
+        && job.getCost() <= limits.maxShardCost() / 2
+        && job.getRunNanos() <= MAX_SHARD_NANOS / 2;
   }
 
   private WorkMeter createMeter(LongPredicate shouldStop) {

@@ -50,6 +50,7 @@ public final class WorkerPool {
     private long cost;
 
     private long runNanos;
+    private boolean hasBlocked;
 
     private Job(
         Client client, Object input, Supplier<T> evaluation, Consumer<Outcome<T>> callback) {
@@ -78,6 +79,10 @@ public final class WorkerPool {
       runPermit.release();
     }
 
+    boolean hasBlocked() {
+      return hasBlocked;
+    }
+
     long getCost() {
       return cost;
     }
@@ -102,11 +107,13 @@ public final class WorkerPool {
               progressListener.run();
               return shouldStop;
             });
+        meter.allowBlocking();
         Outcome<T> outcome =
             shouldStop
                 ? new Outcome<>(null, new WorkMeter.StoppedException())
                 : Outcome.compute(meter, evaluation);
         cost = meter.getCost();
+        hasBlocked = meter.hasBlocked();
         loop.chargeCost(cost);
         runNanos = loop.getMonotonicNanos() - runStartNanos;
         return outcome;

@@ -1,12 +1,15 @@
 package dev.penstock.engine.owner;
 
 import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.operator.state.StateStore;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Checkpointer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int STEP_BYTES = 128 << 10;
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A checkpoint starts after this many times its own size has been appended. */
@@ -39,6 +43,8 @@ final class Checkpointer {
 
   private final EventLoop loop;
   private final LogWriter writer;
+  private final StoreWorker storeWorker;
+  private StateStore.@Nullable CheckpointPass storePass;
 
   private EventLoop.@Nullable Timer timer;
   private boolean isRunning;
@@ -52,7 +58,8 @@ final class Checkpointer {
   /** The appended bytes that a new checkpoint could not release. Negative before the first. */
   private long unreleasableBytes = Long.MIN_VALUE / 2;
 
-  Checkpointer(EventLoop loop, LogWriter writer) {
+  Checkpointer(EventLoop loop, LogWriter writer, StoreWorker storeWorker) {
+    this.storeWorker = storeWorker;
 
     this.loop = loop;
     this.writer = writer;
@@ -116,15 +123,16 @@ final class Checkpointer {
     boolean isIncremental =
         passOffset >= 0
             && writer.getState().getStoreMemoryBytes() > 0
+            && !writer.getState().isSpilled()
             && !writer.getLog().isOutOfSpace();
     long previousPassOffset = passOffset;
     passOffset = writer.getLog().getEndOffset();
     if (!isIncremental) {
       unreleasableBytes = writer.getAppendedBytes();
     }
+    storePass = writer.getState().startStoreCheckpoint(isIncremental);
     appendStep(
-        isIncremental ? previousPassOffset : passOffset,
-        writer.getState().startCheckpoint(isIncremental));
+        isIncremental ? previousPassOffset : passOffset, writer.getState().startCheckpoint());
   }
 
   private boolean isCheckpointDue() {
@@ -151,6 +159,29 @@ final class Checkpointer {
       return;
     }
     List<StateUpdate> updates = checkpoint.get();
+    StateStore.CheckpointPass pass = storePass;
+    if (updates.isEmpty() && pass != null) {
+      // A task that closes undoes the call, and with it a part of the pass.
+      writer
+          .getState()
+          .callStore(
+              storeWorker,
+              _ ->
+                  Stream.ofNullable(pass.readNext(STEP_BYTES))
+                      .<StateUpdate>map(StateUpdate.StoreDelta::new)
+                      .toList(),
+              deltas -> finishStep(startOffset, checkpoint, deltas),
+              this::abandonPass);
+    } else {
+      finishStep(startOffset, checkpoint, updates);
+    }
+  }
+
+  private void finishStep(
+      long startOffset, Supplier<List<StateUpdate>> checkpoint, List<StateUpdate> updates) {
+    if (isClosed) {
+      return;
+    }
     if (updates.isEmpty()) {
       isRunning = false;
       timer = null;
@@ -170,6 +201,13 @@ final class Checkpointer {
     long deadlineNanos = loop.getMonotonicNanos() + MAX_STEP_INTERVAL_NANOS;
     writer.runAfterCommit(
         () -> scheduleStep(dueBytes, deadlineNanos, () -> appendStep(startOffset, checkpoint)));
+  }
+
+  private void abandonPass() {
+    isRunning = false;
+    timer = null;
+    passOffset = -1;
+    scheduleCheck();
   }
 
   private void scheduleStep(long dueBytes, long deadlineNanos, Runnable step) {

@@ -62,12 +62,12 @@ public final class LocalLogs implements LogService.Listener {
       String localName,
       Network.Endpoint<LogResponse> responses,
       Listener listener,
-      long maxStateBytes,
+      StateBudget stateBudget,
       StoreWorker storeWorker) {
 
     this.storeWorker = storeWorker;
     this.loop = loop;
-    stateBudget = new StateBudget(maxStateBytes);
+    this.stateBudget = stateBudget;
     this.localName = localName;
     this.responses = responses;
     this.listener = listener;
@@ -139,10 +139,6 @@ public final class LocalLogs implements LogService.Listener {
 
   public Collection<ServingLog> getServingLogs() {
     return servingLogs.values();
-  }
-
-  public long getMaxStateBytes() {
-    return stateBudget.getMaxBytes();
   }
 
   /** Passes the state of every replica on this server, primary or standby. */

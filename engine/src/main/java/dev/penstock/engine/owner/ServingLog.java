@@ -68,7 +68,7 @@ public final class ServingLog {
               state.observeIngestTime(loop.getMonotonicNanos());
               onAppend(updates);
             });
-    checkpointer = new Checkpointer(loop, writer);
+    checkpointer = new Checkpointer(loop, writer, stateAccount.getStoreWorker());
     cursors = new CursorService(loop, writer, responses);
     leases = new LeaseService(loop, log, cursors, responses);
     order = new OrderService(loop, log.getLogId(), responses);

@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 final class Standby implements StateAccount {
   private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
   private static final int READ_BYTES = 256 << 10;
+
+  private static final long TAKEOVER_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** After this many reads that did not reach the commit offset, a takeover would be slow. */
@@ -40,6 +42,7 @@ final class Standby implements StateAccount {
   private final ReplicatedLog log;
   private final StateBudget budget;
   private final StoreWorker storeWorker;
+  private final StateSpiller spiller;
   private LogState state = new LogState();
   private long appliedOffset;
 
@@ -65,6 +68,7 @@ final class Standby implements StateAccount {
   private @Nullable String takeoverShortage;
 
   private long insufficientFreeBytes = Long.MIN_VALUE;
+  private long diskRetryNanos;
   private Runnable onShortageChanged = () -> {};
 
   Standby(EventLoop loop, ReplicatedLog log, StateBudget budget, StoreWorker storeWorker) {
@@ -72,11 +76,21 @@ final class Standby implements StateAccount {
     this.budget = budget;
     this.loop = loop;
     this.log = log;
+    spiller = new StateSpiller(loop, budget, this);
     appliedOffset = log.getReplayOffset();
   }
 
   LogState getState() {
     return state;
+  }
+
+  StateSpiller getSpiller() {
+    return spiller;
+  }
+
+  @Override
+  public StoreWorker getStoreWorker() {
+    return storeWorker;
   }
 
   ReplicatedLog getLog() {
@@ -141,7 +155,10 @@ final class Standby implements StateAccount {
       loop.schedule(COMPACTION_INTERVAL_NANOS, this::compactStore);
     }
     budget.setUsage(
-        this, new StateBudget.Usage(pipeline, memoryBytes, memoryBytes - reusableBytes));
+        this,
+        new StateBudget.Usage(
+            pipeline, memoryBytes, memoryBytes - reusableBytes, state.getSpilledBytes()));
+    spiller.onUsageChanged();
   }
 
   @Override
@@ -201,7 +218,9 @@ final class Standby implements StateAccount {
     if (offset < log.getCommitOffset()) {
       isReading = true;
       LogState target = state;
-      if (!isStoreAbandoned && !budget.hasReleasedMemory(insufficientFreeBytes)) {
+      if (!isStoreAbandoned
+          && !budget.hasReleasedMemory(insufficientFreeBytes)
+          && !mayRetryWithDisk()) {
         loop.schedule(READ_RETRY_NANOS, this::resumeReading);
       } else if (isPrimary() && !budget.allowsTakeover(this)) {
         handleTakeoverShortage();
@@ -232,8 +251,14 @@ final class Standby implements StateAccount {
       LOGGER.warn("A failover waits: logId={}. {}", log.getLogId(), shortage);
       takeoverShortage = "The primary cannot load the junction's state. " + shortage;
       insufficientFreeBytes = budget.getFreeBytes();
+      // If the disk has room now, it was too small for this state, and probably will be again.
+      diskRetryNanos = loop.getMonotonicNanos() + (spiller.canSpill() ? TAKEOVER_RETRY_NANOS : 0);
       onShortageChanged.run();
     }
+  }
+
+  private boolean mayRetryWithDisk() {
+    return loop.getMonotonicNanos() - diskRetryNanos >= 0 && spiller.canSpill();
   }
 
   private void compactStore() {
@@ -270,6 +295,7 @@ final class Standby implements StateAccount {
         state.replay(payload, storeWorker);
         sizeBytes += payload.length;
       }
+      state.submitDeltas(storeWorker);
       state.observeIngestTime(loop.getMonotonicNanos());
       averageEntryBytes = (averageEntryBytes + sizeBytes / payloads.size()) / 2;
       appliedOffset += payloads.size();
@@ -281,11 +307,19 @@ final class Standby implements StateAccount {
     }
     laggingReadCount = isCold || appliedOffset >= log.getCommitOffset() ? 0 : laggingReadCount + 1;
     log.setReplaying(laggingReadCount > MAX_WARM_READ_COUNT);
+    if (state.getStoreTasks().waitIfLent(this::finishSpilledReplay)) {
+      return;
+    }
     if (onCaughtUp != null || appliedOffset < log.getCommitOffset()) {
       loop.execute(this::resumeReading);
     } else {
       isReading = false;
     }
+  }
+
+  private void finishSpilledReplay() {
+    updateUsage();
+    loop.execute(this::resumeReading);
   }
 
   private void resumeReading() {

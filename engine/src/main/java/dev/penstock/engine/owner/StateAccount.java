@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.engine.state.StoreWorker;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's use of the memory for keyed state. */
@@ -28,4 +29,6 @@ public interface StateAccount {
 
   /** Returns whether the state is large enough to evict it without a record. */
   boolean isLarge();
+
+  StoreWorker getStoreWorker();
 }

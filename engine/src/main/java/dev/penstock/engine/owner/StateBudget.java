@@ -1,21 +1,30 @@
 package dev.penstock.engine.owner;
 
+import com.google.common.base.Suppliers;
+import dev.penstock.operator.state.StateDisk;
+import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Worker;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Bounds the memory that the keyed state of all replicas on this server occupies, and charges it to
  * their pipelines.
  *
- * <p>A pipeline's state may grow up to a multiple of the memory that is still free. The largest
- * pipeline therefore stops first, and always leaves room for smaller ones. One that is alone stops
- * at {@code maxBytes}, and all together stay below five quarters of that.
+ * <p>Near {@code maxBytes}, the largest replicas spill to disk. From nine eighths of that, each
+ * waits for its write, and from five quarters the smaller ones do too.
+ *
+ * <p>While the disk cannot take it, a pipeline's state may grow up to a multiple of the memory that
+ * is still free. The largest pipeline therefore stops first, and always leaves room for smaller
+ * ones. One that is alone stops at {@code maxBytes}, and all together stay below five quarters of
+ * that.
  */
-final class StateBudget {
+public final class StateBudget {
   /** A pipeline may use this many times the free memory. */
   private static final int SHARE_FACTOR = 4;
 
@@ -39,10 +48,14 @@ final class StateBudget {
    *
    * @param usedBytes the part of {@code memoryBytes} that new entries cannot reuse
    */
-  record Usage(String pipeline, long memoryBytes, long usedBytes) {}
+  record Usage(String pipeline, long memoryBytes, long usedBytes, long spilledBytes) {}
+
+  /** Spilled state may have this fraction of the space of the logs. */
+  private static final int DISK_DIVISOR = 5;
 
   private static final class PipelineUsage {
     long usedBytes;
+    long spilledBytes;
     int replicaCount;
   }
 
@@ -53,14 +66,67 @@ final class StateBudget {
   /** For each replica that is beyond the reserve, its used bytes when it first was. */
   private final Map<Standby, Long> usedBytesAtShortage = new HashMap<>();
 
+  private final StateDisk disk;
+  private final Supplier<Worker> spillWorker;
+  private long spilledBytes;
+
+  /** Divided by the total, it is the size of the replica that the average byte belongs to. */
+  private double squaredBytes;
+
   private long totalBytes;
 
-  StateBudget(long maxBytes) {
+  public StateBudget(EventLoop loop, long maxBytes, StateDisk disk) {
+    this.disk = disk;
+    spillWorker = Suppliers.memoize(() -> loop.createWorker("state-writer"));
     this.maxBytes = maxBytes;
   }
 
   long getMaxBytes() {
     return maxBytes;
+  }
+
+  StateDisk getDisk() {
+    return disk;
+  }
+
+  Worker getSpillWorker() {
+    return spillWorker.get();
+  }
+
+  long getSmallStateBytes() {
+    return maxBytes / SMALL_STATE_DIVISOR;
+  }
+
+  boolean isHalfFull() {
+    return totalBytes > maxBytes / 2;
+  }
+
+  /** Returns whether the replica is among the largest while memory is short. */
+  boolean mustShrink(Standby replica) {
+    Usage usage = usages.get(replica);
+    return usage != null
+        && isMemoryShort()
+        && (usage.memoryBytes >= 0.75 * squaredBytes / totalBytes
+            || (getFreeBytes() < 0 && usage.memoryBytes > maxBytes / 4 / usages.size()));
+  }
+
+  /** Returns whether a replica must not grow while its spill is being written. */
+  boolean throttlesWriters() {
+    return getFreeBytes() < maxBytes / 8;
+  }
+
+  /**
+   * Returns whether the replica's pipeline is within its share of the disk, by the rule for memory.
+   * The log needs several times a state's size for its checkpoints and the deltas between them.
+   */
+  boolean hasDiskShare(Standby replica) {
+    Usage usage = usages.get(replica);
+    long freeBytes = replica.getLog().getDiskCapacityBytes() / DISK_DIVISOR / 4 * 5 - spilledBytes;
+    return (usage == null ? 0 : getPipeline(usage).spilledBytes) / SHARE_FACTOR < freeBytes;
+  }
+
+  private boolean isMemoryShort() {
+    return totalBytes > maxBytes - maxBytes / 8;
   }
 
   /** Records the size of a replica's state, which may make any standby discard its own. */
@@ -74,10 +140,20 @@ final class StateBudget {
     } else {
       usedBytesAtShortage.remove(replica);
     }
+    if (isMemoryShort() && (previous == null || usage.memoryBytes != previous.memoryBytes)) {
+      usages.keySet().stream()
+          .filter(this::mustShrink)
+          .forEach(large -> large.getSpiller().scheduleStep());
+    } else if (mustShrink(replica)) {
+      replica.getSpiller().scheduleStep();
+    }
     while (totalBytes > maxBytes) {
       Optional<Standby> largest =
           usages.entrySet().stream()
-              .filter(entry -> !entry.getKey().isPrimary() && isLargePipeline(entry.getValue()))
+              .filter(entry ->
+                  !entry.getKey().isPrimary()
+                      && isLargePipeline(entry.getValue())
+                      && !entry.getKey().getSpiller().canSpill())
               .max(Comparator.comparingLong(entry -> entry.getValue().memoryBytes))
               .map(Map.Entry::getKey);
       if (largest.isEmpty()) {
@@ -121,7 +197,8 @@ final class StateBudget {
     }
     PipelineUsage pipeline = getPipeline(usage);
     return pipeline.usedBytes <= factor * getFreeBytes()
-        || usage.usedBytes * pipeline.replicaCount <= getFreeBytes() / 2;
+        || usage.usedBytes * pipeline.replicaCount <= getFreeBytes() / 2
+        || replica.getSpiller().canSpill();
   }
 
   /** Returns whether the replica's state is large enough to evict it without a record. */
@@ -143,7 +220,8 @@ final class StateBudget {
   /** Returns why {@link #allowsGrowth} refuses the replica. */
   String describeShortage(Standby replica) {
     Usage usage = Objects.requireNonNull(usages.get(replica));
-    return "The state of pipeline '%s' exceeds its share of this server's memory: nodeBytes=%d, pipelineBytes=%d, serverBytes=%d, maxBytes=%d, half of the heap; move the junction, restart the server with a larger heap, or remove the step and then reprocess or discard the junction's backlog"
+
+    return "The state of pipeline '%s' exceeds its share of this server's memory, and the disk cannot take it: nodeBytes=%d, pipelineBytes=%d, serverBytes=%d, maxBytes=%d, half of the heap; add disk space, move the junction, restart the server with a larger heap, or remove the step and then reprocess or discard the junction's backlog"
         .formatted(
             usage.pipeline, usage.usedBytes, getPipeline(usage).usedBytes, totalBytes, maxBytes);
   }
@@ -162,8 +240,11 @@ final class StateBudget {
 
   private void addUsage(Usage usage, int sign) {
     totalBytes += sign * usage.memoryBytes;
+    spilledBytes += sign * usage.spilledBytes;
+    squaredBytes += (double) sign * usage.memoryBytes * usage.memoryBytes;
     PipelineUsage pipeline = pipelines.computeIfAbsent(usage.pipeline, _ -> new PipelineUsage());
     pipeline.usedBytes += sign * usage.usedBytes;
+    pipeline.spilledBytes += sign * usage.spilledBytes;
     pipeline.replicaCount += sign;
     if (pipeline.replicaCount == 0) {
       pipelines.remove(usage.pipeline);

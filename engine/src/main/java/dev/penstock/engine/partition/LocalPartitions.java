@@ -29,7 +29,6 @@ public final class LocalPartitions implements Partitions {
 
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long EXPIRY_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final int STATE_BYTES_PER_RECEIPT_BYTE = 4;
   private static final String LOST_ERROR =
       "The partition's log is lost, so it accepts no records; delete the ingestor and create it again";
 
@@ -51,12 +50,17 @@ public final class LocalPartitions implements Partitions {
   private boolean isReleasing;
 
   public LocalPartitions(
-      EventLoop loop, Network network, LogLinks links, LocalLogs logs, Consumer<Report> reports) {
+      EventLoop loop,
+      Network network,
+      LogLinks links,
+      LocalLogs logs,
+      Consumer<Report> reports,
+      long maxReceiptBytes) {
     this.loop = loop;
     this.links = links;
     this.logs = logs;
     this.reports = reports;
-    budget = new ProducerBudget(loop, logs, logs.getMaxStateBytes() / STATE_BYTES_PER_RECEIPT_BYTE);
+    budget = new ProducerBudget(loop, logs, maxReceiptBytes);
     loop.schedule(EXPIRY_INTERVAL_NANOS, this::removeExpiredProducers);
     activation = new Activation(loop, network, partitions, reports);
     exchange = new ShareExchange(loop, network, this, partitions);

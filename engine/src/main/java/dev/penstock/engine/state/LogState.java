@@ -15,6 +15,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogState {
   private static final int ESTIMATED_ITEM_BYTES = 48;
-  private static final int CHECKPOINT_STEP_BYTES = 128 << 10;
+
   private static final int CHECKPOINT_STEP_ITEM_COUNT = 128;
 
   private final Map<Long, StreamState> streams = new HashMap<>();
@@ -36,6 +38,10 @@ public final class LogState {
   private final StoreTasks storeTasks = new StoreTasks();
   private @Nullable StateStore store;
   private boolean ignoresStoreDeltas;
+
+  /** The replayed deltas of a spilled store, until {@link #submitDeltas}. */
+  private final List<byte[]> pendingDeltas = new ArrayList<>();
+
   private List<StateUpdate.Run> pendingRuns = List.of();
   private long ingestTimeNanos;
   private long observedIngestTimeNanos = -1;
@@ -134,6 +140,50 @@ public final class LogState {
     return store;
   }
 
+  public boolean isSpilled() {
+    return store != null && store.isSpilled();
+  }
+
+  /** Runs {@code task} on a worker. Call it only while the store is not lent. */
+  public void submitStoreTask(StoreWorker storeWorker, StoreTasks.Task task) {
+    if (isSpilled()) {
+      storeTasks.submitBlockingTask(storeWorker.readers().get(), task);
+    } else {
+      storeTasks.submitTask(storeWorker.worker(), task);
+    }
+  }
+
+  /**
+   * Passes the result of {@code call} to {@code onResult}, before anything else changes the store.
+   * That is at once, unless the store has spilled. Call it only while the store is not lent.
+   */
+  public <T> void callStore(
+      StoreWorker storeWorker,
+      Function<StateStore, T> call,
+      Consumer<T> onResult,
+      Runnable onUndone) {
+    if (isSpilled()) {
+      submitStoreTask(storeWorker, new StoreCall<>(getStore(), call, onResult, onUndone));
+    } else {
+      onResult.accept(call.apply(getStore()));
+    }
+  }
+
+  /** Starts to apply the deltas that {@link #replay} has left, because they may read the disk. */
+  public void submitDeltas(StoreWorker storeWorker) {
+    if (!pendingDeltas.isEmpty()) {
+      List<byte[]> deltas = List.copyOf(pendingDeltas);
+      pendingDeltas.clear();
+      StateStore target = getStore();
+      submitStoreTask(storeWorker, () -> deltas.forEach(target::applyDelta));
+    }
+  }
+
+  /** Returns the size of the keyed state if it has spilled, and otherwise 0. */
+  public long getSpilledBytes() {
+    return store != null && store.isSpilled() ? store.getSizeBytes() : 0;
+  }
+
   public long getStoreMemoryBytes() {
     return store == null ? 0 : store.getMemoryBytes();
   }
@@ -198,11 +248,10 @@ public final class LogState {
   }
 
   /**
-   * Starts a checkpoint. Each call of the result returns the current values of further state, to be
-   * appended at once, or an empty list at the end. {@link StateStore#startCheckpoint} defines
-   * {@code isIncremental}.
+   * Starts a checkpoint of all but the keyed state. Each call of the result returns the current
+   * values of further state, to be appended at once, or an empty list at the end.
    */
-  public Supplier<List<StateUpdate>> startCheckpoint(boolean isIncremental) {
+  public Supplier<List<StateUpdate>> startCheckpoint() {
     storeTasks.finishAll();
     ArrayDeque<List<StateUpdate>> firstStep = new ArrayDeque<>(List.of(captureSmallState()));
     Iterator<Long> unsentOffsets = List.copyOf(unsentFailures.keySet()).iterator();
@@ -210,8 +259,7 @@ public final class LogState {
     Iterator<StateUpdate> identitySteps = partition.getSource().captureRings();
     Iterator<StateUpdate.LetterExtent> extents = deadLetters.copyExtents().iterator();
     Iterator<String> producerIds = partition.getProducers().listWindowIds().iterator();
-    StateStore.CheckpointPass storePass =
-        store == null ? null : store.startCheckpoint(isIncremental);
+
     return () -> {
       // A step must not copy values whose entry is not in the log yet.
       storeTasks.finishAll();
@@ -241,10 +289,13 @@ public final class LogState {
           updates.add(extent);
         }
       }
-      byte[] delta =
-          updates.isEmpty() && storePass != null ? storePass.readNext(CHECKPOINT_STEP_BYTES) : null;
-      return delta == null ? updates : List.of(new StateUpdate.StoreDelta(delta));
+      return updates;
     };
+  }
+
+  /** Starts a {@link StateStore#startCheckpoint pass} over the keyed state. */
+  public StateStore.@Nullable CheckpointPass startStoreCheckpoint(boolean isIncremental) {
+    return store == null ? null : getStore().startCheckpoint(isIncremental);
   }
 
   public void close() {
@@ -259,7 +310,9 @@ public final class LogState {
       return;
     }
     StateStore target = store;
-    if (target == null || (storeTasks.isEmpty() && delta.length < storeWorker.minBytes())) {
+    if (isSpilled()) {
+      pendingDeltas.add(delta);
+    } else if (target == null || (storeTasks.isEmpty() && delta.length < storeWorker.minBytes())) {
       getStore().applyDelta(delta);
     } else {
       storeTasks.submitTask(storeWorker.worker(), () -> target.applyDelta(delta));

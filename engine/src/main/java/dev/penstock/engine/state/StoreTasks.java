@@ -25,7 +25,7 @@ public final class StoreTasks {
     /** Runs on the event loop after {@link #run}, while later tasks may be using the store. */
     default void finish() {}
 
-    /** Reverts {@link #run}, instead of {@link #finish}. */
+    /** Reverts {@link #run} if that has run, instead of {@link #finish}. */
     default void undo() {}
   }
 
@@ -50,6 +50,14 @@ public final class StoreTasks {
       }
       return completion.join();
     }
+
+    /** Prevents the task from starting, or waits for the thread that runs it. */
+    void cancelOrWait() {
+      if (isStarted.compareAndSet(false, true)) {
+        completion.complete(task);
+      }
+      var _ = completion.join();
+    }
   }
 
   private final ArrayDeque<PendingTask> pendingTasks = new ArrayDeque<>();
@@ -58,6 +66,8 @@ public final class StoreTasks {
   private final Set<Runnable> waiters = new LinkedHashSet<>();
 
   private @Nullable Runnable revokeLoan;
+  private int blockingTaskCount;
+  private boolean isThrottled;
 
   /**
    * Lends the store to work that can take too long to wait for. A caller that needs the store
@@ -78,17 +88,29 @@ public final class StoreTasks {
 
   /** Periodic work must not use a lent store, or the borrower might never finish. */
   public boolean isLent() {
-    return revokeLoan != null;
+    return revokeLoan != null || blockingTaskCount > 0 || isThrottled;
+  }
+
+  /** Makes the store count as lent while {@code throttles}, so that its memory does not grow. */
+  public void setThrottled(boolean throttles) {
+    isThrottled = throttles;
+    wakeWaiters();
+  }
+
+  private void wakeWaiters() {
+    if (!isLent()) {
+      endLoan().forEach(Runnable::run);
+    }
   }
 
   /**
    * Returns whether the store is lent, and then arranges for {@code waiter} to run once it is not.
    */
   public boolean waitIfLent(Runnable waiter) {
-    if (revokeLoan != null) {
+    if (isLent()) {
       waiters.add(waiter);
     }
-    return revokeLoan != null;
+    return isLent();
   }
 
   public boolean isEmpty() {
@@ -99,11 +121,29 @@ public final class StoreTasks {
     if (pendingTasks.size() == MAX_PENDING_COUNT) {
       finishOldest();
     }
+    enqueueTask(worker, task, this::finishCompleted);
+  }
+
+  /** Submits a task that reads the disk. The store counts as lent until it has finished. */
+  public void submitBlockingTask(Worker worker, Task task) {
+    finishAll();
+    blockingTaskCount++;
+    enqueueTask(
+        worker,
+        task,
+        () -> {
+          blockingTaskCount--;
+          finishCompleted();
+          wakeWaiters();
+        });
+  }
+
+  private void enqueueTask(Worker worker, Task task, Runnable onRun) {
     PendingTask pending = new PendingTask(task);
     pendingTasks.add(pending);
     worker.submit(
         pending::runOrWait,
-        _ -> finishCompleted(),
+        _ -> onRun.run(),
         failure -> {
           throw new IllegalStateException("Cannot update keyed state", failure);
         });
@@ -120,13 +160,14 @@ public final class StoreTasks {
   /** Returns the store to its state after the last finished task. */
   public void undoAll() {
     revokeAnyLoan();
-    pendingTasks.forEach(PendingTask::runOrWait);
+    pendingTasks.reversed().forEach(PendingTask::cancelOrWait);
     while (!pendingTasks.isEmpty()) {
       pendingTasks.removeLast().task.undo();
     }
   }
 
-  private void revokeAnyLoan() {
+  /** Stops and undoes the work that the store is lent to, if any. */
+  public void revokeAnyLoan() {
     if (revokeLoan != null) {
       revokeLoan.run();
     }

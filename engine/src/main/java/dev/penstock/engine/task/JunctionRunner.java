@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a stateful junction on its store, one call at a time, and undoes a call that does not
  * finish. A cheap call runs on the shard if its batch is small. If it is large, it runs on the
- * store worker while its lane reads ahead. A costly call borrows the store and runs in the {@link
- * WorkerPool}, while all lanes wait.
+ * store worker while its lane reads ahead. A call that is costly or reads the disk borrows the
+ * store and runs in the {@link WorkerPool}, while all lanes wait.
  */
 final class JunctionRunner {
   /** Leaves room for the entry's header, and for the failures that are not staged. */
@@ -199,7 +199,9 @@ final class JunctionRunner {
 
   /** Returns whether {@code call} belongs on the store worker, and then submits it. */
   private boolean trySubmitTask(Call call, long sizeBytes) {
-    if (isCostly || (tasks.isEmpty() && sizeBytes < context.storeWorker().minBytes())) {
+    if (isCostly
+        || store.isSpilled()
+        || (tasks.isEmpty() && sizeBytes < context.storeWorker().minBytes())) {
       return false;
     }
     hasFailedTask = tasks.isEmpty() ? new AtomicBoolean() : hasFailedTask;

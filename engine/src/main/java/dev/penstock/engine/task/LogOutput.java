@@ -328,8 +328,7 @@ final class LogOutput implements TaskOutput {
         && flows.stream()
             .flatMap(flow -> flow.segments().stream())
             .anyMatch(SliceItem.Segment::paused)) {
-      // This stops a costly call.
-      state.getStoreTasks().finishAll();
+      state.getStoreTasks().revokeAnyLoan();
     }
     watermark.onSliceChanged(item, flows, context.predecessors());
     alignment.onLanesChanged();

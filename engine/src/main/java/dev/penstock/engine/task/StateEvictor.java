@@ -70,11 +70,17 @@ final class StateEvictor {
             Long.MAX_VALUE,
             log.getLogId(),
             InputLineage.NONE);
-    if (Objects.requireNonNull(program.getJunction()).evictExpired(context)) {
-      log.getWriter()
-          .appendUpdates(List.of(new StateUpdate.StoreDelta(state.getStore().drainDelta())), false);
-      log.getStateAccount().updateUsage();
-      scheduleStep(program, nowNanos);
-    }
+    Junction junction = Objects.requireNonNull(program.getJunction());
+    state.callStore(
+        log.getStateAccount().getStoreWorker(),
+        store -> junction.evictExpired(context) ? store.drainDelta() : new byte[0],
+        delta -> {
+          if (delta.length > 0) {
+            log.getWriter().appendUpdates(List.of(new StateUpdate.StoreDelta(delta)), false);
+            log.getStateAccount().updateUsage();
+            startEviction(program, nowNanos);
+          }
+        },
+        () -> {});
   }
 }

@@ -3,6 +3,7 @@ package dev.penstock.engine.transfer;
 import com.google.common.collect.Sets;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.protocol.StateMessage;
 import dev.penstock.engine.state.StoreTasks;
 import dev.penstock.graph.FlowNode;
@@ -46,6 +47,7 @@ final class StateExport {
 
   private final StateExchange exchange;
   private final LogWriter writer;
+  private final StateAccount account;
   private final BooleanSupplier hasInput;
   private final Supplier<@Nullable StateImport> runningImport;
   private final Runnable retry = this::answerRequests;
@@ -66,6 +68,7 @@ final class StateExport {
     this.hasInput = hasInput;
     this.runningImport = runningImport;
     writer = log.getWriter();
+    account = log.getStateAccount();
   }
 
   void addRequest(StateMessage.Request request, Consumer<StateMessage.Answer> reply) {
@@ -88,6 +91,9 @@ final class StateExport {
     StateImport own = runningImport.get();
     for (Pending pending :
         own != null && !own.isOpen() ? List.<Pending>of() : List.copyOf(pendingById.values())) {
+      if (writer.getState().getStoreTasks().waitIfLent(retry)) {
+        return;
+      }
       switch (pending.request.query()) {
         case StateMessage.Open _ -> answerOpening(pending, own);
         case StateMessage.Lookup lookup -> answerLookup(pending, lookup, own);
@@ -129,17 +135,25 @@ final class StateExport {
           });
     }
     if (own == null || pending.isFetched) {
-      StateTransfer.LookupPage page =
-          StateTransfer.findEntries(
-              writer.getState().getStore(), LargeFields::inlineFields, lookup.tableName(), keys);
-      List<byte[]> remainingKeys = keys.subList(page.keyCount(), keys.size());
-      sendAnswer(
-          pending,
-          page.delta(),
-          List.of(),
-          remainingKeys.isEmpty()
-              ? null
-              : new StateMessage.Lookup(lookup.tableName(), remainingKeys));
+      writer
+          .getState()
+          .callStore(
+              exchange.storeWorker,
+              store ->
+                  StateTransfer.findEntries(
+                      store, LargeFields::inlineFields, lookup.tableName(), keys),
+              page -> {
+                account.updateUsage();
+                List<byte[]> remainingKeys = keys.subList(page.keyCount(), keys.size());
+                sendAnswer(
+                    pending,
+                    page.delta(),
+                    List.of(),
+                    remainingKeys.isEmpty()
+                        ? null
+                        : new StateMessage.Lookup(lookup.tableName(), remainingKeys));
+              },
+              () -> {});
     }
   }
 
@@ -168,9 +182,8 @@ final class StateExport {
     StateStore store = writer.getState().getStore();
     writer
         .getState()
-        .getStoreTasks()
-        .submitTask(
-            exchange.storeWorker.worker(),
+        .submitStoreTask(
+            exchange.storeWorker,
             new StoreTasks.Task() {
               private StateTransfer.@Nullable ScanPage page;
 

@@ -4,10 +4,10 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.protocol.StateMessage;
+import dev.penstock.engine.state.StoreCall;
 import dev.penstock.engine.state.StoreTasks;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTransfer;
-import dev.penstock.operator.state.UndoLog;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.StateParent;
@@ -241,45 +241,30 @@ final class StateImport {
       return;
     }
     StoreTasks.Task task =
-        new StoreTasks.Task() {
-          private final UndoLog undoLog = new UndoLog(0);
-          private byte[] delta = {};
-
-          @Override
-          public void run() {
-            delta =
-                store.runWithUndoLog(
-                    undoLog,
-                    () -> {
-                      StateTransfer.addEntries(store, entries);
-                      return store.drainDelta();
-                    });
-          }
-
-          @Override
-          public void finish() {
-            if (delta.length > 0) {
-              log.getWriter().appendUpdates(List.of(new StateUpdate.StoreDelta(delta)), true);
-            }
-            // Whoever has finished this task may be about to use the store.
-            loop.execute(() -> {
-              if (!isClosed) {
-                log.getStateAccount().updateUsage();
-                onStored.run();
+        new StoreCall<>(
+            store,
+            _ -> {
+              StateTransfer.addEntries(store, entries);
+              return store.drainDelta();
+            },
+            delta -> {
+              if (delta.length > 0) {
+                log.getWriter().appendUpdates(List.of(new StateUpdate.StoreDelta(delta)), true);
               }
-            });
-          }
-
-          @Override
-          public void undo() {
-            undoLog.rollBack();
-          }
-        };
-    if (tasks.isEmpty() && entries.length < exchange.storeWorker.minBytes()) {
+              // Whoever has finished this task may be about to use the store.
+              loop.execute(() -> {
+                if (!isClosed) {
+                  log.getStateAccount().updateUsage();
+                  onStored.run();
+                }
+              });
+            },
+            () -> {});
+    if (tasks.isEmpty() && !store.isSpilled() && entries.length < exchange.storeWorker.minBytes()) {
       task.run();
       task.finish();
     } else {
-      tasks.submitTask(exchange.storeWorker.worker(), task);
+      log.getWriter().getState().submitStoreTask(exchange.storeWorker, task);
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.LogRetention;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.operator.state.StateDisk;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,8 +29,8 @@ class StandbyTest {
             new Standby(
                     process,
                     log,
-                    new StateBudget(1 << 20),
-                    new StoreWorker(process.createWorker("state"), 0))
+                    new StateBudget(process, 1 << 20, new UnusedStateDisk()),
+                    StoreWorker.create(process, 0))
                 .takeState(states::add));
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(1));
@@ -53,12 +54,29 @@ class StandbyTest {
             new Standby(
                     process,
                     log,
-                    new StateBudget(1 << 20),
-                    new StoreWorker(process.createWorker("state"), 0))
+                    new StateBudget(process, 1 << 20, new UnusedStateDisk()),
+                    StoreWorker.create(process, 0))
                 .onCommit());
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(log.replayingReports).startsWith(false).endsWith(true, false);
+  }
+
+  private static final class UnusedStateDisk implements StateDisk {
+    @Override
+    public SortedFileMap createMap() {
+      throw new AssertionError("Unexpected spill");
+    }
+
+    @Override
+    public boolean isWritable() {
+      return false;
+    }
+
+    @Override
+    public long measureSizeBytes() {
+      return 0;
+    }
   }
 
   /** Keeps its released entries. Each entry sets the draining revision to its own offset. */

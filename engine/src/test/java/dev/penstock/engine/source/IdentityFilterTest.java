@@ -33,7 +33,7 @@ class IdentityFilterTest {
     long next = 1 + WINDOW + 5000;
     appendIdentities(1, WINDOW + 5000);
     LogState standby = new LogState();
-    Supplier<List<StateUpdate>> checkpoint = primary.startCheckpoint(false);
+    Supplier<List<StateUpdate>> checkpoint = primary.startCheckpoint();
     for (List<StateUpdate> step = checkpoint.get(); !step.isEmpty(); step = checkpoint.get()) {
       step.forEach(standby::apply);
       appendIdentities(next, 3000).forEach(standby::apply);

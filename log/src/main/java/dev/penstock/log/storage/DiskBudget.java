@@ -43,13 +43,17 @@ final class DiskBudget {
     this.config = config;
   }
 
-  void updateBudget(long walBytes, long usableBytes) {
+  /** Other files of {@code externalBytes} are charged twice, because a compaction rewrites them. */
+  void updateBudget(long walBytes, long externalBytes, long usableBytes) {
     this.usableBytes = usableBytes;
     measuredRetainedBytes = retainedBytes;
     long usedBytes = walBytes + spilledBytes + measuredRetainedBytes;
     budgetBytes =
         usedBytes
-            + Math.min(config.diskBudgetBytes() - usedBytes, usableBytes - config.reserveBytes());
+            + Math.min(
+                config.diskBudgetBytes() - usedBytes - externalBytes,
+                usableBytes - config.reserveBytes())
+            - externalBytes;
   }
 
   void addSpilledBytes(long byteCount) {

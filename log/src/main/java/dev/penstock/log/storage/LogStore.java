@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,7 @@ public final class LogStore {
   private boolean isDeleting;
   private long logLimitBytes = Long.MAX_VALUE;
   private boolean isWalOversized;
+  private volatile LongSupplier externalSize = () -> 0;
   private boolean isPollScheduled;
 
   /**
@@ -90,7 +92,7 @@ public final class LogStore {
     nextSpillSequence = scan.getNextSpillSequence();
     scan.getLogs()
         .forEach((logId, found) -> logs.put(logId, StoredLog.restore(this, logId, found)));
-    budget.updateBudget(wal.getDiskBytes(), disk.getUsableBytes());
+    budget.updateBudget(wal.getDiskBytes(), 0, disk.getUsableBytes());
     committer.scheduleFlush();
     refreshBudget();
   }
@@ -289,12 +291,19 @@ public final class LogStore {
         failure -> LOGGER.warn("Cannot delete a log file: {}", failure.toString()));
   }
 
+  /** Charges other files to the disk budget. A worker calls {@code sizeBytes}. */
+  public void chargeExternalFiles(LongSupplier sizeBytes) {
+    externalSize = sizeBytes;
+  }
+
+  private record DiskUsage(long externalBytes, long usableBytes) {}
+
   /** Measures the free space, and keeps measuring while it is short. */
   void refreshBudget() {
     maintenance.submit(
-        disk::getUsableBytes,
-        usableBytes -> {
-          budget.updateBudget(wal.getDiskBytes(), usableBytes);
+        () -> new DiskUsage(externalSize.getAsLong(), disk.getUsableBytes()),
+        usage -> {
+          budget.updateBudget(wal.getDiskBytes(), usage.externalBytes, usage.usableBytes);
           retention.evictExcess();
           budget.expireRequiredBytes(loop.getMonotonicNanos());
           reclaimer.reclaimIfNeeded();

@@ -2,6 +2,7 @@ package dev.penstock.operator.state;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link StateStore}. */
@@ -22,6 +24,7 @@ public final class PagedStateStore implements StateStore {
   private final long[] recentIngestTimes = new long[64];
   private @Nullable UndoLog undoLog;
   private int nextTimeIndex;
+  private boolean isSpilled;
 
   /** Returns the size of the delta that is not drained yet, without its evictions. */
   public int getWrittenBytes() {
@@ -170,6 +173,39 @@ public final class PagedStateStore implements StateStore {
   }
 
   @Override
+  public boolean isSpilled() {
+    return isSpilled;
+  }
+
+  @Override
+  public @Nullable Spill startSpill(StateDisk disk, Runnable beforeRead, long minBytes) {
+    StateTable largest =
+        tables.values().stream()
+            .filter(table -> !table.isShared())
+            .max(Comparator.comparingLong(table -> table.getActive().getMemoryBytes()))
+            .orElse(null);
+    if (largest == null || largest.getActive().getMemoryBytes() < minBytes) {
+      return null;
+    }
+    isSpilled = true;
+    return largest.startSpill(disk, beforeRead);
+  }
+
+  @Override
+  public boolean releaseCache() {
+    return tables.values().stream()
+        .flatMap(table -> Stream.ofNullable(table.getSpilled()))
+        .sorted(Comparator.comparingLong(SpilledEntries::getMemoryBytes).reversed())
+        .anyMatch(SpilledEntries::releaseGeneration);
+  }
+
+  @Override
+  public void dropRedundantSpills() {
+    tables.values().forEach(StateTable::dropRedundantSpills);
+    isSpilled = tables.values().stream().anyMatch(table -> table.getSpilled() != null);
+  }
+
+  @Override
   public long getEarliestDueNanos() {
     long dueNanos = Long.MAX_VALUE;
     for (StateTable table : tables.values()) {
@@ -219,9 +255,10 @@ public final class PagedStateStore implements StateStore {
       for (int visitCount = 0;
           !remainingTables.isEmpty()
               && visitCount <= maxBytes / BYTES_PER_VISIT
-              && output.getLength() <= maxBytes;
-          visitCount++) {
-        if (!remainingTables.getFirst().visitEntry(output)) {
+              && output.getLength() <= maxBytes; ) {
+        int cost = remainingTables.getFirst().visitEntries(output, maxBytes);
+        visitCount += Math.max(cost, 1);
+        if (cost == 0) {
           TableCheckpoint ended = remainingTables.removeFirst();
           StateTable successor = ended.isTableReleased() ? tables.get(ended.getTableName()) : null;
           if (successor != null) {

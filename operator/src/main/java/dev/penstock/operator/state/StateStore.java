@@ -58,6 +58,25 @@ public interface StateStore {
    */
   void compactTables();
 
+  /** Returns whether a lookup, a scan, a delta or a checkpoint may read the disk. */
+  boolean isSpilled();
+
+  /**
+   * Freezes the largest table's entries in memory, unless they occupy less than {@code minBytes}.
+   * The caller must write the result before the next call. No earlier {@link UndoLog} may be rolled
+   * back.
+   */
+  @Nullable Spill startSpill(StateDisk disk, Runnable beforeRead, long minBytes);
+
+  /** Releases the memory of one written spill, and returns whether there was one. */
+  boolean releaseCache();
+
+  /**
+   * Takes the tables off the disk that have all their entries in memory. No earlier {@link UndoLog}
+   * may be rolled back.
+   */
+  void dropRedundantSpills();
+
   /**
    * Returns the ingest time at which a window is known to need an entry, or {@link Long#MAX_VALUE}.
    */

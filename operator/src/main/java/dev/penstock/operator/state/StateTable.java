@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps key bytes to a time and value bytes. An entry is named by its address, which is valid until
- * that entry is written or deleted. Confined to its store's thread.
+ * that entry is written or deleted, and at most for one call of the junction. Confined to its
+ * store's thread.
+ *
+ * <p>All addresses are in the active {@link Generation}. Once the table has spilled, a lookup or a
+ * scan first copies an entry there from the {@link SpilledEntries}. The counts cover all of them.
  */
 public final class StateTable {
   /** The address of a key that has no entry. */
@@ -38,19 +42,19 @@ public final class StateTable {
   private final DeltaWriter delta;
   private final PagedStateStore store;
   private final UndoLog.Inverse entryInverse = this::restoreEntry;
-  private final EntryPages pages = new EntryPages();
-  private final HashDirectory directory = new HashDirectory();
-  private final Sweep sweep = new Sweep(directory, pages);
-
-  /** The entries that have open windows; always empty in a table of another step. */
-  private final HashDirectory openDirectory = new HashDirectory();
-
-  private final Sweep openSweep = new Sweep(openDirectory, pages);
-  private final Sweep idleOpenSweep = new Sweep(openDirectory, pages);
+  private final Sweep sweep = new Sweep(false);
+  private final Sweep openSweep = new Sweep(true);
+  private final Sweep idleOpenSweep = new Sweep(true);
   private final boolean holdsWindows;
   private final OpenWindowCounts windowCounts = new OpenWindowCounts();
   private final DeferredKeys deferredKeys = new DeferredKeys();
   private final byte[] valueBuffer = new byte[VALUE_BUFFER_BYTES];
+  private Generation active;
+  private @Nullable SpilledEntries spilled;
+
+  /** Whether the marks have meant "not on disk" since the last checkpoint started. */
+  private boolean hasSpillMarks;
+
   private @Nullable TableCompaction compaction;
   private long keyCount;
   private long sizeBytes;
@@ -62,10 +66,13 @@ public final class StateTable {
     this.name = name;
     this.delta = delta;
     holdsWindows = name.endsWith("/" + WINDOW_LAYOUT);
+    active = new Generation(holdsWindows);
   }
 
   /** Stores the addresses of the groups {@code [from, to)} of {@code keys}. */
   void findAddresses(KeyIndex keys, int[] addresses, int from, int to) {
+    HashDirectory directory = active.directory;
+    EntryPages pages = active.pages;
     // The loops that miss the cache have no branch on loaded data, so their misses overlap.
     for (int group = from; group < to; group++) {
       addresses[group] = directory.getHomeAddress(keys.getHash(group));
@@ -79,13 +86,28 @@ public final class StateTable {
       int length = keys.getKeyLength(group);
       if (addresses[group] != ABSENT
           && !pages.hasKey(addresses[group], keys.getKeyData(), offset, length)) {
-        addresses[group] = findAddress(keys.getHash(group), keys.getKeyData(), offset, length);
+        addresses[group] =
+            active.findAddress(keys.getHash(group), keys.getKeyData(), offset, length);
       }
+    }
+    if (spilled != null) {
+      KeyMisses misses = new KeyMisses(keys.getKeyData(), to - from);
+      for (int group = from; group < to; group++) {
+        if (addresses[group] == ABSENT) {
+          misses.addKey(
+              active,
+              group,
+              keys.getHash(group),
+              keys.getKeyOffset(group),
+              keys.getKeyLength(group));
+        }
+      }
+      spilled.loadEntries(active, misses, addresses);
     }
   }
 
   void prefetchEntries(int[] addresses, int from, int to) {
-    pages.prefetchEntries(addresses, from, to);
+    active.pages.prefetchEntries(addresses, from, to);
   }
 
   /** Writes the entry of {@code group}, whose current address is {@code address}. */
@@ -101,7 +123,7 @@ public final class StateTable {
             keys.getKeyLength(group),
             value.getLength());
     writeValue(target, hash, timeNanos, value.getData(), 0, value.getLength());
-    delta.writePut(name, pages, target);
+    delta.writePut(name, active.pages, target);
   }
 
   /** Replaces the value of an existing entry, and keeps its time. */
@@ -115,41 +137,54 @@ public final class StateTable {
     int hash = KeyIndex.hashBytes(key, 0, key.length);
     int target = reserveEntry(address, hash, key, 0, key.length, value.getLength());
     writeValue(target, hash, timeNanos, value.getData(), 0, value.getLength());
-    delta.writePut(name, pages, target);
+    delta.writePut(name, active.pages, target);
   }
 
   public void deleteEntry(int address) {
     byte[] key = copyKey(address);
     addInverse(address, key, 0, key.length);
-    delta.writeDelete(name, pages, address);
+    delta.writeDelete(name, active.pages, address);
     removeEntry(KeyIndex.hashBytes(key, 0, key.length), address);
   }
 
   public long getTimeNanos(int address) {
-    return pages.getTimeNanos(address);
+    return active.pages.getTimeNanos(address);
   }
 
   /** Returns an array that starts with the entry's value, and that the next call may overwrite. */
   public byte[] readValue(int address) {
     int length = getValueLength(address);
     byte[] value = length <= valueBuffer.length ? valueBuffer : new byte[length];
-    ShortBytes.copyBytes(pages.getPage(address), pages.getValueOffset(address), value, 0, length);
+    ShortBytes.copyBytes(
+        active.pages.getPage(address), active.pages.getValueOffset(address), value, 0, length);
     return value;
   }
 
   public int getValueLength(int address) {
-    return pages.getValueLength(address);
+    return active.pages.getValueLength(address);
   }
 
   public byte[] copyKey(int address) {
-    byte[] key = new byte[pages.getKeyLength(address)];
-    ShortBytes.copyBytes(pages.getPage(address), pages.getKeyOffset(address), key, 0, key.length);
-    return key;
+    return active.copyKey(address);
   }
 
   /** Returns the address of {@code key}, or {@link #ABSENT}. */
   public int findAddress(byte[] key) {
-    return findAddress(KeyIndex.hashBytes(key, 0, key.length), key, 0, key.length);
+    int hash = KeyIndex.hashBytes(key, 0, key.length);
+    int address = active.findAddress(hash, key, 0, key.length);
+    if (address != ABSENT || spilled == null) {
+      return address;
+    }
+    int[] addresses = {ABSENT};
+    KeyMisses misses = new KeyMisses(key, 1);
+    misses.addKey(active, 0, hash, 0, key.length);
+    spilled.loadEntries(active, misses, addresses);
+    return addresses[0];
+  }
+
+  /** Returns whether the active generation has an entry for {@code key}. */
+  boolean isLoaded(byte[] key) {
+    return active.findAddress(KeyIndex.hashBytes(key, 0, key.length), key, 0, key.length) != ABSENT;
   }
 
   public String getName() {
@@ -180,7 +215,8 @@ public final class StateTable {
    * that the batches of a lagging partition cannot make them skip entries.
    */
   public void sweepOpenEntries(int inputRowCount, boolean hasInput, IntPredicate visitor) {
-    (hasInput ? openSweep : idleOpenSweep).visitEntries(inputRowCount, store.getUndoLog(), visitor);
+    (hasInput ? openSweep : idleOpenSweep)
+        .visitEntries(active, spilled, inputRowCount, store.getUndoLog(), visitor);
   }
 
   /**
@@ -190,13 +226,15 @@ public final class StateTable {
   public long evictEntries(int inputRowCount, long cutoffNanos) {
     long previousKeyCount = keyCount;
     sweep.visitEntries(
+        active,
+        spilled != null && spilled.getOldestNanos() < cutoffNanos ? spilled : null,
         inputRowCount,
         store.getUndoLog(),
         address -> {
           if (delta.getDeleteBytes() > delta.getPutBytes() + MAX_EXCESS_EVICTION_BYTES) {
             return false;
           }
-          if (getTimeNanos(address) < cutoffNanos && !hasOpenWindows(address)) {
+          if (getTimeNanos(address) < cutoffNanos && !active.hasOpenWindows(address)) {
             deleteEntry(address);
           }
           return true;
@@ -214,7 +252,7 @@ public final class StateTable {
       long previous = openScanPosition;
       undoLog.addInverse(_ -> openScanPosition = previous);
     }
-    openScanPosition = scanDirectory(openDirectory, openScanPosition, visitor) % END;
+    openScanPosition = scanIndex(true, openScanPosition, visitor) % END;
   }
 
   /**
@@ -223,21 +261,17 @@ public final class StateTable {
    * stops, and the next call visits that entry again.
    */
   long scanEntries(long position, IntPredicate visitor) {
-    return scanDirectory(directory, position, visitor);
+    return scanIndex(false, position, visitor);
   }
 
-  private long scanDirectory(HashDirectory scanned, long position, IntPredicate visitor) {
-    long end = scanned.getSegmentEnd(position);
-    long[] slots = scanned.copySlots(position);
-    int[] addresses = new int[slots.length];
-    Arrays.setAll(addresses, i -> (int) slots[i]);
-    pages.prefetchEntries(addresses, 0, addresses.length);
-    // Flipping the sign bit makes the signed sort an unsigned one.
-    Arrays.setAll(slots, i -> slots[i] ^ Long.MIN_VALUE);
-    Arrays.sort(slots);
-    for (long slot : slots) {
+  private long scanIndex(boolean isOpenIndex, long position, IntPredicate visitor) {
+    if (spilled != null) {
+      return spilled.scanEntries(active, isOpenIndex, position, visitor);
+    }
+    long end = active.getDirectory(isOpenIndex).getSegmentEnd(position);
+    for (long slot : active.copySortedSlots(isOpenIndex, position)) {
       if (!visitor.test((int) slot)) {
-        return (slot ^ Long.MIN_VALUE) >>> Integer.SIZE;
+        return slot >>> Integer.SIZE;
       }
     }
     return end;
@@ -248,21 +282,75 @@ public final class StateTable {
   }
 
   void writeEntry(int address, DeltaWriter output) {
-    output.writePut(name, pages, address);
+    output.writePut(name, active.pages, address);
   }
 
   void writeEntry(int address, ByteWriter value, DeltaWriter output) {
-    output.writePut(name, pages, address, value);
+    output.writePut(name, active.pages, address, value);
   }
 
   TableCheckpoint startCheckpoint(boolean isIncremental) {
-    return new TableCheckpoint(name, pages, isIncremental);
+    TableCheckpoint checkpoint =
+        new TableCheckpoint(this, active.pages, isIncremental && !hasSpillMarks);
+    hasSpillMarks = spilled != null;
+    return checkpoint;
+  }
+
+  /** Copies the spilled entries of the keys of {@code run} into memory, with one read. */
+  void loadEntries(WriteRun run) {
+    if (spilled != null) {
+      KeyMisses misses = new KeyMisses(run.data, run.count);
+      for (int i = 0; i < run.count; i++) {
+        if (active.findAddress(run.hashes[i], run.data, run.keyOffsets[i], run.keyLengths[i])
+            == ABSENT) {
+          misses.addKey(active, i, run.hashes[i], run.keyOffsets[i], run.keyLengths[i]);
+        }
+      }
+      Arrays.fill(run.loadedAddresses, ABSENT);
+      spilled.loadEntries(active, misses, run.loadedAddresses);
+    }
+  }
+
+  /** Freezes the active generation. The previous spill must be written. */
+  Spill startSpill(StateDisk disk, Runnable beforeRead) {
+    cancelCompaction();
+    boolean isFirst = spilled == null;
+    SpilledEntries target = spilled == null ? new SpilledEntries(disk, beforeRead) : spilled;
+    Spill spill = target.addGeneration(active, isFirst, keyCount);
+    spilled = target;
+    active = new Generation(holdsWindows);
+    hasSpillMarks = true;
+    return spill;
+  }
+
+  /** Deletes the spilled entries if the active generation has every key. */
+  void dropRedundantSpills() {
+    if (spilled != null && active.getEntryCount() == keyCount) {
+      spilled.release();
+      spilled = null;
+      active.releaseRemovedKeys();
+    }
+  }
+
+  Generation getActive() {
+    return active;
+  }
+
+  @Nullable SpilledEntries getSpilled() {
+    return spilled;
+  }
+
+  /** Returns whether the entries belong to no key. Such a table is small, and never spills. */
+  boolean isShared() {
+    return name.endsWith(HORIZON_SUFFIX) || name.equals(StreamHistory.TABLE_NAME);
   }
 
   /** Applies a run of a delta's puts and deletes, in order. */
   void applyWrites(WriteRun run) {
     int count = run.count;
     int[] addresses = run.scratch;
+    HashDirectory directory = active.directory;
+    EntryPages pages = active.pages;
     // As in findAddresses, these loops overlap the cache misses. Their results are only hints.
     for (int i = 0; i < count; i++) {
       addresses[i] = directory.getHomeAddress(run.hashes[i]);
@@ -271,6 +359,7 @@ public final class StateTable {
       addresses[i] = directory.findCandidate(run.hashes[i]);
     }
     pages.prefetchEntries(addresses, 0, count);
+    loadEntries(run);
     for (int i = 0; i < count; i++) {
       int hash = run.hashes[i];
       int keyOffset = run.keyOffsets[i];
@@ -280,9 +369,20 @@ public final class StateTable {
       if (address == ABSENT
           || pages.isFree(address)
           || !pages.hasKey(address, run.data, keyOffset, keyLength)) {
-        address = findAddress(hash, run.data, keyOffset, keyLength);
+        address = active.findAddress(hash, run.data, keyOffset, keyLength);
       }
-      if (valueLength != WriteRun.DELETED) {
+      if (address == ABSENT && spilled != null && run.loadedAddresses[i] != ABSENT) {
+        // An earlier write of the same key in this run has unloaded or deleted it.
+        address = findAddress(Arrays.copyOfRange(run.data, keyOffset, keyOffset + keyLength));
+      }
+      if (spilled != null
+          && address != ABSENT
+          && address == run.loadedAddresses[i]
+          && !pages.isMarked(address)
+          && run.hasSameValue(i, this, address)) {
+        // A checkpoint repeats every spilled entry, which must not displace the busy ones.
+        active.removeEntry(hash, address);
+      } else if (valueLength != WriteRun.DELETED) {
         address = reserveEntry(address, hash, run.data, keyOffset, keyLength, valueLength);
         writeValue(address, hash, run.timesNanos[i], run.data, run.valueOffsets[i], valueLength);
       } else if (address != ABSENT) {
@@ -293,8 +393,10 @@ public final class StateTable {
 
   /** Returns whether three quarters of the entries are free, or a compaction is under way. */
   boolean needsCompaction() {
+    EntryPages pages = active.pages;
     return compaction != null
-        || (pages.getFreeBytes() >= MIN_COMPACTED_BYTES
+        || (spilled == null
+            && pages.getFreeBytes() >= MIN_COMPACTED_BYTES
             && 4 * pages.getFreeBytes() >= 3 * pages.getEntryBytes());
   }
 
@@ -314,28 +416,26 @@ public final class StateTable {
   /** Writes an entry that the log does not get, so the next checkpoint must copy it. */
   void loadEntry(byte[] key, long timeNanos, byte[] value, int valueLength) {
     int hash = KeyIndex.hashBytes(key, 0, key.length);
-    int address =
-        reserveEntry(findAddress(hash, key, 0, key.length), hash, key, 0, key.length, valueLength);
+    int address = reserveEntry(findAddress(key), hash, key, 0, key.length, valueLength);
     writeValue(address, hash, timeNanos, value, 0, valueLength);
-    pages.setMarked(address, false);
+    active.pages.setMarked(address, spilled != null);
   }
 
   /** Removes the entry of {@code key}, if there is one, and records no delta. */
   void unloadEntry(byte[] key) {
     int hash = KeyIndex.hashBytes(key, 0, key.length);
-    int address = findAddress(hash, key, 0, key.length);
+    int address = findAddress(key);
     if (address != ABSENT) {
       removeEntry(hash, address);
     }
   }
 
   void releaseMemory() {
-    if (compaction != null) {
-      compaction.getCopy().releaseMemory();
+    cancelCompaction();
+    active.releaseMemory();
+    if (spilled != null) {
+      spilled.release();
     }
-    pages.releasePages();
-    directory.releaseSlabs();
-    openDirectory.releaseSlabs();
   }
 
   long getKeyCount() {
@@ -348,42 +448,40 @@ public final class StateTable {
 
   /** Returns the part of {@link #getMemoryBytes} that new entries can take. */
   long getReusableBytes() {
-    return pages.getFreeBytes();
+    return active.pages.getFreeBytes();
   }
 
   long getMemoryBytes() {
     TableCompaction current = compaction;
+    SpilledEntries frozen = spilled;
     return (current == null ? 0 : current.getCopy().getMemoryBytes())
-        + pages.getAllocatedBytes()
-        + directory.getAllocatedBytes()
-        + openDirectory.getAllocatedBytes();
+        + active.getMemoryBytes()
+        + (frozen == null ? 0 : frozen.getMemoryBytes());
   }
 
   long getSizeBytes() {
     return sizeBytes;
   }
 
-  private int findAddress(int hash, byte[] key, int offset, int length) {
-    return directory.findAddress(hash, pages, key, offset, length);
+  private void cancelCompaction() {
+    if (compaction != null) {
+      compaction.getCopy().releaseMemory();
+      compaction = null;
+    }
   }
 
   private int reserveEntry(
       int address, int hash, byte[] key, int keyOffset, int keyLength, int valueLength) {
     if (address == ABSENT) {
       sweep.onInsert();
-    } else if (pages.getValueLength(address) == valueLength) {
+    } else if (getValueLength(address) == valueLength) {
       return address;
     } else {
-      removeEntry(hash, address);
-    }
-    int allocated = pages.allocateEntry(key, keyOffset, keyLength, valueLength);
-    directory.insertAddress(hash, allocated);
-    if (holdsWindows) {
-      pages.getPage(allocated).putByte(pages.getValueOffset(allocated) + 1, (byte) 0);
+      removeVersion(hash, address);
     }
     keyCount++;
     sizeBytes += DELTA_OVERHEAD_BYTES + keyLength + valueLength;
-    return allocated;
+    return active.allocateEntry(hash, key, keyOffset, keyLength, valueLength);
   }
 
   private void addInverse(int address, byte[] key, int keyOffset, int keyLength) {
@@ -399,7 +497,7 @@ public final class StateTable {
       arguments.writeLong(getTimeNanos(address));
       arguments.writeVarint(valueLength);
       arguments.writeBytes(
-          pages.getPage(address), pages.getKeyOffset(address) + keyLength, valueLength);
+          active.pages.getPage(address), active.pages.getValueOffset(address), valueLength);
     }
   }
 
@@ -411,61 +509,57 @@ public final class StateTable {
       long timeNanos = arguments.readLong();
       byte[] value = arguments.readSizedBytes();
       // The log does not get this write, so a checkpoint must find the entry unmoved and unmarked.
-      pages.moveToFreeListHead(address);
+      if (spilled == null) {
+        active.pages.moveToFreeListHead(address);
+      }
       loadEntry(key, timeNanos, value, value.length);
     }
   }
 
   private void writeValue(
       int address, int hash, long timeNanos, byte[] value, int offset, int length) {
-    boolean wasOpen = hasOpenWindows(address);
-    countWindows(address, -1);
-    pages.writeValue(address, timeNanos, value, offset, length);
-    countWindows(address, 1);
-    if (hasOpenWindows(address) != wasOpen) {
-      setOpen(address, hash, !wasOpen);
+    boolean wasOpen = countWindows(address, -1);
+    active.writeValue(address, hash, timeNanos, value, offset, length);
+    boolean isOpen = countWindows(address, 1);
+    if (isOpen && !wasOpen) {
+      openSweep.onInsert();
+    } else if (wasOpen && !isOpen && spilled != null) {
+      active.addClosedKey(hash, copyKey(address));
     }
     if (compaction != null) {
       compaction.copyEntry(address);
     }
   }
 
-  private void countWindows(int address, int sign) {
-    if (hasOpenWindows(address)) {
-      windowCounts.addWindows(pages.getPage(address), pages.getValueOffset(address), sign);
-    }
-  }
-
-  private boolean hasOpenWindows(int address) {
-    return holdsWindows && pages.getPage(address).getByte(pages.getValueOffset(address) + 1) != 0;
-  }
-
-  private void setOpen(int address, int hash, boolean isOpen) {
+  /** Adds the entry's open windows to the counts, or subtracts them. Returns whether it has any. */
+  private boolean countWindows(int address, int sign) {
+    boolean isOpen = active.hasOpenWindows(address);
     if (isOpen) {
-      openDirectory.insertAddress(hash, address);
-      openSweep.onInsert();
-      openKeyCount++;
-    } else {
-      openDirectory.removeAddress(hash, address);
-      openKeyCount--;
+      windowCounts.addWindows(
+          active.pages.getPage(address), active.pages.getValueOffset(address), sign);
+      openKeyCount += sign;
     }
+    return isOpen;
   }
 
   private void removeEntry(int hash, int address) {
+    if (spilled != null) {
+      active.addDeletedKey(hash, copyKey(address));
+    }
+    removeVersion(hash, address);
+  }
+
+  /** Removes the entry from the counts and the active generation, but hides no older version. */
+  private void removeVersion(int hash, int address) {
     if (compaction != null) {
       compaction.removeEntry(address);
     }
-    if (hasOpenWindows(address)) {
-      countWindows(address, -1);
-      setOpen(address, hash, false);
+    if (countWindows(address, -1) && spilled != null) {
+      active.addClosedKey(hash, copyKey(address));
     }
     keyCount--;
-    sizeBytes -= getEntryBytes(address);
-    directory.removeAddress(hash, address);
-    pages.freeEntry(address);
-  }
-
-  private int getEntryBytes(int address) {
-    return DELTA_OVERHEAD_BYTES + pages.getKeyLength(address) + pages.getValueLength(address);
+    sizeBytes -=
+        DELTA_OVERHEAD_BYTES + active.pages.getKeyLength(address) + getValueLength(address);
+    active.removeEntry(hash, address);
   }
 }

@@ -74,7 +74,7 @@ public final class StateTransfer {
     for (StateTable table : getTables(store).tailMap(start.tableName, true).values()) {
       ToIntFunction<byte[]> selector = target.createSelector(table.getName());
       long hash = table.getName().equals(start.tableName) ? start.hash : 0;
-      while (hash != StateTable.END && !isShared(table)) {
+      while (hash != StateTable.END && !table.isShared()) {
         if (transfer.isFull()) {
           return transfer.createPage(new ScanPosition(table.getName(), hash));
         }
@@ -88,7 +88,7 @@ public final class StateTransfer {
   public static byte[] copySharedEntries(StateStore store) {
     DeltaWriter output = new DeltaWriter();
     for (StateTable table : getTables(store).values()) {
-      for (long hash = 0; isShared(table) && hash != StateTable.END; ) {
+      for (long hash = 0; table.isShared() && hash != StateTable.END; ) {
         hash =
             table.scanEntries(
                 hash,
@@ -106,11 +106,12 @@ public final class StateTransfer {
   }
 
   /**
-   * Returns the test whether the table has no entry for a key. It is valid until the next write.
+   * Returns the test whether the table may lack a key. It reads no disk. It is valid until the next
+   * write.
    */
   public static Predicate<byte[]> createAbsenceTest(StateStore store, String tableName) {
     StateTable table = getTables(store).get(tableName);
-    return key -> table == null || table.findAddress(key) == StateTable.ABSENT;
+    return key -> table == null || !table.isLoaded(key);
   }
 
   /** Returns the entries of at least the first of {@code keys}. */
@@ -139,16 +140,17 @@ public final class StateTransfer {
         .applyDelta(
             delta,
             (table, run) -> {
+              table.loadEntries(run);
               for (int i = 0; i < run.count; i++) {
                 byte[] key =
                     Arrays.copyOfRange(
                         delta, run.keyOffsets[i], run.keyOffsets[i] + run.keyLengths[i]);
-                int address = table.findAddress(key);
+                int address = table.isLoaded(key) ? table.findAddress(key) : StateTable.ABSENT;
                 if (table.getName().equals(StreamHistory.TABLE_NAME)) {
                   StreamHistory.read(store)
                       .addInherited(key, new ByteReader(delta, run.valueOffsets[i]));
                 } else if (address == StateTable.ABSENT
-                    || (isShared(table) && table.getTimeNanos(address) < run.timesNanos[i])) {
+                    || (table.isShared() && table.getTimeNanos(address) < run.timesNanos[i])) {
                   value.clear();
                   value.writeBytes(delta, run.valueOffsets[i], run.valueLengths[i]);
                   table.putEntry(address, key, run.timesNanos[i], value);
@@ -201,10 +203,5 @@ public final class StateTransfer {
 
   private static NavigableMap<String, StateTable> getTables(StateStore store) {
     return ((PagedStateStore) store).getTables();
-  }
-
-  private static boolean isShared(StateTable table) {
-    return table.getName().endsWith(StateTable.HORIZON_SUFFIX)
-        || table.getName().equals(StreamHistory.TABLE_NAME);
   }
 }

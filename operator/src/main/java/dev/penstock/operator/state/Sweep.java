@@ -8,14 +8,12 @@ import org.jspecify.annotations.Nullable;
 final class Sweep {
   private static final long MAX_INSERT_CREDIT = 1 << 15;
 
-  private final HashDirectory directory;
-  private final EntryPages pages;
+  private final boolean isOpenIndex;
   private long position;
   private long credit;
 
-  Sweep(HashDirectory directory, EntryPages pages) {
-    this.pages = pages;
-    this.directory = directory;
+  Sweep(boolean isOpenIndex) {
+    this.isOpenIndex = isOpenIndex;
   }
 
   /** Two visits per insertion keep expired entries under half of the table. */
@@ -28,7 +26,12 @@ final class Sweep {
    * it returns false, the call ends, and the next one visits that entry again. After a rollback of
    * {@code undoLog}, all are visited again.
    */
-  void visitEntries(int inputRowCount, @Nullable UndoLog undoLog, IntPredicate visitor) {
+  void visitEntries(
+      Generation active,
+      @Nullable SpilledEntries spilled,
+      int inputRowCount,
+      @Nullable UndoLog undoLog,
+      IntPredicate visitor) {
     if (undoLog != null) {
       long previousPosition = position;
       long previousCredit = credit;
@@ -39,22 +42,50 @@ final class Sweep {
     }
     credit += inputRowCount / 8 + 32;
     while (credit > 0) {
-      long[] slots = directory.copySlots(position);
-      long nextPosition = directory.getSegmentEnd(position) % HashDirectory.END;
-      credit -= slots.length + 16;
-      int[] addresses = new int[slots.length];
-      Arrays.setAll(addresses, i -> (int) slots[i]);
-      pages.prefetchEntries(addresses, 0, addresses.length);
-      for (int address : addresses) {
-        if (!visitor.test(address)) {
-          credit = Math.clamp(credit, 0, MAX_INSERT_CREDIT);
-          return;
-        }
+      credit -= 16;
+      if (!(spilled == null
+          ? visitSegment(active, visitor)
+          : visitSpilledRange(active, spilled, visitor))) {
+        credit = Math.clamp(credit, 0, MAX_INSERT_CREDIT);
+        return;
       }
-      position = nextPosition;
       if (position == 0) {
         credit = Math.min(credit, 0);
       }
     }
+  }
+
+  private boolean visitSegment(Generation active, IntPredicate visitor) {
+    HashDirectory directory = active.getDirectory(isOpenIndex);
+    long[] slots = directory.copySlots(position);
+    long nextPosition = directory.getSegmentEnd(position) % HashDirectory.END;
+    credit -= slots.length;
+    int[] addresses = new int[slots.length];
+    Arrays.setAll(addresses, i -> (int) slots[i]);
+    active.pages.prefetchEntries(addresses, 0, addresses.length);
+    for (int address : addresses) {
+      if (!visitor.test(address)) {
+        return false;
+      }
+    }
+    position = nextPosition;
+    return true;
+  }
+
+  private boolean visitSpilledRange(
+      Generation active, SpilledEntries spilled, IntPredicate visitor) {
+    boolean[] continues = {true};
+    position =
+        spilled.scanEntries(
+                active,
+                isOpenIndex,
+                position,
+                address -> {
+                  credit--;
+                  continues[0] = visitor.test(address);
+                  return continues[0];
+                })
+            % HashDirectory.END;
+    return continues[0];
   }
 }

@@ -1,5 +1,7 @@
 package dev.penstock.operator.state;
 
+import java.util.Arrays;
+
 /** Consecutive puts and deletes of one delta, parsed ahead of their lookups. Not thread-safe. */
 final class WriteRun {
   /** The value length of a delete. */
@@ -15,10 +17,25 @@ final class WriteRun {
   final int[] valueLengths = new int[MAX_COUNT];
   final long[] timesNanos = new long[MAX_COUNT];
   final int[] scratch = new int[MAX_COUNT];
+  final int[] loadedAddresses = new int[MAX_COUNT];
   int count;
 
   WriteRun(byte[] data) {
     this.data = data;
+  }
+
+  /** Returns whether write {@code index} would leave the entry at {@code address} as it is. */
+  boolean hasSameValue(int index, StateTable table, int address) {
+    int length = valueLengths[index];
+    return length == table.getValueLength(address)
+        && timesNanos[index] == table.getTimeNanos(address)
+        && Arrays.equals(
+            data,
+            valueOffsets[index],
+            valueOffsets[index] + length,
+            table.readValue(address),
+            0,
+            length);
   }
 
   static boolean isWrite(int operation) {

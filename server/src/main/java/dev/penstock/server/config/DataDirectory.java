@@ -191,6 +191,11 @@ public final class DataDirectory implements Closeable {
     return path.resolve("metrics");
   }
 
+  /** Returns the directory of spilled keyed state, which each start empties. */
+  public Path getStateDirectory() {
+    return path.resolve("state");
+  }
+
   /** Returns the directory of lookup tables. */
   public Path getTableDirectory() {
     return path.resolve("tables");

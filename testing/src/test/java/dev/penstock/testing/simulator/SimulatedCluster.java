@@ -60,6 +60,11 @@ final class SimulatedCluster {
           80,
           new ExecutionLimits(new BatchLimit(4, 1 << 20), 1500, 2));
 
+  /** With this much memory, nearly every junction's state is on disk. */
+  private static final long SPILLING_STATE_BYTES = 8 << 10;
+
+  final SimulatedStateDisk.Controls stateDisks = new SimulatedStateDisk.Controls();
+
   private static final JunctionCompiler COMPILER = new JunctionCompiler(LookupTables::readTable);
 
   /** The current process of one server. {@code dataPlane} is null on a control server. */
@@ -125,11 +130,24 @@ final class SimulatedCluster {
         limits.sliceBytes(),
         limits.stateBytes(),
         limits.storeWorkerBytes(),
-        execution);
+        execution,
+        limits.receiptBytes());
   }
 
   private static EngineLimits pickLimits(Simulation simulation) {
-    return simulation.getRandom().nextInt(3) == 0 ? EngineLimits.DEFAULT : SMALL_LIMITS;
+    int choice = simulation.getRandom().nextInt(3);
+    if (choice == 2 || Boolean.getBoolean("simulation.alwaysSpills")) {
+      return new EngineLimits(
+          SMALL_LIMITS.subscriptionWindowBytes(),
+          SMALL_LIMITS.retainedFeedBytes(),
+          SMALL_LIMITS.sinkWindowBytes(),
+          SMALL_LIMITS.sliceBytes(),
+          SPILLING_STATE_BYTES,
+          SMALL_LIMITS.storeWorkerBytes(),
+          SMALL_LIMITS.execution(),
+          SMALL_LIMITS.receiptBytes());
+    }
+    return choice == 0 ? EngineLimits.DEFAULT : SMALL_LIMITS;
   }
 
   /** Runs {@code action} on the server's shard, unless the server is down. */
@@ -293,6 +311,7 @@ final class SimulatedCluster {
             id -> stalledDestinations.contains(id) || deadDestinations.contains(id));
     ControlAgent[] agent = new ControlAgent[1];
     Consumer<Report> reporter = report -> process.execute(() -> agent[0].report(report));
+    SimulatedStateDisk stateDisk = new SimulatedStateDisk(stateDisks);
     DataPlane dataPlane =
         hasDataRole
             ? new DataPlane(
@@ -302,6 +321,7 @@ final class SimulatedCluster {
                   ReplicaManager logs =
                       new ReplicaManager(
                           shard, network, process.getDisk(), incarnation, logConfig, listener);
+                  logs.chargeExternalFiles(stateDisk::measureSizeBytes);
                   process.execute(() ->
                       agent[0].startHealthMonitor(
                           process.createMachineProbe(), logs::getWriteAgeNanos));
@@ -310,7 +330,8 @@ final class SimulatedCluster {
                 sinks,
                 COMPILER,
                 reporter,
-                limits)
+                limits,
+                stateDisk)
             : null;
     ServerInfo info = new ServerInfo(process.getName(), !hasDataRole, hasDataRole, zone, Map.of());
     agent[0] =

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Three servers with 1 MiB for state each, so that every server has a replica of every junction.
+ * Their disks take no state unless a test lets them.
  */
 final class StateLimitTest {
   private static final String COUNTER =
@@ -42,6 +42,7 @@ final class StateLimitTest {
             new EngineLimits(
                 1 << 20, 1 << 20, 1 << 20, 160 << 10, 1 << 20, 8 << 10, ExecutionLimits.DEFAULT));
     members.logConfig = members.logConfig.withoutCompression();
+    members.stateDisks.isReadOnly = true;
     return new ScriptedCluster(members);
   }
 
@@ -241,8 +242,9 @@ final class StateLimitTest {
 
   @Test
   void aLaggingInputStopsNoOtherInputOfADeduplicate() {
+    cluster.members.stateDisks.isReadOnly = false;
     fillPassHistory();
-    expectFailure("state-15", () -> assertThat(countOutputs("p0")).isEqualTo(25_000));
+    assertThat(countOutputs("p0")).isEqualTo(25_000);
   }
 
   @Test
