@@ -29,4 +29,4 @@ Each p99 is of only 300 to 450 records.
 ## Wrong guesses and open points
 
 - A window's id was assumed to name its junction. It names the junction's log, so the first replay gave `/w~0`. `ScratchStream` restores the log of each key and revision.
-- A window's id also names its first record, which a bad filter can change (`replay-1`). A fix needs the delivered ids: a second evaluation under each record's own revision, matched by key and interval.
+- A window's id also names its first record, which a bad filter can change (`replay-1`). See `ids-of-corrected-windows.md`.

@@ -97,6 +97,24 @@ public record FlowNode(
         logCount);
   }
 
+  public FlowNode withNodeKey(long newNodeKey) {
+    return new FlowNode(
+        signature,
+        newNodeKey,
+        nodeId,
+        kind,
+        logicJson,
+        inputSchema,
+        outputSchema,
+        routeNames,
+        inputs,
+        ownsLog,
+        stateId,
+        destination,
+        keyFields,
+        logCount);
+  }
+
   public NodeLogic getLogic() {
     return NodeLogic.of(logicJson);
   }

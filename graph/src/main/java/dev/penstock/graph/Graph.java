@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
@@ -140,6 +142,15 @@ public final class Graph {
         .forEach(
             entry -> entry.node.formerKeys().forEach(key -> keys.put(key, entry.node.nodeKey())));
     return keys;
+  }
+
+  /** Returns the versions of all nodes that an ingestor reaches, each after its inputs. */
+  public List<FlowNode> listFlowNodes(long ingestorKey) {
+    return getNodes().stream()
+        .sorted(Comparator.comparingInt(GraphNode::depth))
+        .flatMap(node -> Stream.ofNullable(getFlows(node.nodeId()).get(ingestorKey)))
+        .map(Flow::getNode)
+        .toList();
   }
 
   public int getNodeCount() {

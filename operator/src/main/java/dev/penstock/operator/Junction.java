@@ -9,6 +9,7 @@ import dev.penstock.operator.state.StateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,12 @@ public interface Junction {
    * of one sweep then follow those of the last record.
    */
   Output process(Records input, @Nullable StateContext state);
+
+  /**
+   * Returns a junction that also passes the outputs of its {@code window} and {@code resample} to
+   * {@code listener}.
+   */
+  Junction reportIntervals(Consumer<Intervals> listener);
 
   /** Returns null unless a step is a {@code window} or a {@code sort}. */
   @Nullable Holder getHolder();

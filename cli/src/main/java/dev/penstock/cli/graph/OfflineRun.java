@@ -8,7 +8,6 @@ import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.JsonText;
 import dev.penstock.engine.program.FlowEvaluator;
-import dev.penstock.graph.Flow;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphJson;
@@ -18,14 +17,12 @@ import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.state.StateStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -106,14 +103,11 @@ final class OfflineRun implements AutoCloseable {
   }
 
   private FlowEvaluator createEvaluator(long ingestorKey) {
-    List<FlowNode> nodes =
-        graph.getNodes().stream()
-            .sorted(Comparator.comparingInt(GraphNode::depth))
-            .flatMap(node -> Stream.ofNullable(graph.getFlows(node.nodeId()).get(ingestorKey)))
-            .map(Flow::getNode)
-            .toList();
     return new FlowEvaluator(
-        junctions, nodes, stores, node -> graph.getFlows(node.nodeId()).size() > 1);
+        junctions,
+        graph.listFlowNodes(ingestorKey),
+        stores,
+        node -> graph.getFlows(node.nodeId()).size() > 1);
   }
 
   private void addOutputs(Map<Long, Junction.Output> outputs) {

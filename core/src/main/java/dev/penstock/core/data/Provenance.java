@@ -102,6 +102,13 @@ public record Provenance(Batch batch) {
     return fromColumns(columns, rowCount);
   }
 
+  Provenance withRecords(long[] partitionIds, long[] recordNumbers) {
+    List<Column> columns = new ArrayList<>(batch.columns());
+    columns.set(PARTITION_ID, new LongColumn(partitionIds, null));
+    columns.set(RECORD_NUMBER, new LongColumn(recordNumbers, null));
+    return new Provenance(new Batch(SCHEMA, batch.rowCount(), columns));
+  }
+
   Provenance markRekeyed() {
     long[] flags = new long[batch.rowCount()];
     Arrays.setAll(flags, row -> getValue(FLAGS, row) | REKEYED_FLAG);

@@ -118,6 +118,17 @@ public record Records(
         origin, batch, originRows, keys, suffixes, Provenance.fromRecords(this).markRekeyed());
   }
 
+  /** Returns the rows with the ids that the arguments give for each of them. */
+  public Records withIds(long[] partitionIds, long[] recordNumbers, BytesColumn newSuffixes) {
+    return new Records(
+        origin,
+        batch,
+        originRows,
+        keys,
+        newSuffixes,
+        Provenance.fromRecords(this).withRecords(partitionIds, recordNumbers));
+  }
+
   public Records withSuffixes(BytesColumn replacement) {
     return new Records(origin, batch, originRows, keys, replacement, provenance);
   }

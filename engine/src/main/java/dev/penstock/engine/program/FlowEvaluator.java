@@ -13,6 +13,7 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.InputLineage;
+import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -47,11 +49,14 @@ public final class FlowEvaluator implements AutoCloseable {
   private static final long STREAM_REVISION = 1;
 
   private final List<UndoLog> undoLogs = new ArrayList<>();
-  private final Function<FlowNode, Junction> junctions;
   private final List<Program> programs = new ArrayList<>();
   private final Map<Long, StateStore> stores;
   private final Predicate<FlowNode> hasOtherIngestors;
+  private Function<FlowNode, Junction> junctions;
   private Map<Long, ScratchStream> streams = Map.of();
+
+  /** The calls of the interval listener, which wait until their evaluation cannot be undone. */
+  private final List<Runnable> pendingReports = new ArrayList<>();
 
   /**
    * Creates an evaluator.
@@ -105,6 +110,11 @@ public final class FlowEvaluator implements AutoCloseable {
     return node.kind() == NodeKind.JUNCTION && node.ownsLog();
   }
 
+  /** Returns whether {@code node} has a {@code window} or a {@code resample}. */
+  public static boolean emitsIntervals(FlowNode node) {
+    return node.hasStep("window") || node.hasStep("resample");
+  }
+
   /**
    * Passes on the outputs, by node key, that follow from {@code input} arriving at {@code node}. A
    * large result comes in several parts.
@@ -156,6 +166,7 @@ public final class FlowEvaluator implements AutoCloseable {
             new Junction.StateContext(store, node.stateId(), getStreamRevision(node)),
             request.rowCount());
     boolean hasChanged = store.drainDelta().length > 0;
+    sendReports();
     evaluateEmission(node, emission, request.inputOrigin(), consumer);
     return hasChanged;
   }
@@ -168,16 +179,50 @@ public final class FlowEvaluator implements AutoCloseable {
     return this;
   }
 
+  /**
+   * Passes each junction's intervals to {@code listener}, before the outputs that follow from them.
+   */
+  public FlowEvaluator withIntervalListener(BiConsumer<FlowNode, Intervals> listener) {
+    Function<FlowNode, Junction> compiled = junctions;
+    Map<Long, Junction> reportingByKey = new HashMap<>();
+    junctions =
+        node ->
+            !emitsIntervals(node)
+                ? compiled.apply(node)
+                : reportingByKey.computeIfAbsent(
+                    node.nodeKey(),
+                    _ ->
+                        compiled
+                            .apply(node)
+                            .reportIntervals(intervals -> {
+                              Intervals restored =
+                                  intervals.withRecords(
+                                      restoreWindowIds(node, intervals.records()));
+                              pendingReports.add(() -> listener.accept(node, restored));
+                            }));
+    return this;
+  }
+
+  private void sendReports() {
+    pendingReports.forEach(Runnable::run);
+    pendingReports.clear();
+  }
+
   private long getStreamRevision(FlowNode node) {
     ScratchStream stream = streams.get(node.nodeKey());
     return stream == null ? STREAM_REVISION : stream.revision();
   }
 
   private Junction.Output restoreWindowIds(FlowNode node, Junction.Output output) {
+    return new Junction.Output(
+        restoreWindowIds(node, output.records()), output.routes(), output.failures());
+  }
+
+  private Records restoreWindowIds(FlowNode node, Records records) {
     ScratchStream stream = streams.get(node.nodeKey());
     return stream == null || !node.getLogic().hasWindow()
-        ? output
-        : stream.restoreWindowIds(output);
+        ? records
+        : stream.restoreWindowIds(records);
   }
 
   private void drainHolder(
@@ -270,14 +315,18 @@ public final class FlowEvaluator implements AutoCloseable {
 
   /** Runs {@code evaluation} of {@code rowCount} rows, and undoes its writes if it throws. */
   private <T extends @Nullable Object> T runAtomically(int rowCount, Supplier<T> evaluation) {
+    T result;
     try {
-      return BatchLimit.runLimited(rowCount > 1 ? BatchLimit.DEFAULT : null, evaluation);
+      result = BatchLimit.runLimited(rowCount > 1 ? BatchLimit.DEFAULT : null, evaluation);
     } catch (RuntimeException e) {
       undoLogs.reversed().forEach(UndoLog::rollBack);
+      pendingReports.clear();
       throw e;
     } finally {
       undoLogs.clear();
     }
+    sendReports();
+    return result;
   }
 
   private <T extends @Nullable Object> T runWithUndoLog(StateStore store, Supplier<T> call) {
@@ -315,7 +364,11 @@ public final class FlowEvaluator implements AutoCloseable {
   private Junction.Output processRecords(FlowNode node, Junction.Output input) {
     String relayKey = node.kind() == NodeKind.RELAY ? node.getLogic().relayKey() : null;
     if (relayKey != null) {
-      return Rekeying.replaceKeys(input, relayKey);
+      Junction.Output output = Rekeying.replaceKeys(input, relayKey);
+      // To emit as a live stream did, a window must know that a key has several partitions.
+      return streams.isEmpty()
+          ? output
+          : new Junction.Output(output.records().markRekeyed(), null, output.failures());
     }
     if (node.kind() != NodeKind.JUNCTION || !input.failures().isEmpty()) {
       return input;

@@ -5,7 +5,6 @@ import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
-import dev.penstock.operator.Junction;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -19,8 +18,7 @@ public record ScratchStream(long revision, long nodeKey, int logCount) {
   private static final String SCRATCH_NAME = Records.WINDOW_SEPARATOR + "0";
 
   /** Gives each window the id that it has in the log of its key. */
-  Junction.Output restoreWindowIds(Junction.Output output) {
-    Records records = output.records();
+  Records restoreWindowIds(Records records) {
     ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, records.getRowCount());
     for (int row = 0; row < records.getRowCount(); row++) {
       long logId = nodeKey + Keys.selectPartition(records.keys(), row, logCount);
@@ -33,7 +31,6 @@ public record ScratchStream(long revision, long nodeKey, int logCount) {
               .getBytes(StandardCharsets.UTF_8);
       suffixes.appendBytes(suffix, 0, suffix.length);
     }
-    return new Junction.Output(
-        records.withSuffixes((BytesColumn) suffixes.build()), output.routes(), output.failures());
+    return records.withSuffixes((BytesColumn) suffixes.build());
   }
 }

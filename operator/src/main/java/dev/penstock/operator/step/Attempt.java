@@ -5,6 +5,7 @@ import dev.penstock.operator.Junction;
 import dev.penstock.operator.expression.Expression;
 import dev.penstock.operator.expression.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -36,6 +37,13 @@ final class Attempt {
   /** Returns the record number of a row. Within a stage, origin rows index the stage's input. */
   long getRecordNumber(Records records, int row) {
     return stageInput.getRecordNumber(records.originRows()[row]);
+  }
+
+  /** Returns {@code records} with the origin rows that they have outside the stage. */
+  Records restoreOriginRows(Records records) {
+    int[] originRows = new int[records.getRowCount()];
+    Arrays.setAll(originRows, row -> stageInput.originRows()[records.originRows()[row]]);
+    return records.withOriginRows(originRows);
   }
 
   /** Returns the first error of each failed row, by its index in the stage's input. */

@@ -101,11 +101,7 @@ final class Stage {
     } else {
       records = runTransactions(transactionalSteps, prefix, state, attempts, limit, errors);
     }
-    int[] originRows = new int[records.getRowCount()];
-    for (int row = 0; row < originRows.length; row++) {
-      originRows[row] = input.originRows()[records.originRows()[row]];
-    }
-    return records.withOriginRows(originRows);
+    return attempts.get().restoreOriginRows(records);
   }
 
   /** Returns null if the record exceeds a size limit. */

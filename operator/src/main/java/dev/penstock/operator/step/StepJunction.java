@@ -3,6 +3,7 @@ package dev.penstock.operator.step;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.FailedRecords;
+import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.KeyIndex;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ final class StepJunction implements Junction {
   private final List<StateDeclaration> declarations;
   private final List<Step> steps;
   private final List<TableCache.Handle> lookupTables;
+  private final Function<HolderLogic, StepHolder> compiler;
   private final long timeoutNanos;
   private final boolean isInterpreted;
 
@@ -37,6 +40,7 @@ final class StepJunction implements Junction {
       Function<HolderLogic, StepHolder> compiler) {
     this.isInterpreted = isInterpreted;
     this.steps = steps;
+    this.compiler = compiler;
     timeoutNanos = steps.stream().mapToLong(Step::getTimeoutNanos).min().orElse(Long.MAX_VALUE);
     declarations = steps.stream().flatMap(step -> step.getStateDeclarations().stream()).toList();
     lookupTables =
@@ -147,6 +151,16 @@ final class StepJunction implements Junction {
     return failures.isEmpty()
         ? output
         : new Output(output.records(), output.routes(), new FailedRecords(failures));
+  }
+
+  @Override
+  public Junction reportIntervals(Consumer<Intervals> listener) {
+    return new StepJunction(
+        IntervalReportStep.insertReports(steps, listener),
+        getRouteNames(),
+        isInterpreted,
+        outputStage.projection(),
+        compiler);
   }
 
   @Override

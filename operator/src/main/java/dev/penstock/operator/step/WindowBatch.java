@@ -220,6 +220,9 @@ final class WindowBatch {
                 < (timing.hasCorrections()
                     ? Objects.requireNonNull(entry.retained).getPartialUntilNanos()
                     : entry.splitUntilNanos);
+      } else if (precedesIdRecord(window, row)) {
+        setId(window, row);
+        window.slideIndex = i;
       }
       addValues(window, row);
       if (!isOpen && (late || isPassed)) {
@@ -228,6 +231,16 @@ final class WindowBatch {
         entry.insertWindow(window);
       }
     }
+  }
+
+  /**
+   * The order in which the partitions of several sources arrive is not stored, so the lowest one
+   * names a window. A replay can then compute the id again.
+   */
+  private boolean precedesIdRecord(OpenWindow window, int row) {
+    return (isRekeyed || attempt.getState().otherIngestorsNanos() != Long.MAX_VALUE)
+        && window.version == 0
+        && input.getPartitionId(row) < window.partitionId;
   }
 
   /** Returns a retained window as if it had opened now, or null if it has expired. */
@@ -304,16 +317,20 @@ final class WindowBatch {
     OpenWindow window =
         new OpenWindow(step.logicHash(), attempt.getState().streamRevision(), startNanos, endNanos);
     window.encodedFields = fields;
-    window.partitionId = input.getPartitionId(row);
-    window.recordNumber = attempt.getRecordNumber(input, row);
-    if (input.suffixes() != null) {
-      window.idSuffix = input.getSuffix(row).getBytes(StandardCharsets.UTF_8);
-      AllocationBudget.chargeBytes(window.idSuffix.length);
-    }
+    setId(window, row);
     if (entry.progress != null) {
       closer.markIfDue(window, entry.progress);
     }
     return window;
+  }
+
+  private void setId(OpenWindow window, int row) {
+    window.partitionId = input.getPartitionId(row);
+    window.recordNumber = attempt.getRecordNumber(input, row);
+    if (input.suffixes() != null || window.idSuffix.length > 0) {
+      window.idSuffix = input.getSuffix(row).getBytes(StandardCharsets.UTF_8);
+      AllocationBudget.chargeBytes(window.idSuffix.length);
+    }
   }
 
   private byte[] encodeFields(int row) {

@@ -3,6 +3,7 @@ package dev.penstock.server.replay;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayRequest;
@@ -18,6 +19,7 @@ import dev.penstock.server.repair.StatedSuffixes;
 import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -80,11 +82,34 @@ public final class ReplayContext {
 
   /** Returns one version of the emitter and of each node upstream. */
   List<FlowNode> listNodes() {
+    return listNodes(flows.flows());
+  }
+
+  static List<FlowNode> listNodes(Collection<FlowGraph> graphs) {
     Map<Long, FlowNode> nodes = new LinkedHashMap<>();
-    flows
-        .flows()
-        .forEach(flow -> flow.nodes().forEach(node -> nodes.putIfAbsent(node.nodeKey(), node)));
+    graphs.forEach(flow -> flow.nodes().forEach(node -> nodes.putIfAbsent(node.nodeKey(), node)));
     return List.copyOf(nodes.values());
+  }
+
+  boolean emitsIntervals() {
+    return listStatefulNodes().stream().anyMatch(FlowEvaluator::emitsIntervals);
+  }
+
+  /**
+   * Returns the context for reading an ingestor off the replay's paths, or null if it is deleted.
+   */
+  @Nullable ReplayContext findIngestor(String nodeId) {
+    return callWithRetries(
+            () -> Futures.awaitIfFound(services.control().getNodeFlows(nodeId, NodeKind.INGESTOR)))
+        .filter(found -> found.node().kind() == NodeKind.INGESTOR && !found.flows().isEmpty())
+        .map(found -> new ReplayContext(services, found, request, retryTimeout))
+        .orElse(null);
+  }
+
+  /** Returns up to {@code limit} changes from {@code lastRevision} backwards. */
+  List<ChangeView> readHistory(long lastRevision, int limit) {
+    return callWithRetries(
+        () -> awaitResult(services.control().getHistory(lastRevision + 1, limit)));
   }
 
   List<FlowNode> listStatefulNodes() {
@@ -94,14 +119,17 @@ public final class ReplayContext {
   ReplayIds getIds(FlowGraph flow) {
     return idsByIngestor.computeIfAbsent(
         flow.getIngestor().nodeKey(),
-        key ->
-            callWithRetries(() ->
-                new ReplayIds(
-                    services.control(),
-                    flow.nodes(),
-                    key,
-                    request.fromRevision(),
-                    new StatedSuffixes(request.idSuffix(), request.inputSuffixes()))));
+        _ ->
+            readIds(
+                flow,
+                request.fromRevision(),
+                new StatedSuffixes(request.idSuffix(), request.inputSuffixes())));
+  }
+
+  ReplayIds readIds(FlowGraph flow, long fromRevision, StatedSuffixes stated) {
+    return callWithRetries(() ->
+        new ReplayIds(
+            services.control(), flow.nodes(), flow.getIngestor().nodeKey(), fromRevision, stated));
   }
 
   LogReader createReader(FlowGraph.Partition partition) {
@@ -110,7 +138,7 @@ public final class ReplayContext {
 
   /** Thread-safe. */
   NodeFlows readCurrentFlows() {
-    return awaitResult(services.control().getNodeFlows(request.nodeId(), NodeKind.EMITTER));
+    return awaitResult(services.control().getNodeFlows(flows.node().nodeId(), flows.node().kind()));
   }
 
   /** Thread-safe. */
@@ -153,6 +181,12 @@ public final class ReplayContext {
       reportGap("The schema of " + ingestor.nodeId() + " has changed: " + loss);
     }
     return records.withBatch(records.batch().project(ingestor.outputSchema()));
+  }
+
+  void reportOpenWindows(FlowNode node) {
+    gaps.add(
+        "%s has windows that are still open, and these are not corrected. Replay again once they have closed"
+            .formatted(node.nodeId()));
   }
 
   void reportGap(FlowGraph flow, String cause) {

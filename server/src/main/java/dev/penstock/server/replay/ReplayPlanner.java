@@ -26,14 +26,13 @@ public final class ReplayPlanner {
     if (request.installState()) {
       notes.add(StateInstaller.describeInstallation(context));
     }
-    if (context.listNodes().stream().anyMatch(node -> node.getLogic().hasWindow())) {
-      notes.add(
-          "A corrected window has a new id if its first record differs from that of the delivered one. Replace windows at the sink by key, windowStart and _revision");
-    }
     List<Range> ranges = new RangeFinder(context).findRanges();
     boolean hasState = !context.listStatefulNodes().isEmpty();
     if (hasState && (!ranges.isEmpty() || request.installState())) {
       ranges = new WarmUpPlanner(context, notes).extendRanges(ranges);
+      if (context.emitsIntervals()) {
+        DeliveredIntervals.checkHistory(context, ranges);
+      }
     }
     Map<Long, ReplayedPartition> partitions =
         ReplayedPartition.listPartitions(context.flows).stream()

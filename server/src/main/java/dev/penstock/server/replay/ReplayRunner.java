@@ -142,7 +142,8 @@ final class ReplayRunner {
   }
 
   private void replayWithState(ReplayContext context) {
-    try (StatefulReplay steps = new StatefulReplay(context, redelivery, start)) {
+    try (StatefulReplay steps =
+        new StatefulReplay(context, redelivery, start, replay.startedNanos(), maxStateBytes)) {
       runSteps(context, steps, true);
       long installedRevision = 0;
       if (replay.request().installState()) {
@@ -160,12 +161,6 @@ final class ReplayRunner {
    */
   private void runSteps(ReplayContext context, StatefulReplay steps, boolean isRepeatable) {
     while (steps.runStep()) {
-      if (steps.getScratch().getMemoryBytes() > maxStateBytes) {
-        throw new HttpProblem(
-            409,
-            "The temporary state exceeds maxBytes=%d; raise -Xmx, or shorten warmUp (--warm-up)"
-                .formatted(maxStateBytes));
-      }
       Phase phase = steps.getRecordCount() == 0 ? Phase.WARMING_UP : Phase.REPLAYING;
       long deliveredCount = steps.flushOutputs();
       reportProgress(

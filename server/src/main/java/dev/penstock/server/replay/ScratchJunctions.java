@@ -1,5 +1,7 @@
 package dev.penstock.server.replay;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
@@ -8,15 +10,21 @@ import dev.penstock.engine.program.ScratchStream;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
+import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the flows of all of a replay's ingestors on shared temporary state. Confined to one
@@ -28,6 +36,8 @@ final class ScratchJunctions implements AutoCloseable {
 
   private final ReplayContext context;
   private final Consumer<Map<Long, Junction.Output>> consumer;
+  private final Function<FlowGraph, ReplayIds> ids;
+  private final IntervalListener listener;
   private final Map<Long, StateStore> stores = new HashMap<>();
   private final Map<Long, ScratchStream> streams = new HashMap<>();
   private final Map<List<Long>, FlowEvaluator> evaluatorsByIngestorAndRevision = new HashMap<>();
@@ -35,12 +45,59 @@ final class ScratchJunctions implements AutoCloseable {
   /** By the key of a junction that holds rows, the evaluator that has last had records for it. */
   private final Map<Long, FlowEvaluator> latestEvaluators = new HashMap<>();
 
+  /** By node key, the revision that has last split the junction's windows. */
+  private final Map<Long, Long> splitRevisions = new HashMap<>();
+
+  private Set<Long> mergingKeys;
+
+  /** Receives the outputs of windows and resamples. */
+  interface IntervalListener {
+    /** {@code splitRevision} distinguishes the parts into which changes have split a window. */
+    void addIntervals(FlowNode node, long splitRevision, Intervals intervals);
+  }
+
   /** {@code consumer} receives the outputs of all nodes, by node key. */
   ScratchJunctions(
-      ReplayContext context, StateHistory history, Consumer<Map<Long, Junction.Output>> consumer) {
+      ReplayContext context,
+      StateHistory history,
+      Function<FlowGraph, ReplayIds> ids,
+      Consumer<Map<Long, Junction.Output>> consumer,
+      IntervalListener listener) {
     this.context = context;
+    this.ids = ids;
     this.consumer = consumer;
+    this.listener = listener;
     streams.putAll(history.getFirstStreams());
+    mergingKeys = findMergingKeys(context.flows.flows());
+  }
+
+  /**
+   * Returns the keys of the nodes that read several streams. A junction that holds rows starts one.
+   */
+  private static Set<Long> findMergingKeys(Collection<FlowGraph> flows) {
+    SetMultimap<Long, Long> streamKeys = HashMultimap.create();
+    for (FlowGraph flow : flows) {
+      Map<String, Set<Long>> outputStreams = new HashMap<>();
+      for (FlowNode node : flow.nodes()) {
+        Set<Long> inputStreams = new HashSet<>();
+        node.inputs()
+            .forEach(input ->
+                inputStreams.addAll(outputStreams.getOrDefault(input.signature(), Set.of())));
+        streamKeys.putAll(node.nodeKey(), inputStreams);
+        outputStreams.put(
+            node.signature(),
+            inputStreams.isEmpty() || node.holdsRows() ? Set.of(node.nodeKey()) : inputStreams);
+      }
+    }
+    return streamKeys.keySet().stream()
+        .filter(key -> streamKeys.get(key).size() > 1)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a window can have the records of several partitions at a time. */
+  boolean mergesPartitions() {
+    return !mergingKeys.isEmpty()
+        || context.listNodes().stream().anyMatch(node -> node.getLogic().relayKey() != null);
   }
 
   StateStore getStore(FlowNode node) {
@@ -53,23 +110,52 @@ final class ScratchJunctions implements AutoCloseable {
 
   /** Gives the outputs the id suffixes of {@code suffixRevision}. */
   void evaluateRecords(FlowGraph flow, Records records, long suffixRevision) {
-    long ingestorKey = FlowNode.getNodeKey(records.origin().partitionId());
+    selectEvaluator(flow, FlowNode.getNodeKey(records.origin().partitionId()), suffixRevision)
+        .evaluateInput(flow.getIngestor(), records, consumer);
+  }
+
+  /** Continues with other node versions, and drops the state that they lack. */
+  void replaceFlows(Collection<FlowGraph> flows, long revision) {
+    evaluatorsByIngestorAndRevision.clear();
+    latestEvaluators.clear();
+    mergingKeys = findMergingKeys(flows);
+    Map<Long, Set<String>> tableNames = new HashMap<>();
+    for (FlowGraph flow : flows) {
+      selectEvaluator(flow, flow.getIngestor().nodeKey(), revision);
+      flow.nodes().stream()
+          .filter(FlowEvaluator::isStateful)
+          .forEach(node ->
+              tableNames.put(
+                  node.nodeKey(),
+                  context.junctions.apply(node).getStateTableNames(node.stateId())));
+    }
+    tableNames.keySet().forEach(key -> stores.computeIfAbsent(key, _ -> StateStore.create()));
+    stores.forEach((key, store) -> {
+      store.retainTables(tableNames.getOrDefault(key, Set.of()));
+      store.drainDelta();
+    });
+  }
+
+  private FlowEvaluator selectEvaluator(FlowGraph flow, long ingestorKey, long suffixRevision) {
     FlowEvaluator evaluator =
         evaluatorsByIngestorAndRevision.computeIfAbsent(
             List.of(ingestorKey, suffixRevision),
             _ ->
                 new FlowEvaluator(
                         context.junctions,
-                        context.getIds(flow).findSuffixes(ingestorKey, suffixRevision),
+                        ids.apply(flow).findSuffixes(ingestorKey, suffixRevision),
                         stores,
-                        _ -> false)
-                    .withStreams(streams));
+                        node -> mergingKeys.contains(node.nodeKey()))
+                    .withStreams(streams)
+                    .withIntervalListener((node, intervals) ->
+                        listener.addIntervals(
+                            node, splitRevisions.getOrDefault(node.nodeKey(), 0L), intervals)));
     for (FlowNode node : flow.nodes()) {
       if (FlowEvaluator.isStateful(node)) {
         latestEvaluators.put(node.nodeKey(), evaluator);
       }
     }
-    evaluator.evaluateInput(flow.getIngestor(), records, consumer);
+    return evaluator;
   }
 
   /**
@@ -85,10 +171,8 @@ final class ScratchJunctions implements AutoCloseable {
     }
     StateStore store = getStore(node);
     StreamChange stream = boundary.stream();
-    FlowEvaluator evaluator = latestEvaluators.get(node.nodeKey());
-    if (evaluator != null && releasesRows(boundary)) {
-      evaluator.drainJunction(
-          node, new Origin(0, 0, boundary.revision(), boundary.timeNanos()), consumer);
+    if (releasesRows(stream)) {
+      releaseRows(node, boundary.revision(), boundary.timeNanos());
     }
     if (!boundary.startedNames().isEmpty()) {
       store.retainTables(
@@ -99,7 +183,7 @@ final class ScratchJunctions implements AutoCloseable {
               .collect(Collectors.toSet()));
     }
     if (stream != null) {
-      streams.put(node.nodeKey(), boundary.laterStream());
+      switchStream(boundary);
       if (boundary.changesInput()
           && followsRecords
           && stream.release() != StreamChange.Release.CONTINUE
@@ -113,10 +197,28 @@ final class ScratchJunctions implements AutoCloseable {
     store.drainDelta();
   }
 
-  static boolean releasesRows(StateHistory.Boundary boundary) {
-    return boundary.stream() != null
-        && (boundary.stream().release() == StreamChange.Release.SPLIT
-            || boundary.stream().release() == StreamChange.Release.DRAIN);
+  /** Emits the windows and records that {@code node} holds. */
+  void releaseRows(FlowNode node, long revision, long timeNanos) {
+    FlowEvaluator evaluator = latestEvaluators.get(node.nodeKey());
+    if (evaluator != null) {
+      evaluator.drainJunction(node, new Origin(0, 0, revision, timeNanos), consumer);
+    }
+  }
+
+  /** Makes the junction of {@code boundary} emit as it did after that change. */
+  void switchStream(StateHistory.Boundary boundary) {
+    if (boundary.stream() != null) {
+      streams.put(boundary.node().nodeKey(), boundary.laterStream());
+    }
+    if (releasesRows(boundary.stream())) {
+      splitRevisions.put(boundary.node().nodeKey(), boundary.revision());
+    }
+  }
+
+  static boolean releasesRows(@Nullable StreamChange stream) {
+    return stream != null
+        && (stream.release() == StreamChange.Release.SPLIT
+            || stream.release() == StreamChange.Release.DRAIN);
   }
 
   /** Emits what {@code node} would have emitted by {@code nowNanos} without further records. */

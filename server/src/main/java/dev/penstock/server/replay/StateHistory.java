@@ -1,7 +1,5 @@
 package dev.penstock.server.replay;
 
-import static dev.penstock.server.response.Futures.awaitResult;
-
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -48,7 +46,8 @@ final class StateHistory {
       Set<String> startedNames,
       @Nullable StreamChange stream,
       boolean changesInput,
-      ScratchStream laterStream) {}
+      ScratchStream laterStream)
+      implements PartitionMerger.Alignment {}
 
   /** The nodes by the id that they have at the revision being read. */
   private Map<String, FlowNode> nodesById = new HashMap<>();
@@ -72,10 +71,7 @@ final class StateHistory {
             olderNames.putAll(
                 node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
     for (long revision = lastRevision; revision > 0 && !olderNames.isEmpty(); ) {
-      long beforeRevision = revision + 1;
-      List<ChangeView> page =
-          context.callWithRetries(
-              () -> awaitResult(context.services.control().getHistory(beforeRevision, PAGE_SIZE)));
+      List<ChangeView> page = context.readHistory(revision, PAGE_SIZE);
       page.forEach(this::readChange);
       revision = page.isEmpty() ? 0 : page.getLast().revision() - 1;
     }

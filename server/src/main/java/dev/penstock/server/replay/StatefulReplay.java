@@ -8,15 +8,18 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.replay.PartitionMerger.Input;
+import dev.penstock.server.response.HttpProblem;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one part of a replay through temporary state. It merges its partitions by ingest time, and
@@ -24,33 +27,7 @@ import java.util.Set;
  * successor repeats it and skips what was delivered. Blocks; confined to one thread.
  */
 final class StatefulReplay implements AutoCloseable {
-  private static final int READ_BUFFER_BYTES = 8 << 20;
   private static final long MAX_WITHHELD_BYTES = 32 << 20;
-
-  /** One partition. Its records in {@code [startNumber, endNumber)} are requested. */
-  private static final class Input {
-    final RangeReader reader;
-    final ReplayedPartition partition;
-
-    /** The inputs of the previous layout that are not finished. */
-    final ArrayDeque<Input> parents = new ArrayDeque<>();
-
-    long startNumber = Long.MAX_VALUE;
-    long endNumber = Long.MAX_VALUE;
-    boolean hadRecords;
-
-    Input(RangeReader reader) {
-      this.reader = reader;
-      partition = reader.getPartition();
-    }
-
-    boolean waitsForParent() {
-      while (!parents.isEmpty() && parents.getFirst().reader.peekEntry() == null) {
-        parents.removeFirst();
-      }
-      return !parents.isEmpty();
-    }
-  }
 
   private final ReplayContext context;
   private final ReplayRequest request;
@@ -61,7 +38,15 @@ final class StatefulReplay implements AutoCloseable {
   private final FlowNode emitter;
   private final List<FlowNode> holders;
   private final long holdingNanos;
-  private final Map<Long, Input> inputs = new LinkedHashMap<>();
+  private final PartitionMerger merger = new PartitionMerger();
+  private final long maxStateBytes;
+
+  /** Whether a window with requested records can have the id of a later record. */
+  private final boolean mergesPartitions;
+
+  /** Null without a window or a resample. */
+  private final @Nullable CorrectionIds correctionIds;
+
   private final ArrayDeque<StateHistory.Boundary> boundaries;
   private final long plannedCount;
 
@@ -79,16 +64,26 @@ final class StatefulReplay implements AutoCloseable {
   private long lastRequestedNanos;
   private long endRevision = Long.MAX_VALUE;
   private final ArrayDeque<Records> withheldOutputs = new ArrayDeque<>();
+  private @Nullable Input lastInput;
   private long withheldBytes;
   private long maxWithheldBytes;
 
-  StatefulReplay(ReplayContext context, Redelivery redelivery, ReplayPart part) {
+  StatefulReplay(
+      ReplayContext context,
+      Redelivery redelivery,
+      ReplayPart part,
+      long startedNanos,
+      long maxStateBytes) {
+    this.maxStateBytes = maxStateBytes;
     this.context = context;
     this.redelivery = redelivery;
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
     StateHistory history = new StateHistory(context, request.revision());
-    scratch = new ScratchJunctions(context, history, this::addOutputs);
+    scratch =
+        new ScratchJunctions(
+            context, history, context::getIds, this::addOutputs, this::addIntervals);
+    mergesPartitions = scratch.mergesPartitions();
     nodes = context.listNodes();
     emitter = context.flows.flows().getFirst().nodes().getLast();
     holders = nodes.stream().filter(FlowNode::holdsRows).toList();
@@ -96,17 +91,13 @@ final class StatefulReplay implements AutoCloseable {
     holdingNanos = WarmUpPlanner.computeHorizonNanos(context, holders);
     boundaries = new ArrayDeque<>(history.getBoundaries());
     List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
-    for (ReplayCursor.Range range : ranges) {
-      Input input = new Input(new RangeReader(context, range, READ_BUFFER_BYTES / ranges.size()));
-      inputs.values().stream()
-          .filter(other ->
-              other.partition.layoutIndex() < input.partition.layoutIndex()
-                  && other.partition.getIngestorId().equals(input.partition.getIngestorId()))
-          .forEach(input.parents::add);
-      inputs.put(range.partitionId(), input);
-    }
+    merger.addRanges(context, ranges);
     plannedCount = ranges.stream().mapToLong(ReplayCursor.Range::recordCount).sum();
     skippedStepCount = part.deliveredCount();
+    correctionIds =
+        context.emitsIntervals()
+            ? new CorrectionIds(context, history, ranges, startedNanos, this::checkMemory)
+            : null;
   }
 
   /** Evaluates for about a second. Returns false once nothing remains. */
@@ -114,6 +105,7 @@ final class StatefulReplay implements AutoCloseable {
     long startNanos = System.nanoTime();
     while (passNext()) {
       if (System.nanoTime() - startNanos >= Replay.STEP_NANOS) {
+        checkMemory();
         return true;
       }
     }
@@ -125,19 +117,18 @@ final class StatefulReplay implements AutoCloseable {
    * remain open.
    */
   void finishHolders(long nowNanos) {
-    if (inputs.values().stream().anyMatch(input -> input.reader.peekEntry() != null)) {
+    if (merger.hasEntry(_ -> true)) {
       return;
     }
     stepCount++;
+    advanceTime(nowNanos);
     for (FlowNode node : holders) {
       scratch.emitIdleRows(node, nowNanos);
       if (node.getLogic().hasWindow()
           && unreleasedKeys.contains(node.nodeKey())
           && request.beforeRevision() != Long.MAX_VALUE
           && scratch.holdsRows(node)) {
-        context.gaps.add(
-            "%s has windows that are still open, and these are not corrected. Replay again once they have closed"
-                .formatted(node.nodeId()));
+        context.reportOpenWindows(node);
       }
     }
   }
@@ -159,7 +150,10 @@ final class StatefulReplay implements AutoCloseable {
 
   /** Adds the records that have been committed since the ranges were planned or last extended. */
   void extendRanges() {
-    inputs.values().forEach(input -> input.reader.extendRange());
+    merger.extendRanges();
+    if (correctionIds != null) {
+      correctionIds.extendRanges();
+    }
   }
 
   /** Makes the replay end with the barriers of {@code change}. */
@@ -187,37 +181,42 @@ final class StatefulReplay implements AutoCloseable {
   @Override
   public void close() {
     scratch.close();
+    if (correctionIds != null) {
+      correctionIds.close();
+    }
+  }
+
+  private void checkMemory() {
+    if (scratch.getMemoryBytes() + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
+        > maxStateBytes) {
+      throw new HttpProblem(
+          409,
+          "The temporary state exceeds maxBytes=%d; raise -Xmx, or shorten warmUp (--warm-up)"
+              .formatted(maxStateBytes));
+    }
+  }
+
+  private void advanceTime(long timeNanos) {
+    if (correctionIds != null) {
+      correctionIds.advanceTime(timeNanos);
+    }
+  }
+
+  private void addIntervals(FlowNode node, long splitRevision, Intervals intervals) {
+    Objects.requireNonNull(correctionIds).addCorrected(node, splitRevision, intervals);
   }
 
   /** Passes one entry or boundary, and returns false if there is none. */
   private boolean passNext() {
-    StateHistory.Boundary boundary = boundaries.peek();
-    boolean isAligned = true;
-    boolean hasRequestedEntries = false;
-    Input earliest = null;
-    long earliestNanos = Long.MAX_VALUE;
-    for (Input input : inputs.values()) {
-      LogReader.Entry entry = input.reader.peekEntry();
-      if (entry == null || entry.getOrigin().revision() >= endRevision) {
-        continue;
-      }
-      Origin origin = entry.getOrigin();
-      hasRequestedEntries |= !request.hasEnded(origin);
-      if ((boundary != null && origin.revision() >= boundary.revision())
-          || input.waitsForParent()) {
-        continue;
-      }
-      isAligned &=
-          boundary == null || !boundary.ingestorIds().contains(input.partition.getIngestorId());
-      if (origin.ingestTimeNanos() < earliestNanos) {
-        earliest = input;
-        earliestNanos = origin.ingestTimeNanos();
-      }
-    }
+    boolean hasRequestedEntries =
+        merger.hasEntry(origin -> origin.revision() < endRevision && !request.hasEnded(origin));
     if (!hasRequestedEntries && unreleasedKeys.isEmpty() && !request.installState()) {
       return false;
     }
-    if (boundary != null && isAligned && boundary.timeNanos() <= earliestNanos) {
+    PartitionMerger.Next next = merger.findNext(boundaries.peek(), endRevision);
+    Input earliest = next.input();
+    long earliestNanos = next.timeNanos();
+    if (next.isChangeDue()) {
       passBoundary(boundaries.remove());
       return true;
     }
@@ -225,6 +224,7 @@ final class StatefulReplay implements AutoCloseable {
         && !hasRequestedEntries
         && earliestNanos > LongMath.saturatedAdd(lastRequestedNanos, holdingNanos)) {
       stepCount++;
+      advanceTime(earliestNanos);
       for (FlowNode node : holders) {
         scratch.emitIdleRows(node, earliestNanos);
       }
@@ -237,16 +237,17 @@ final class StatefulReplay implements AutoCloseable {
 
   private void passBoundary(StateHistory.Boundary boundary) {
     stepCount++;
+    advanceTime(boundary.timeNanos());
     scratch.passBoundary(
         boundary,
-        inputs.values().stream()
+        merger.getInputs().stream()
             .filter(input -> boundary.ingestorIds().contains(input.partition.getIngestorId()))
             .anyMatch(input -> {
               LogReader.Entry next = input.reader.peekEntry();
               return input.hadRecords || (next != null && next.getPrecedingRecordCount() > 0);
             }));
     if (boundary.revision() >= request.beforeRevision()
-        && ScratchJunctions.releasesRows(boundary)) {
+        && ScratchJunctions.releasesRows(boundary.stream())) {
       unreleasedKeys.remove(boundary.node().nodeKey());
     }
     boolean isLastOfChange =
@@ -260,6 +261,7 @@ final class StatefulReplay implements AutoCloseable {
   private void passEntry(Input input, LogReader.Entry entry) {
     stepCount++;
     Origin origin = entry.getOrigin();
+    advanceTime(origin.ingestTimeNanos());
     boolean isRequested = request.hasStarted(origin) && !request.hasEnded(origin);
     if (isRequested) {
       input.startNumber = Math.min(input.startNumber, origin.firstRecordNumber());
@@ -333,22 +335,29 @@ final class StatefulReplay implements AutoCloseable {
     }
   }
 
-  /** A window that began before the range and was still open in it can have requested records. */
+  /** Returns the rows that correct an output of the range, or derive from one of its records. */
   private Records selectRequestedRows(Records records) {
+    Records renamed = correctionIds == null ? records : correctionIds.replaceIds(records);
     int[] rows = new int[records.getRowCount()];
     int count = 0;
-    Input input = null;
     for (int row = 0; row < rows.length; row++) {
-      if (input == null || input.partition.getId() != records.getPartitionId(row)) {
-        input = Objects.requireNonNull(inputs.get(records.getPartitionId(row)));
-      }
-      long number = records.getRecordNumber(row);
-      if (number < input.endNumber
-          && (number >= input.startNumber
-              || records.getSuffix(row).indexOf(Records.WINDOW_SEPARATOR) >= 0)) {
+      if (isRequested(records, row) || isRequested(renamed, row)) {
         rows[count++] = row;
       }
     }
-    return count == rows.length ? records : records.selectRows(rows, count);
+    return count == rows.length ? renamed : renamed.selectRows(rows, count);
+  }
+
+  /** A window that began before the range and was still open in it can have requested records. */
+  private boolean isRequested(Records records, int row) {
+    if (lastInput == null || lastInput.partition.getId() != records.getPartitionId(row)) {
+      lastInput = merger.findInput(records.getPartitionId(row));
+    }
+    long number = records.getRecordNumber(row);
+    if (lastInput == null || (number >= lastInput.startNumber && number < lastInput.endNumber)) {
+      return true;
+    }
+    return (number < lastInput.endNumber || (mergesPartitions && !unreleasedKeys.isEmpty()))
+        && records.getSuffix(row).indexOf(Records.WINDOW_SEPARATOR) >= 0;
   }
 }

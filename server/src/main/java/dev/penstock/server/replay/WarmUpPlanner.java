@@ -49,6 +49,12 @@ final class WarmUpPlanner {
    * {@link Long#MAX_VALUE}.
    */
   static long computeHorizonNanos(ReplayContext context, List<FlowNode> nodes) {
+    return computeHorizonNanos(context, nodes, _ -> true);
+  }
+
+  /** Counts only the steps whose type {@code isCounted}. */
+  static long computeHorizonNanos(
+      ReplayContext context, List<FlowNode> nodes, Predicate<String> isCounted) {
     long sumNanos = 0;
     for (FlowNode node : nodes) {
       for (String stateName : context.junctions.apply(node).getStateLayouts().keySet()) {
@@ -62,7 +68,7 @@ final class WarmUpPlanner {
                 .mapToLong(step -> computeHorizonNanos(type, step.path(type)))
                 .max()
                 .orElse(UNBOUNDED);
-        sumNanos = LongMath.saturatedAdd(sumNanos, stepNanos);
+        sumNanos = LongMath.saturatedAdd(sumNanos, isCounted.test(type) ? stepNanos : 0);
       }
     }
     return sumNanos;

@@ -85,8 +85,8 @@ final class Pipeline {
     return applyFile(writeGraph(steps, sinkPath));
   }
 
-  void applyText(String graph) throws IOException {
-    applyFile(Files.writeString(directory.resolve(name + ".yaml"), graph).toString());
+  String applyText(String graph) throws IOException {
+    return applyFile(Files.writeString(directory.resolve(name + ".yaml"), graph).toString());
   }
 
   private String applyFile(String path) {

@@ -1,6 +1,5 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
 class RebuiltStateTest {
   private static final String PASS = "{filter: value >= 0}, ";
   private static final String DROP_ODD = "{filter: value % 2 == 0}, ";
+  private static final String TIME = "{set: {time: timestamp(value)}}, ";
   private static final String COUNT =
       "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {count: state.count}}";
 
@@ -218,20 +219,166 @@ class RebuiltStateTest {
         .hasSize(replay.path("outputs").asInt());
   }
 
-  @Test
-  void correctsAWindowUnderItsDeliveredId() throws IOException {
-    String steps = "{set: {time: timestamp(value)}}, {window: {time: time, size: 1h}}";
-    Pipeline pipeline = new Pipeline(directory, api, sink, "first");
-    String badRevision = pipeline.applyGraph(DROP_ODD + steps, "first");
+  /** The bad change drops or adds the first record of some windows. */
+  @ParameterizedTest
+  @CsvSource({"dropped, value % 2 == 0, value >= 0, 2", "added, value >= 0, value >= 7, 1"})
+  void correctsAWindowUnderItsDeliveredId(
+      String name, String badFilter, String filter, long recordCount) throws IOException {
+    String steps =
+        "{filter: %s}, " + TIME + "{window: {time: time, size: 1h}}, {drop: [windowStart]}";
+    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    String badRevision = pipeline.applyGraph(steps.formatted(badFilter), name);
     pipeline.sendValues(0, 13);
-    pipeline.applyGraph(PASS + steps, "first");
-    waitUntil(() -> assertThat(getLatestById("first")).hasSize(7));
+    pipeline.applyGraph(steps.formatted(filter), name);
+    waitUntil(() -> assertThat(getLatestById(name)).hasSize(7));
+
+    JsonNode replay = replayFrom(pipeline, name, badRevision);
+
+    assertThat(replay.path("notes")).isEmpty();
+    assertThat(getLatestById(name).values())
+        .extracting(record -> record.path("recordCount").asLong())
+        .hasSize(7)
+        .containsOnly(recordCount);
+  }
+
+  /** The windows stay open through the changes, and the bad one delays their emission. */
+  @Test
+  void correctsWindowsThatTheChangesHaveKept() throws IOException {
+    String steps = TIME + "{window: {time: time, size: 28s, slide: 14s, onChange: keep}}";
+    Pipeline pipeline = new Pipeline(directory, api, sink, "kept");
+    pipeline.applyGraph(PASS + steps, "kept");
+    pipeline.sendValues(0, 20);
+    String badRevision = pipeline.applyGraph(DROP_ODD + steps, "kept");
+    pipeline.sendValues(21, 62);
+    pipeline.ingestorProperties = "partitions: 3";
+    pipeline.applyGraph(PASS + steps, "kept");
+    pipeline.sendValues(63, 118);
+    waitUntil(() -> assertThat(getLatestById("kept")).hasSize(56));
+
+    replayFrom(pipeline, "kept", badRevision);
+
+    assertThat(getLatestById("kept").values())
+        .hasSize(56)
+        .filteredOn(record -> record.path("windowStart").asString().startsWith("1970"))
+        .extracting(record -> record.path("recordCount").asLong())
+        .hasSize(49)
+        .containsOnly(4L);
+  }
+
+  /** A read that the bad change has dropped ends an interval, which a later read had emitted. */
+  @Test
+  void correctsAResampledIntervalUnderItsDeliveredId() throws IOException {
+    String steps =
+        "{set: {time: timestamp(value / 7), total: (value / 7) * (value / 7)}}, {resample: {time: time, every: 1s, counter: total, as: increase}}";
+    Pipeline pipeline = new Pipeline(directory, api, sink, "reads");
+    String badRevision = pipeline.applyGraph("{filter: value / 7 != 1}, " + steps, "reads");
+    pipeline.sendValues(0, 27);
+    pipeline.applyGraph(steps, "reads");
+    waitUntil(() -> assertThat(getLatestById("reads")).hasSize(21));
+
+    replayFrom(pipeline, "reads", badRevision);
+
+    assertThat(getLatestById("reads").values())
+        .hasSize(21)
+        .allSatisfy(record ->
+            assertThat(record.path("increase").asLong())
+                .isEqualTo(
+                    2 * Instant.parse(record.path("intervalStart").asString()).getEpochSecond()
+                        + 1));
+  }
+
+  /** The first record of each window would give it the id of the next delivered one. */
+  @Test
+  void givesNoTwoCorrectionsOneId() throws IOException {
+    String window = "{window: {time: time, size: 7s}}";
+    Pipeline pipeline = new Pipeline(directory, api, sink, "shifted");
+    String badRevision =
+        pipeline.applyGraph("{set: {time: timestamp(value + 7)}}, " + window, "shifted");
+    pipeline.sendValues(0, 20);
+    pipeline.applyGraph(TIME + window, "shifted");
+    waitUntil(() -> assertThat(getLatestById("shifted")).hasSize(21));
+
+    replayFrom(pipeline, "shifted", badRevision);
+
+    assertThat(getLatestById("shifted").values())
+        .extracting(record -> record.path("key") + "/" + record.path("windowStart"))
+        .hasSize(28)
+        .doesNotHaveDuplicates();
+  }
+
+  /** The bad change has connected another ingestor, and the fix renames the junction. */
+  @Test
+  void correctsChainedWindowsWhoseFirstRecordCameFromAnotherIngestor() throws IOException {
+    String graph =
+        """
+        pipelines:
+          stray:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+          chain:
+            nodes:
+              source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+              %s: {kind: junction, %s, steps: [%s{window: {time: time, size: 1h, aggregates: {count: {count: value}}}}]}
+              day: {kind: junction, inputs: [%1$s], steps: [{window: {time: time, size: 1d, aggregates: {count: {sum: count}}}}]}
+              out: {kind: emitter, inputs: [day], sink: {type: http, url: "%s"}}
+        """;
+    Pipeline pipeline = new Pipeline(directory, api, sink, "chain");
+    String url = sink.getUrl("chain");
+    String badRevision =
+        pipeline.applyText(graph.formatted("hour", "inputs: [source, stray.source]", TIME, url));
+    new Pipeline(directory, api, sink, "stray").sendValues(0, 6);
+    pipeline.sendValues(7, 20);
+    pipeline.applyText(graph.formatted("hourly", "renamedFrom: hour, inputs: [source]", TIME, url));
+    waitUntil(() -> assertThat(getLatestById("chain")).hasSize(7));
 
     pipeline.runJson(
-        "replay", "first.out", "--from-revision", badRevision, "--rebuild-state", "--yes");
+        "replay",
+        "chain.out",
+        "--from-revision",
+        badRevision,
+        "--rebuild-state",
+        "--allow-partial",
+        "--yes");
 
-    assertThat(sink.getValues("first", "recordCount")).filteredOn(count -> count == 2).hasSize(7);
-    expectFailure("replay-1", () -> assertThat(getLatestById("first")).hasSize(7));
+    assertThat(getLatestById("chain").values())
+        .extracting(record -> record.path("count").asLong())
+        .hasSize(7)
+        .containsOnly(2L);
+  }
+
+  /** Each window has records of all partitions, which arrive in an order that is not stored. */
+  @Test
+  void correctsWindowsBehindAKeyedRelay() throws IOException {
+    String graph =
+        """
+        pipelines:
+          shuffled:
+            nodes:
+              source: {kind: ingestor, key: key, partitions: 4, schema: {key: string, value: int}}
+              step: {kind: junction, inputs: [source], steps: [%s{set: {group: value / 14, time: timestamp(0)}}]}
+              byGroup: {kind: relay, inputs: [step], key: group, partitions: 2}
+              total: {kind: junction, inputs: [byGroup], steps: [{window: {time: time, size: 1h}}]}
+              out: {kind: emitter, inputs: [total], sink: {type: http, url: "%s"}}
+        """;
+    Pipeline pipeline = new Pipeline(directory, api, sink, "shuffled");
+    String badRevision = pipeline.applyText(graph.formatted(DROP_ODD, sink.getUrl("shuffled")));
+    for (int first = 0; first < 280; first += 14) {
+      pipeline.sendValues(first, first + 13);
+    }
+    pipeline.applyText(graph.formatted(PASS, sink.getUrl("shuffled")));
+    waitUntil(() -> assertThat(getLatestById("shuffled")).hasSize(20));
+
+    replayFrom(pipeline, "shuffled", badRevision);
+
+    assertThat(getLatestById("shuffled").values())
+        .extracting(record -> record.path("recordCount").asLong())
+        .hasSize(20)
+        .containsOnly(14L);
+  }
+
+  private static JsonNode replayFrom(Pipeline pipeline, String name, String revision) {
+    return pipeline.runJson(
+        "replay", name + ".out", "--from-revision", revision, "--rebuild-state", "--yes");
   }
 
   /** Runs last, because it leaves a server down. */

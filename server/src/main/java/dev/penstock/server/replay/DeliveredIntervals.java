@@ -1,0 +1,194 @@
+package dev.penstock.server.replay;
+
+import com.google.common.collect.Maps;
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.repair.StatedSuffixes;
+import dev.penstock.server.replay.ReplayCursor.Range;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Computes again the windows and resampled intervals that the live graph has emitted, by evaluating
+ * each record under its own revision. Blocks; confined to one thread.
+ */
+final class DeliveredIntervals implements AutoCloseable {
+  private final ReplayContext context;
+  private final PartitionMerger merger = new PartitionMerger();
+  private final ScratchJunctions scratch;
+  private final List<StateHistory.Boundary> boundaries;
+  private final ArrayDeque<FormerGraphs.Version> laterVersions;
+  private final Map<FlowGraph, ReplayIds> idsByFlow = new IdentityHashMap<>();
+  private FormerGraphs.Version version;
+  private long timeNanos;
+
+  /** {@code ranges} are those of the replay. Their partitions are read to the end. */
+  DeliveredIntervals(
+      ReplayContext context,
+      StateHistory history,
+      List<Range> ranges,
+      ScratchJunctions.IntervalListener listener) {
+    this.context = context;
+    boundaries = history.getBoundaries();
+    scratch = new ScratchJunctions(context, history, this::getIds, _ -> {}, listener);
+    merger.addRanges(context, ranges);
+    List<Origin> origins = readFirstOrigins(context, ranges);
+    laterVersions = new ArrayDeque<>(readVersions(context, origins));
+    addDisconnectedIngestors(
+        origins.stream().mapToLong(Origin::ingestTimeNanos).min().orElse(Long.MAX_VALUE));
+    version = laterVersions.remove();
+    boundaries.stream()
+        .filter(boundary -> boundary.revision() <= version.revision())
+        .forEach(scratch::switchStream);
+    merger.extendRanges();
+  }
+
+  /** Reports a gap if the history does not show the ids of the requested outputs. */
+  static void checkHistory(ReplayContext context, List<Range> ranges) {
+    readVersions(context, readFirstOrigins(context, ranges));
+  }
+
+  private static List<Origin> readFirstOrigins(ReplayContext context, List<Range> ranges) {
+    return ranges.stream()
+        .map(range ->
+            context.callWithRetries(() ->
+                Optional.ofNullable(
+                    context
+                        .createReader(
+                            ReplayedPartition.findPartition(context.flows, range.partitionId())
+                                .partition())
+                        .findFirstEntry(range.offset(), range.endOffset()))))
+        .flatMap(Optional::stream)
+        .map(LogReader.Entry::getOrigin)
+        .toList();
+  }
+
+  private static List<FormerGraphs.Version> readVersions(
+      ReplayContext context, List<Origin> origins) {
+    return new FormerGraphs(
+            context, origins.stream().mapToLong(Origin::revision).min().orElse(Long.MAX_VALUE))
+        .getVersions();
+  }
+
+  /** A window's first record can be from an ingestor that only a bad change had connected. */
+  private void addDisconnectedIngestors(long startNanos) {
+    Set<String> ingestorIds = new TreeSet<>();
+    laterVersions.forEach(later -> ingestorIds.addAll(later.flowsByIngestor().keySet()));
+    context.flows.flows().forEach(flow -> ingestorIds.remove(flow.getIngestor().nodeId()));
+    for (String ingestorId : ingestorIds) {
+      ReplayContext other = context.findIngestor(ingestorId);
+      if (other != null) {
+        merger.addRanges(
+            other,
+            ReplayedPartition.listPartitions(other.flows).stream()
+                .map(partition -> other.callWithRetries(() -> findRange(partition, startNanos)))
+                .toList());
+      }
+    }
+  }
+
+  private Range findRange(ReplayedPartition partition, long startNanos) {
+    LogReader reader = context.createReader(partition.partition());
+    Inspector.EntryPage bounds = reader.readBounds();
+    LogReader.Entry first =
+        reader.searchEntry(bounds, origin -> origin.ingestTimeNanos() >= startNanos);
+    return new Range(
+        partition.getId(),
+        first == null ? bounds.endOffset() : first.getOffset(),
+        bounds.endOffset(),
+        0,
+        0);
+  }
+
+  private ReplayIds getIds(FlowGraph flow) {
+    return idsByFlow.computeIfAbsent(
+        flow, _ -> context.readIds(flow, version.revision(), new StatedSuffixes(null, Map.of())));
+  }
+
+  /** Returns the ingest time of the latest entry. */
+  long getTimeNanos() {
+    return timeNanos;
+  }
+
+  long getMemoryBytes() {
+    return scratch.getMemoryBytes();
+  }
+
+  void extendRanges() {
+    merger.extendRanges();
+  }
+
+  /** Returns whether all entries and changes have been passed. */
+  boolean isFinished() {
+    return laterVersions.isEmpty() && !merger.hasEntry(_ -> true);
+  }
+
+  /** Passes one entry or change, and returns false if there is none up to {@code untilNanos}. */
+  boolean passNext(long untilNanos) {
+    PartitionMerger.Next next = merger.findNext(laterVersions.peek(), Long.MAX_VALUE);
+    PartitionMerger.Input input = next.input();
+    if (next.isChangeDue() && laterVersions.element().timeNanos() <= untilNanos) {
+      passChange(laterVersions.remove());
+      return true;
+    }
+    if (input == null || next.timeNanos() > untilNanos) {
+      return false;
+    }
+    timeNanos = Math.max(timeNanos, next.timeNanos());
+    FlowGraph flow = version.flowsByIngestor().get(input.partition.getIngestorId());
+    for (Records records : input.reader.takeRecords()) {
+      Records projected =
+          flow == null ? null : context.projectRecords(flow.getIngestor(), records, _ -> {});
+      if (flow != null && projected != null) {
+        scratch.evaluateRecords(
+            flow, projected, Math.max(records.origin().revision(), version.revision()));
+      }
+    }
+    return true;
+  }
+
+  /** Emits the windows of the keys that have been idle up to {@code nowNanos}. */
+  void emitIdleWindows(long nowNanos) {
+    listHolders().forEach(node -> scratch.emitIdleRows(node, nowNanos));
+  }
+
+  /** Emits the windows that the live graph has yet to emit. */
+  void emitOpenWindows() {
+    listHolders().forEach(node -> scratch.releaseRows(node, version.revision(), timeNanos));
+  }
+
+  private void passChange(FormerGraphs.Version next) {
+    Map<Long, FlowNode> holdersByKey = Maps.uniqueIndex(listHolders(), FlowNode::nodeKey);
+    next.releasedKeys().stream()
+        .map(holdersByKey::get)
+        .filter(Objects::nonNull)
+        .forEach(node -> scratch.releaseRows(node, next.revision(), next.timeNanos()));
+    boundaries.stream()
+        .filter(boundary ->
+            boundary.revision() > version.revision() && boundary.revision() <= next.revision())
+        .forEach(scratch::switchStream);
+    version = next;
+    scratch.replaceFlows(next.flowsByIngestor().values(), next.revision());
+  }
+
+  private List<FlowNode> listHolders() {
+    return ReplayContext.listNodes(version.flowsByIngestor().values()).stream()
+        .filter(FlowNode::holdsRows)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    scratch.close();
+  }
+}
