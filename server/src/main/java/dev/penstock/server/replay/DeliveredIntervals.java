@@ -28,7 +28,7 @@ final class DeliveredIntervals implements AutoCloseable {
   private final ScratchJunctions scratch;
   private final List<StateHistory.Boundary> boundaries;
   private final ArrayDeque<FormerGraphs.Version> laterVersions;
-  private final Map<FlowGraph, ReplayIds> idsByFlow = new IdentityHashMap<>();
+  private final IdentityHashMap<FlowGraph, ReplayIds> idsByFlow = new IdentityHashMap<>();
   private FormerGraphs.Version version;
   private long timeNanos;
 
