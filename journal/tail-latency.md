@@ -61,3 +61,27 @@ that loses a large part of a core to its host.
 
 Data servers now open their sessions ahead of changes. With ten, most pairs are connected anyway, so only 80 show what that gains and what 79 sessions cost.
 What is the change stall of `redwater` with them, and do the same causes lead?
+
+One run at `2dab33c8` with 1,000 changes, 28 sources and 12 sinks on three-core machines. The leader and two data servers ran a flight recording, which
+turned off their ahead-of-time cache.
+
+| ms | p50 | p90 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| Latency | 18 | 35 | 88 | 3,359 |
+| Change stall | 0 | 43 | 194 | 537 |
+| Control stall | 0 | 0 | 43 | 118 |
+| Submission to active | 61 | 127 | 248 | 345 |
+
+- **The slowest changes coincide with episodes of single machines.** For 10 to 100 s a host takes up to half of a machine's processor time, against a mean of a tenth. Of the 20 slowest
+  changes, 14 lead to six such data servers and 6 to three sources. None names a gate or a handshake, and the kind of change does not matter.
+- **This explains the five servers of the first run.** A machine that uses one of its two cores looks half idle, but its idle time was 0.2 cores, because the host had the rest.
+- **The health model missed them.** They got about half of what they asked for, and the limit is 35%. Balancing kept the costliest pipeline on one of them, which was then 3.3 s late, and moved work onto two.
+- **The benchmark hid 104 changes.** It took a server that was `recovering`, while balancing copied a replica to it, for an unplanned fault. With them left out the p99 was 216 ms. Only a server
+  that is down now excuses a change, so moving work off a slow server cannot improve the figure by hiding it.
+- **Wrong guess: one allocation site.** The recording gave `Arrays.copyOf` 67% of 70 MB/s. That was the weight of a thread's first sample; no site has more than 9%.
+
+## Question 4, for 80 servers
+
+The kernel reports the time that the host takes (`steal`), and it is the same for all processes of a machine, so it cannot blame one server of a local cluster.
+Does moving primaries off a machine with over 30% of steal, and twice that of its peers, remove more delay than the moves add? An episode hits about one machine in ten
+during a run, and cannot be caused from inside, so this needs 80. Runs with and without the signal alternate on the same machines.
