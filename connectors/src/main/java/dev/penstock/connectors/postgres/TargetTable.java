@@ -370,7 +370,7 @@ record TargetTable(
         .collect(Collectors.joining("", "(false", ")"));
   }
 
-  private static String formatStagedValue(Field field) {
+  static String formatStagedValue(Field field) {
     String column = "s." + PostgresSettings.quoteIdentifier(field.name());
     return field.type() == FieldType.BYTES ? "pg_catalog.decode(" + column + ", 'base64')" : column;
   }
