@@ -1,6 +1,6 @@
 package dev.penstock.server.guard;
 
-import dev.penstock.control.api.CandidateFlows;
+import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
@@ -33,19 +33,23 @@ final class FlowComparison implements AutoCloseable {
   private long failureSurplus;
   private @Nullable String newFailure;
 
-  /**
-   * {@code revert} is planned from the current graph to the one without the change of {@code
-   * revision}.
-   */
-  FlowComparison(
-      long revision, CandidateFlows.Ingestor revert, Function<FlowNode, Junction> junctions) {
+  /** {@code earlier} are the flows without the change of {@code revision}; null if it added them. */
+FlowComparison(long revision, FlowGraph current, @Nullable FlowGraph earlier, Function<FlowNode, Junction> junctions) {
     this.revision = revision;
     expected =
-        new FlowTally(junctions, revert.after() == null ? List.of() : revert.after().nodes());
-    actual = new FlowTally(junctions, Objects.requireNonNull(revert.before()).nodes());
+        new FlowTally(junctions, earlier == null ? List.of() : earlier.nodes());
+    actual = new FlowTally(junctions, current.nodes());
   }
 
-  long getRecordCount() {
+  /** Returns whether {@code node} is the emitter {@code earlier}, or delivers to its sink. */
+static boolean continuesEmitter(FlowNode node, FlowNode earlier) {
+return node.kind() == NodeKind.EMITTER && earlier.kind() == NodeKind.EMITTER && (node.nodeKey() == earlier.nodeKey() || node.nodeId().equals(earlier.nodeId()) || Objects.equals(node.destination(), earlier.destination()));
+}
+
+/** Returns whether nothing predicts the outputs of some records. */
+boolean lacksBaseline() { return unpairedCount > 0 && earlierRatios.isEmpty(); }
+
+long getRecordCount() {
     return recordCount;
   }
 
@@ -111,7 +115,7 @@ final class FlowComparison implements AutoCloseable {
           || (FlowTally.isCounted(node) && currentIds.containsKey(nodeKey))) {
         sums.addCounts(
             node.kind(),
-            currentIds.getOrDefault(nodeKey, node.nodeId()),
+            currentIds.containsKey(nodeKey) ? currentIds.get(nodeKey) : findSuccessorId(node),
             expected.getCount(nodeKey)
                 + (long) (unpairedCount * earlierRatios.getOrDefault(nodeKey, 0.0)),
             0);
@@ -146,7 +150,14 @@ final class FlowComparison implements AutoCloseable {
     actual.copyState(expected);
   }
 
-  private static long countRows(List<Records> sample) {
+  /** Returns the id of the added emitter that replaces {@code earlier}, or else its own. */
+private String findSuccessorId(FlowNode earlier) {
+return actual.getNodes().stream().filter(node -> continuesEmitter(node, earlier))
+ .filter(node -> expected.getNodes().stream().noneMatch(other -> other.nodeKey() == node.nodeKey()))
+ .findFirst().orElse(earlier).nodeId();
+}
+
+private static long countRows(List<Records> sample) {
     return sample.stream().mapToLong(Records::getRowCount).sum();
   }
 

@@ -13,6 +13,7 @@ import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +42,8 @@ class GuardTest {
       "{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}";
 
   private ScriptedCluster cluster = createCluster(1);
-  private long nextSequence;
+  private String ingestorId = "p.in";
+private long nextSequence;
   private int pendingAppendCount;
 
   static Stream<Arguments> listBadChanges() {
@@ -133,8 +135,24 @@ class GuardTest {
     assertThat(getGuard(change).state()).isEqualTo(expectedState);
   }
 
-  @Test
-  void keepsALaterChangeOfAnotherNode() {
+  @ParameterizedTest
+@CsvSource({"in2, out, 95, REVERTED", "in, out2, 95, REVERTED", "in2, out2, 95, REVERTED", "in2, out2, 0, PASSED"})
+void comparesAddedNodesWithThoseThatTheyReplace(String ingestor, String emitter, int minValue, Guard.State expectedState) {
+createPipeline(PASS, "");
+ingestorId = "p." + ingestor;
+List<Operation> operations = new ArrayList<>();
+operations.add(createNode("p.step", "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'value >= %d'}]".formatted(ingestor, minValue)));
+if (!ingestor.equals("in")) { operations.add(new Operation.Delete("p.in")); operations.add(createNode(ingestorId, INGESTOR)); }
+if (!emitter.equals("out")) { operations.add(new Operation.Delete("p.out")); operations.add(createNode("p." + emitter, "'kind': 'emitter', 'inputs': ['step'], 'sink': {'type': 'simulated', 'destination': 0}")); }
+ChangeView change = applyGuarded("5s", operations.toArray(Operation[]::new));
+
+appendValues(0, 100);
+cluster.simulation.runFor(Duration.ofSeconds(10));
+
+assertThat(getGuard(change).state()).as(getGuard(change).reason()).isEqualTo(expectedState);
+}
+
+@Test void keepsALaterChangeOfAnotherNode() {
     createPipeline(PASS, "");
     ChangeView change = applyGuarded("10m", createJunction(BAD_FILTER));
     cluster.applyChange(List.of(createEmitter(", 'format': 'csv'")));
@@ -227,7 +245,7 @@ class GuardTest {
     cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
-  private ChangeView applyGuarded(String duration, Operation operation) {
+  private ChangeView applyGuarded(String duration, Operation... operations) {
     ChangeRequest request =
         new ChangeRequest(
             "guarded",
@@ -237,7 +255,7 @@ class GuardTest {
             List.of(),
             null,
             false,
-            List.of(operation),
+            List.of(operations),
             List.of(),
             false,
             false,
@@ -257,7 +275,7 @@ class GuardTest {
     pendingAppendCount++;
     cluster.members.appendUntilAccepted(
         new AppendRequest(
-            cluster.getNode("p.in").nodeKey(), "source", nextSequence++, -1, 0, batch),
+            cluster.getNode(ingestorId).nodeKey(), "source", nextSequence++, -1, 0, batch),
         _ -> pendingAppendCount--);
     cluster.simulation.runUntil(() -> pendingAppendCount == 0, Duration.ofSeconds(10));
   }
