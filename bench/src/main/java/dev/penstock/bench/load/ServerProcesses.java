@@ -87,7 +87,7 @@ final class ServerProcesses {
   }
 
   private static Sample readProcess(ProcessHandle process) {
-    
+
     return new Sample(
         process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9,
         ResidentMemory.readBytes(process).orElse(0));

@@ -148,23 +148,40 @@ final class ChangeWatcher implements AutoCloseable {
   }
 
   /** An ingestor that the change added continues the removed one that shared most of its sinks. */
-private @Nullable FlowGraph findEarlierFlows(CandidateFlows.Ingestor ingestor) {
-if (ingestor.after() != null) { return ingestor.after(); }
-List<FlowNode> current = Objects.requireNonNull(ingestor.before()).nodes();
-ToLongFunction<FlowGraph> countSharedSinks = flows -> flows.nodes().stream().filter(earlier -> current.stream().anyMatch(node -> FlowComparison.continuesEmitter(node, earlier))).count();
-return revert.ingestors().stream().filter(other -> other.before() == null).map(CandidateFlows.Ingestor::after).filter(Objects::nonNull)
- .filter(flows -> countSharedSinks.applyAsLong(flows) > 0)
- .max(Comparator.comparing((FlowGraph flows) -> flows.getIngestor().outputSchema().equals(current.getFirst().outputSchema())).thenComparingLong(countSharedSinks)).orElse(null);
-}
+  private @Nullable FlowGraph findEarlierFlows(CandidateFlows.Ingestor ingestor) {
+    if (ingestor.after() != null) {
+      return ingestor.after();
+    }
+    List<FlowNode> current = Objects.requireNonNull(ingestor.before()).nodes();
+    ToLongFunction<FlowGraph> countSharedSinks =
+        flows ->
+            flows.nodes().stream()
+                .filter(earlier ->
+                    current.stream()
+                        .anyMatch(node -> FlowComparison.continuesEmitter(node, earlier)))
+                .count();
+    return revert.ingestors().stream()
+        .filter(other -> other.before() == null)
+        .map(CandidateFlows.Ingestor::after)
+        .filter(Objects::nonNull)
+        .filter(flows -> countSharedSinks.applyAsLong(flows) > 0)
+        .max(
+            Comparator.comparing((FlowGraph flows) ->
+                    flows.getIngestor().outputSchema().equals(current.getFirst().outputSchema()))
+                .thenComparingLong(countSharedSinks))
+        .orElse(null);
+  }
 
-private GuardSample compareSample(Job.WatchChange job, TailSampler.Sample sample) {
+  private GuardSample compareSample(Job.WatchChange job, TailSampler.Sample sample) {
     needsPlan = sample.error() != null;
     evaluateSample(sample, FlowComparison::addSample);
     Collection<FlowComparison> comparisons = comparisonsByIngestorKey.values();
     OutputSums sums = earlierSums.copySums();
     comparisons.forEach(comparison -> comparison.collectCounts(sums));
-    List<String> currentIds = streamFlows(revert).flatMap(flow -> flow.nodes().stream()).map(FlowNode::nodeId).toList();
-sums.removeEmitters(job.removedNodeIds().stream().filter(id -> !currentIds.contains(id)).toList());
+    List<String> currentIds =
+        streamFlows(revert).flatMap(flow -> flow.nodes().stream()).map(FlowNode::nodeId).toList();
+    sums.removeEmitters(
+        job.removedNodeIds().stream().filter(id -> !currentIds.contains(id)).toList());
     counts =
         new Guard.Counts(
             earlierRecordCount
@@ -185,19 +202,24 @@ sums.removeEmitters(job.removedNodeIds().stream().filter(id -> !currentIds.conta
       restartComparisons();
       evaluateSample(sample, FlowComparison::warmUp);
     }
-    String error = job.isLast() && sample.error() == null ? findOmission(comparisons) : sample.error();
+    String error =
+        job.isLast() && sample.error() == null ? findOmission(comparisons) : sample.error();
     return new GuardSample(
         revision, drop == null && error == null ? job.requestNanos() : 0, counts, violation, error);
   }
 
   /** Describes records in the change's scope that the guard could not compare, or returns null. */
-private @Nullable String findOmission(Collection<FlowComparison> comparisons) {
-if (revert.ingestorCount() > revert.ingestors().size()) {
-return "a guard watches only %d of the %d ingestors in scope".formatted(revert.ingestors().size(), revert.ingestorCount()); }
-return comparisons.stream().anyMatch(FlowComparison::lacksBaseline) ? "the records do not fit the schema from before the change, and no earlier record was available" : null;
-}
+  private @Nullable String findOmission(Collection<FlowComparison> comparisons) {
+    if (revert.ingestorCount() > revert.ingestors().size()) {
+      return "a guard watches only %d of the %d ingestors in scope"
+          .formatted(revert.ingestors().size(), revert.ingestorCount());
+    }
+    return comparisons.stream().anyMatch(FlowComparison::lacksBaseline)
+        ? "the records do not fit the schema from before the change, and no earlier record was available"
+        : null;
+  }
 
-private void evaluateSample(
+  private void evaluateSample(
       TailSampler.Sample sample, BiConsumer<FlowComparison, List<Records>> action) {
     Map<Long, List<Records>> recordsByIngestorKey =
         sample.records().stream()

@@ -33,23 +33,34 @@ final class FlowComparison implements AutoCloseable {
   private long failureSurplus;
   private @Nullable String newFailure;
 
-  /** {@code earlier} are the flows without the change of {@code revision}; null if it added them. */
-FlowComparison(long revision, FlowGraph current, @Nullable FlowGraph earlier, Function<FlowNode, Junction> junctions) {
+  /**
+   * {@code earlier} are the flows without the change of {@code revision}; null if it added them.
+   */
+  FlowComparison(
+      long revision,
+      FlowGraph current,
+      @Nullable FlowGraph earlier,
+      Function<FlowNode, Junction> junctions) {
     this.revision = revision;
-    expected =
-        new FlowTally(junctions, earlier == null ? List.of() : earlier.nodes());
+    expected = new FlowTally(junctions, earlier == null ? List.of() : earlier.nodes());
     actual = new FlowTally(junctions, current.nodes());
   }
 
   /** Returns whether {@code node} is the emitter {@code earlier}, or delivers to its sink. */
-static boolean continuesEmitter(FlowNode node, FlowNode earlier) {
-return node.kind() == NodeKind.EMITTER && earlier.kind() == NodeKind.EMITTER && (node.nodeKey() == earlier.nodeKey() || node.nodeId().equals(earlier.nodeId()) || Objects.equals(node.destination(), earlier.destination()));
-}
+  static boolean continuesEmitter(FlowNode node, FlowNode earlier) {
+    return node.kind() == NodeKind.EMITTER
+        && earlier.kind() == NodeKind.EMITTER
+        && (node.nodeKey() == earlier.nodeKey()
+            || node.nodeId().equals(earlier.nodeId())
+            || Objects.equals(node.destination(), earlier.destination()));
+  }
 
-/** Returns whether nothing predicts the outputs of some records. */
-boolean lacksBaseline() { return unpairedCount > 0 && earlierRatios.isEmpty(); }
+  /** Returns whether nothing predicts the outputs of some records. */
+  boolean lacksBaseline() {
+    return unpairedCount > 0 && earlierRatios.isEmpty();
+  }
 
-long getRecordCount() {
+  long getRecordCount() {
     return recordCount;
   }
 
@@ -151,13 +162,17 @@ long getRecordCount() {
   }
 
   /** Returns the id of the added emitter that replaces {@code earlier}, or else its own. */
-private String findSuccessorId(FlowNode earlier) {
-return actual.getNodes().stream().filter(node -> continuesEmitter(node, earlier))
- .filter(node -> expected.getNodes().stream().noneMatch(other -> other.nodeKey() == node.nodeKey()))
- .findFirst().orElse(earlier).nodeId();
-}
+  private String findSuccessorId(FlowNode earlier) {
+    return actual.getNodes().stream()
+        .filter(node -> continuesEmitter(node, earlier))
+        .filter(node ->
+            expected.getNodes().stream().noneMatch(other -> other.nodeKey() == node.nodeKey()))
+        .findFirst()
+        .orElse(earlier)
+        .nodeId();
+  }
 
-private static long countRows(List<Records> sample) {
+  private static long countRows(List<Records> sample) {
     return sample.stream().mapToLong(Records::getRowCount).sum();
   }
 

@@ -132,7 +132,9 @@ class AuthorizationTest {
   @Test
   void limitsRepairsTapsAndPreviewsToTheOperatorsPipelines() throws Exception {
     for (Endpoint endpoint : api.getEndpoints()) {
-      if (endpoint.path().startsWith("/v1/nodes/{id}/")) {
+      // Like the status, the metrics have only counts, and every token that reads may see them.
+      if (endpoint.path().startsWith("/v1/nodes/{id}/")
+          && !endpoint.path().equals("/v1/nodes/{id}/metrics")) {
         String path = endpoint.path().replace("{id}", "south.billing");
         assertThat(api.send("operator", endpoint.method().name(), path, "{}").status())
             .as(path)

@@ -193,6 +193,7 @@ class ChangeEndpointsTest {
     assertThat(api.get("/v1/revisions/8/revert").status()).isEqualTo(404);
 
     api.answerWith("getGraph", _ -> new GraphView(10, Map.of("p.x", "{\"v\":3}"), 10L, Map.of()));
+    api.answerWith("searchHistory", _ -> List.of());
     assertThat(api.get("/v1/revisions/7/revert").status()).isEqualTo(409);
   }
 }

@@ -88,38 +88,43 @@ class PostgresUpsertTest {
   }
 
   @Test
-void replacesAHigherVersionAfterARepartitioningAndAReset() throws Exception {
-SinkConnection sink = openSink("reset", "meter", "windowStart");
-deliverRecords(sink, createRecords(5, "", 30, 3), false);
-deliverRecords(sink, createRecords(new Origin(2, 0, 1, 0), "", 40, 1), false);
-assertThat(readRows("reset")).isEqualTo("2-0 40");
-sink.close();
-}
+  void replacesAHigherVersionAfterARepartitioningAndAReset() throws Exception {
+    SinkConnection sink = openSink("reset", "meter", "windowStart");
+    deliverRecords(sink, createRecords(5, "", 30, 3), false);
+    deliverRecords(sink, createRecords(new Origin(2, 0, 1, 0), "", 40, 1), false);
+    assertThat(readRows("reset")).isEqualTo("2-0 40");
+    sink.close();
+  }
 
-@Test
-void ordersThePartitionsOfVersionsByTheirRevision() throws Exception {
-SinkConnection sink = openSink("revised", "meter", "windowStart");
-server.execute("ALTER TABLE revised ADD _revision bigint");
-deliverRecords(sink, createRecords(5, "", 30, 3), false);
-deliverRecords(sink, createRecords(new Origin(2, 0, 1, 0), "", 20, 2), false);
-assertThat(readRows("revised")).as("a redelivery").isEqualTo("1-5 30");
-deliverRecords(sink, createRecords(new Origin(2, 1, 2, 0), "", 40, 1), false);
-assertThat(readRows("revised")).as("after a state reset").isEqualTo("2-1 40");
-sink.close();
-}
+  @Test
+  void ordersThePartitionsOfVersionsByTheirRevision() throws Exception {
+    SinkConnection sink = openSink("revised", "meter", "windowStart");
+    server.execute("ALTER TABLE revised ADD _revision bigint");
+    deliverRecords(sink, createRecords(5, "", 30, 3), false);
+    deliverRecords(sink, createRecords(new Origin(2, 0, 1, 0), "", 20, 2), false);
+    assertThat(readRows("revised")).as("a redelivery").isEqualTo("1-5 30");
+    deliverRecords(sink, createRecords(new Origin(2, 1, 2, 0), "", 40, 1), false);
+    assertThat(readRows("revised")).as("after a state reset").isEqualTo("2-1 40");
+    sink.close();
+  }
 
-@Test
-void failsAReplayedRecordWhoseRowIsFromAnotherPartition() throws Exception {
-SinkConnection sink = openSink("unordered", "meter");
-deliverRecords(sink, createRecords(5, "", 30, 1), false);
-assertThat(deliverRecords(sink, createRecords(new Origin(2, 0, 2, 0), "", 40, 1, 50, 1), true))
- .singleElement().satisfies(failure -> { assertThat(failure.id()).isEqualTo("2-1"); assertThat(failure.error()).contains("another partition"); });
-assertThat(readRows("unordered")).isEqualTo("1-5 30");
-assertThat(deliverRecords(sink, createRecords(4, "", 20, 1), true)).isEmpty();
-sink.close();
-}
+  @Test
+  void failsAReplayedRecordWhoseRowIsFromAnotherPartition() throws Exception {
+    SinkConnection sink = openSink("unordered", "meter");
+    deliverRecords(sink, createRecords(5, "", 30, 1), false);
+    assertThat(deliverRecords(sink, createRecords(new Origin(2, 0, 2, 0), "", 40, 1, 50, 1), true))
+        .singleElement()
+        .satisfies(failure -> {
+          assertThat(failure.id()).isEqualTo("2-1");
+          assertThat(failure.error()).contains("another partition");
+        });
+    assertThat(readRows("unordered")).isEqualTo("1-5 30");
+    assertThat(deliverRecords(sink, createRecords(4, "", 20, 1), true)).isEmpty();
+    sink.close();
+  }
 
-@Test void refusesAKeyWithoutAnIndexOrAField() throws Exception {
+  @Test
+  void refusesAKeyWithoutAnIndexOrAField() throws Exception {
     openSink("other", "meter").close();
     assertThat(registry.checkEmitter(defineEmitter("other", "meter", "wh"), SCHEMA))
         .singleElement()
@@ -171,9 +176,12 @@ sink.close();
   }
 
   /** {@code pairs} alternate between a record's {@code wh} and its {@code version}. */
-  private static Records createRecords(long firstRecordNumber, String suffix, long... pairs) { return createRecords(new Origin(1, firstRecordNumber, 1, 0), suffix, pairs); }
+  private static Records createRecords(long firstRecordNumber, String suffix, long... pairs) {
+    return createRecords(new Origin(1, firstRecordNumber, 1, 0), suffix, pairs);
+  }
 
-private static Records createRecords(Origin origin, String suffix, long... pairs) { List<List<Object>> rows = new ArrayList<>();
+  private static Records createRecords(Origin origin, String suffix, long... pairs) {
+    List<List<Object>> rows = new ArrayList<>();
     ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, pairs.length);
     for (int i = 0; i < pairs.length; i += 2) {
       rows.add(List.of("a", 0L, pairs[i], pairs[i + 1]));

@@ -43,7 +43,7 @@ class GuardTest {
 
   private ScriptedCluster cluster = createCluster(1);
   private String ingestorId = "p.in";
-private long nextSequence;
+  private long nextSequence;
   private int pendingAppendCount;
 
   static Stream<Arguments> listBadChanges() {
@@ -136,23 +136,43 @@ private long nextSequence;
   }
 
   @ParameterizedTest
-@CsvSource({"in2, out, 95, REVERTED", "in, out2, 95, REVERTED", "in2, out2, 95, REVERTED", "in2, out2, 0, PASSED"})
-void comparesAddedNodesWithThoseThatTheyReplace(String ingestor, String emitter, int minValue, Guard.State expectedState) {
-createPipeline(PASS, "");
-ingestorId = "p." + ingestor;
-List<Operation> operations = new ArrayList<>();
-operations.add(createNode("p.step", "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'value >= %d'}]".formatted(ingestor, minValue)));
-if (!ingestor.equals("in")) { operations.add(new Operation.Delete("p.in")); operations.add(createNode(ingestorId, INGESTOR)); }
-if (!emitter.equals("out")) { operations.add(new Operation.Delete("p.out")); operations.add(createNode("p." + emitter, "'kind': 'emitter', 'inputs': ['step'], 'sink': {'type': 'simulated', 'destination': 0}")); }
-ChangeView change = applyGuarded("5s", operations.toArray(Operation[]::new));
+  @CsvSource({
+    "in2, out, 95, REVERTED",
+    "in, out2, 95, REVERTED",
+    "in2, out2, 95, REVERTED",
+    "in2, out2, 0, PASSED"
+  })
+  void comparesAddedNodesWithThoseThatTheyReplace(
+      String ingestor, String emitter, int minValue, Guard.State expectedState) {
+    createPipeline(PASS, "");
+    ingestorId = "p." + ingestor;
+    List<Operation> operations = new ArrayList<>();
+    operations.add(
+        createNode(
+            "p.step",
+            "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'value >= %d'}]"
+                .formatted(ingestor, minValue)));
+    if (!ingestor.equals("in")) {
+      operations.add(new Operation.Delete("p.in"));
+      operations.add(createNode(ingestorId, INGESTOR));
+    }
+    if (!emitter.equals("out")) {
+      operations.add(new Operation.Delete("p.out"));
+      operations.add(
+          createNode(
+              "p." + emitter,
+              "'kind': 'emitter', 'inputs': ['step'], 'sink': {'type': 'simulated', 'destination': 0}"));
+    }
+    ChangeView change = applyGuarded("5s", operations.toArray(Operation[]::new));
 
-appendValues(0, 100);
-cluster.simulation.runFor(Duration.ofSeconds(10));
+    appendValues(0, 100);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
 
-assertThat(getGuard(change).state()).as(getGuard(change).reason()).isEqualTo(expectedState);
-}
+    assertThat(getGuard(change).state()).as(getGuard(change).reason()).isEqualTo(expectedState);
+  }
 
-@Test void keepsALaterChangeOfAnotherNode() {
+  @Test
+  void keepsALaterChangeOfAnotherNode() {
     createPipeline(PASS, "");
     ChangeView change = applyGuarded("10m", createJunction(BAD_FILTER));
     cluster.applyChange(List.of(createEmitter(", 'format': 'csv'")));
