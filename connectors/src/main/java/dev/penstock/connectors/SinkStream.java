@@ -28,6 +28,9 @@ public interface SinkStream {
     return false;
   }
 
+  /** Sets whether a connection without deliveries withholds the emitter's identity. */
+  default void setSessionDeferred(boolean isDeferred) {}
+
   void updateSettings(JsonNode sink);
 
   @Nullable String getError();

@@ -1,6 +1,7 @@
 package dev.penstock.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.penstock.client.sink.RecordsRejectedException;
@@ -16,10 +17,14 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -60,6 +65,31 @@ class NativeSinkTest {
       assertThat(outcomes.get(2)).isNotDone();
       acknowledgements.get(1).complete(null);
       assertThat(fixture.waitForOutcomes()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsHelloOnAPreparedConnectionOnlyAfterTheCommit(boolean isCommitted) throws IOException {
+    try (SinkFixture fixture = new SinkFixture(secrets);
+        ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String settings = "{'type':'native','address':'127.0.0.1:" + listener.getLocalPort() + "'}";
+      SinkConnection sink =
+          Objects.requireNonNull(
+              fixture.registry.openSinkBeforeCommit("p.out", SinkFixture.parseJson(settings)));
+      try (Socket socket = listener.accept()) {
+        socket.setSoTimeout(300);
+        assertThatThrownBy(socket.getInputStream()::read)
+            .isInstanceOf(SocketTimeoutException.class);
+        socket.setSoTimeout(0);
+        if (isCommitted) {
+          sink.startSession();
+          assertThat(socket.getInputStream().read()).isNotNegative();
+        } else {
+          sink.close();
+          assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+        }
+      }
     }
   }
 

@@ -39,6 +39,7 @@ final class NativeSink extends StreamSink {
   private @Nullable Connection connection;
 
   private boolean checkScheduled;
+  private volatile boolean isSessionDeferred;
 
   /** Whether a connection has failed since the last acknowledgement. */
   private boolean hasFailed;
@@ -57,6 +58,14 @@ final class NativeSink extends StreamSink {
   }
 
   @Override
+  public void setSessionDeferred(boolean isDeferred) {
+    if (isSessionDeferred != isDeferred) {
+      isSessionDeferred = isDeferred;
+      dispatchLater();
+    }
+  }
+
+  @Override
   protected StreamSettings applySettings(JsonNode sink) {
     quota.getBackoff().reset();
     return readSettings(PropertyReader.of(sink));
@@ -70,6 +79,9 @@ final class NativeSink extends StreamSink {
         return;
       }
       closeChannels();
+    }
+    if (connection != null) {
+      connection.sendHelloIfDue();
     }
     if (getQueue().isEmpty() && inFlight.isEmpty()) {
       setError(null);
@@ -199,6 +211,7 @@ final class NativeSink extends StreamSink {
   private final class Connection extends FrameHandler {
     private final Credentials credentials;
     private final PeerAddress peer = new PeerAddress(address);
+    private boolean isHelloPending;
     private boolean ready;
     private long acknowledgedCount;
     private boolean isRejected;
@@ -272,6 +285,16 @@ final class NativeSink extends StreamSink {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       peer.recordConnection(context.channel());
+      isHelloPending = true;
+      sendHelloIfDue();
+    }
+
+    void sendHelloIfDue() {
+      if (!isHelloPending || (isSessionDeferred && getQueue().isEmpty())) {
+        return;
+      }
+      isHelloPending = false;
+      lastProgressNanos = System.nanoTime();
       sendFrame(
           new Frame.Hello(
               Frame.VERSION,

@@ -216,26 +216,30 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
 
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
-    return openPooledSink(sinkPool, nodeId, sink);
+    return openPooledSink(sinkPool, nodeId, sink, true);
   }
 
   @Override
   public SinkConnection openExclusiveSink(String nodeId, JsonNode sink) {
-    return openPooledSink(new SinkPool(), nodeId, sink);
+    return openPooledSink(new SinkPool(), nodeId, sink, true);
   }
 
   @Override
-  public boolean canConnectBeforeCommit(JsonNode sink) {
+  public @Nullable SinkConnection openSinkBeforeCommit(String nodeId, JsonNode sink) {
     SinkType type = getSinkType(sink);
-    return type instanceof NativeSinkType || type instanceof HttpSinkType;
+    return type instanceof NativeSinkType || type instanceof HttpSinkType
+        ? openPooledSink(sinkPool, nodeId, sink, false)
+        : null;
   }
 
-  private SinkConnection openPooledSink(SinkPool pool, String nodeId, JsonNode sink) {
+  private SinkConnection openPooledSink(
+      SinkPool pool, String nodeId, JsonNode sink, boolean isCommitted) {
     return pool.openConnection(
         nodeId,
         getDestination(sink),
         sink,
         getSinkType(sink).getMaxStreamCount(),
+        isCommitted,
         () -> getSinkType(sink).openSink(nodeId, sink, context));
   }
 

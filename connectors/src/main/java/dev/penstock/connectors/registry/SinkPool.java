@@ -40,6 +40,7 @@ final class SinkPool {
       String destination,
       JsonNode sink,
       int maxStreamCount,
+      boolean isCommitted,
       Supplier<SinkStream> streamFactory) {
     Key key = new Key(nodeId, destination);
     List<SharedStream> streams = streamsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
@@ -51,6 +52,7 @@ final class SinkPool {
       chosen = new SharedStream(streamFactory.get(), sink);
       streams.add(chosen);
       if (candidates.isEmpty()) {
+        chosen.stream.setSessionDeferred(!isCommitted);
         chosen.stream.connectEagerly();
       }
     } else {
@@ -111,6 +113,11 @@ final class SinkPool {
     @Override
     public boolean isConnecting() {
       return shared.stream.isConnecting();
+    }
+
+    @Override
+    public void startSession() {
+      shared.stream.setSessionDeferred(false);
     }
 
     @Override

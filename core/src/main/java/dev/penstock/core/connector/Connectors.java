@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The sink and source types that a server offers. Thread-safe. */
@@ -112,9 +113,12 @@ public interface Connectors {
   /** Creates a connection for one emitter instance and destination, without blocking. */
   SinkConnection openSink(String nodeId, JsonNode sink);
 
-  /** Returns whether a connection without deliveries has no effect on {@code sink}. */
-  default boolean canConnectBeforeCommit(JsonNode sink) {
-    return false;
+  /**
+   * Opens a connection that sends nothing before {@link SinkConnection#startSession}. Returns null
+   * if even that could have an effect on {@code sink}.
+   */
+  default @Nullable SinkConnection openSinkBeforeCommit(String nodeId, JsonNode sink) {
+    return null;
   }
 
   /** Like {@link #openSink}, but the connection shares its queue with no other. */

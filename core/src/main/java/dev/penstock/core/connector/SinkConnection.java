@@ -52,6 +52,9 @@ public interface SinkConnection {
     return false;
   }
 
+  /** Lets a connection from {@link Connectors#openSinkBeforeCommit} identify its emitter. */
+  default void startSession() {}
+
   /** Abandons pending deliveries and releases the connection. */
   void close();
 

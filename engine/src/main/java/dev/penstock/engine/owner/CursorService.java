@@ -133,11 +133,13 @@ final class CursorService {
 
   /**
    * Returns whether the claimed cursor is unfinished, and no later generation has opened it. That
-   * holds for every generation before the opening barrier.
+   * holds for every generation before the opening barrier, unless it has read lost entries.
    */
   boolean isClaimValid(Claim claim) {
     Cursor cursor = writer.getState().getCursors().find(claim.key());
-    return cursor == null ? !hasOpened(claim.key()) : isAdmitted(cursor, claim.generation());
+    return cursor == null
+        ? !hasOpened(claim.key()) && !writer.precedesLoss(claim.key(), claim.generation())
+        : isAdmitted(cursor, claim.generation());
   }
 
   /** Retries the waiting requests after an append that opened or finished cursors. */

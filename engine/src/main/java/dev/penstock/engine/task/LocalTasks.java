@@ -121,9 +121,7 @@ public final class LocalTasks {
     boolean isOpen =
         itemsByNodeKey.getOrDefault(emitter.nodeKey(), Map.of()).values().stream()
             .anyMatch(item -> item.sinkJsonByDestination().containsKey(emitter.destination()));
-    return isOpen || !connectors.canConnectBeforeCommit(sink)
-        ? () -> {}
-        : preparedSinks.prepareSink(emitter.nodeId(), sink);
+    return isOpen ? () -> {} : preparedSinks.prepareSink(emitter.nodeId(), sink);
   }
 
   /** Applies the puts and removals since the last call. */

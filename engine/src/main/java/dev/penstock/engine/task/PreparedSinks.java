@@ -24,7 +24,10 @@ final class PreparedSinks {
   /** Opens a connection. The returned action closes it unless {@link #openSink} has taken it. */
   Runnable prepareSink(String nodeId, JsonNode sink) {
     Key key = new Key(nodeId, sink);
-    SinkConnection connection = connectors.openSink(nodeId, sink);
+    SinkConnection connection = connectors.openSinkBeforeCommit(nodeId, sink);
+    if (connection == null) {
+      return () -> {};
+    }
     connections.put(key, connection);
     return () -> {
       if (connections.remove(key, connection)) {
@@ -36,6 +39,11 @@ final class PreparedSinks {
   /** Returns a prepared connection, or else a new one. The caller closes it. */
   SinkConnection openSink(String nodeId, JsonNode sink) {
     List<SinkConnection> prepared = connections.get(new Key(nodeId, sink));
-    return prepared.isEmpty() ? connectors.openSink(nodeId, sink) : prepared.removeFirst();
+    if (prepared.isEmpty()) {
+      return connectors.openSink(nodeId, sink);
+    }
+    SinkConnection connection = prepared.removeFirst();
+    connection.startSession();
+    return connection;
   }
 }

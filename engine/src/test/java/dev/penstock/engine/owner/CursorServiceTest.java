@@ -3,6 +3,7 @@ package dev.penstock.engine.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.engine.api.Claim;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
@@ -12,6 +13,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
+import dev.penstock.slice.LogRecovery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +87,21 @@ class CursorServiceTest {
             LOG_ID, List.of(new LogRequest.Advance(FIRST, 1, new Mark(4, 5, 0, 0, 0, 0)))));
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(writer.getState().getCursors().find(FIRST).mark()).isEqualTo(ADVANCED);
+  }
+
+  @Test
+  void refusesAClaimBeforeItsBarrierFromAGenerationThatPrecedesALoss() {
+    LogRecovery recovery =
+        new LogRecovery(
+            1, 3, List.of(LOG_ID), List.of(), List.of(new LogRecovery.Consumer(7, List.of(2L))));
+    CursorService service =
+        new CursorService(
+            loop,
+            new LogWriter(ReleasedLogs.createLog(), new LogState(), recovery, _ -> {}),
+            (_, _, response) -> responses.add(response));
+
+    assertThat(service.isClaimValid(new Claim(FIRST, 1))).isFalse();
+    assertThat(service.isClaimValid(new Claim(FIRST, 2))).isTrue();
   }
 
   private static void advanceFirstCursor(CursorService service) {

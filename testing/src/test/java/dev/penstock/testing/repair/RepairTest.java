@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -405,6 +407,27 @@ class RepairTest {
     pipeline.applyGraph(PASS, "retained");
     waitUntil(() ->
         assertThat(pipeline.runCommand(replay).err()).contains("partitions from before revision"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"besteffort, '', 6", "expired, 'retention: 2s, ', 1"})
+  void reportsAnIncompleteRetentionAfterFormerPartitionsAreDeleted(
+      String name, String retention, int editCount) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    pipeline.ingestorProperties = retention + "partitions: 2";
+    String firstRevision = pipeline.applyGraph(PASS, name);
+    for (int i = 1; i <= editCount; i++) {
+      pipeline.sendValues(10L * i, 10L * i + 9);
+      pipeline.ingestorProperties = retention + "partitions: " + (2 + i % 2);
+      pipeline.applyGraph(PASS, name);
+    }
+
+    String[] replay = {"replay", name + ".out", "--from-revision", firstRevision, "--yes"};
+    waitUntil(() ->
+        assertThat(pipeline.runCommand(replay).err()).contains("partitions from before revision"));
+
+    assertThat(api.get("/v1/nodes/" + name + ".source").at("/retention/complete").toString())
+        .isEqualTo("false");
   }
 
   @Test

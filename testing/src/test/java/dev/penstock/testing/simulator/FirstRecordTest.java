@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
@@ -10,6 +11,7 @@ import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,6 +64,24 @@ final class FirstRecordTest {
     assertThat(first.connectionAgeNanos())
         .as("%s: nanoseconds for two round trips of handshakes", kind)
         .isGreaterThan(4 * ONE_WAY_DELAY.toNanos());
+  }
+
+  @Test
+  void closesThePreparedConnectionOfARefusedChange() {
+    cluster.applyChange(
+        List.of(ScriptedCluster.createNode("p.in", SERVER, ScriptedCluster.INGESTOR)));
+    Operation emitter =
+        ScriptedCluster.createNode(
+            "p.out",
+            SERVER,
+            "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 1, 'failsCheck': true}");
+
+    assertThatThrownBy(() -> cluster.applyChange(List.of(emitter)))
+        .hasMessageContaining("failsCheck is set");
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.members.history.openedSinkCount).isOne();
+    assertThat(cluster.members.history.closedSinkCount).isOne();
   }
 
   private void appendRecord(NodePlacement ingestor) {

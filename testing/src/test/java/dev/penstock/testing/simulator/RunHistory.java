@@ -104,6 +104,8 @@ final class RunHistory {
   final List<Repair> repairs = new ArrayList<>();
   final List<Reprocess> reprocesses = new ArrayList<>();
   Consumer<Submission> submissionListener = _ -> {};
+  int openedSinkCount;
+  int closedSinkCount;
   final FenceChecker fences = new FenceChecker();
   final List<Pause> pauses = new ArrayList<>();
   final Map<Integer, List<RecordFailure>> deadLetters = new TreeMap<>();

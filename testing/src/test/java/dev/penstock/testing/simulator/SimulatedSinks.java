@@ -62,11 +62,14 @@ final class SimulatedSinks implements Connectors {
 
   @Override
   public List<Problem> checkEmitter(JsonNode emitter, Schema schema) {
-    return List.of();
+    return emitter.at("/sink/failsCheck").asBoolean(false)
+        ? List.of(new Problem("sink", "failsCheck is set"))
+        : List.of();
   }
 
   @Override
   public SinkConnection openSink(String nodeId, JsonNode sink) {
+    history.openedSinkCount++;
     int destination = sink.path("destination").asInt();
     return new Connection(
         nodeId,
@@ -76,8 +79,8 @@ final class SimulatedSinks implements Connectors {
   }
 
   @Override
-  public boolean canConnectBeforeCommit(JsonNode sink) {
-    return true;
+  public SinkConnection openSinkBeforeCommit(String nodeId, JsonNode sink) {
+    return openSink(nodeId, sink);
   }
 
   @Override
@@ -164,6 +167,7 @@ final class SimulatedSinks implements Connectors {
 
     @Override
     public void close() {
+      history.closedSinkCount++;
       queue.clear();
     }
 
