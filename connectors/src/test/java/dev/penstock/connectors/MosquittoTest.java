@@ -746,13 +746,14 @@ class MosquittoTest {
     startBroker(
         "user %s\npersistence true\npersistence_location %s/"
             .formatted(System.getProperty("user.name"), directory));
-    appendValues("5", LongStream.range(0, 100).boxed().toArray(Long[]::new));
+    // Mosquitto 2.0.11 sends 20 messages for each PUBACK, so it stops twice only above 420.
+    appendValues("5", LongStream.range(0, 500).boxed().toArray(Long[]::new));
     // This recreates the session in the state in which none of those PUBACKs has arrived.
     broker.restartProcess();
     subscribeClient("meters", "in").disconnect();
-    publishValues(0, 100);
+    publishValues(0, 500);
     openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
-    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m100,");
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m500,");
     latestSource.close();
     broker.waitForLog("Received DISCONNECT from meters\n", 2);
     broker.restartGracefully();
