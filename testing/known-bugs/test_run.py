@@ -1,10 +1,18 @@
+import re
 import shutil
 import tempfile
 import unittest
 from pathlib import Path
 from unittest import mock
 
-from run import DIRECTORY, Outcome, run_script
+from run import DIRECTORY, ROOT, Outcome, run_script
+
+
+class IndexTest(unittest.TestCase):
+    def test_readme_lists_every_expected_failure(self) -> None:
+        listed_ids = set(re.findall(r"^- ([\w-]+):", (ROOT / "README.md").read_text(), re.MULTILINE))
+        indexed_ids = {line.split("\t")[0] for line in (DIRECTORY / "index.tsv").read_text().splitlines()}
+        self.assertEqual(indexed_ids - listed_ids, set())
 
 
 class RunScriptTest(unittest.TestCase):

@@ -71,7 +71,8 @@ class Producer:
         """Sends `records` in one request, and returns their receipts once they are durable.
 
         A timestamp is a datetime with a time zone, RFC 3339 text, or an int in the ingestor's
-        `epochUnit`, by default nanoseconds.
+        `epochUnit`. Without that option, an int is in the unit that makes it a date from 1990 to
+        2099, or else in nanoseconds. So a clock that can restart at 1970 needs `epochUnit: ns`.
         """
         lines = [
             json.dumps(dict(record), default=_encode_value, allow_nan=False, separators=(",", ":"))

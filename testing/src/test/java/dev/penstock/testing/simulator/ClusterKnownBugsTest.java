@@ -77,9 +77,7 @@ final class ClusterKnownBugsTest {
     simulation.runFor(Duration.ofSeconds(15));
 
     NodePlacement ingestor = cluster.getNode("p.in");
-    expectFailure(
-        "history-11",
-        () -> assertThat(ingestor.instances().getFirst().primary()).isNotEqualTo("data-1"));
+    assertThat(ingestor.instances().getFirst().primary()).isNotEqualTo("data-1");
   }
 
   private void startPipeline() {
