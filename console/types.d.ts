@@ -295,6 +295,9 @@ interface Health {
   severity: Severity;
   label: string;
   detail: string;
+  /** The node's generations and the graph's revision when the server reported the problem. */
+  generations?: string;
+  revision?: number;
 }
 
 /** A change that had a node in its scope. `time` is in epoch seconds. */

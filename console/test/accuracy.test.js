@@ -149,6 +149,15 @@ test("blames a filter, and not earlier failures, and clears the alarm for a sele
   await page.locator("#inspector .notice.error").waitFor({ state: "detached" });
 });
 
+test("clears the alarm of a failing junction once it is edited, without a new record", async () => {
+  await cluster.putNodes("", { "fixed.in": INGESTOR, "fixed.filter": createFilter("int(meter) > 0") });
+  await sendReadings("fixed", 200);
+  await openPage("graph/fixed/fixed.filter");
+  await waitForElement("#inspector .notice.error", "It fails on every record");
+  await cluster.putNodes("", { "fixed.filter": createFilter("true") });
+  await page.locator("#inspector .notice.error").waitFor({ state: "detached" });
+});
+
 test("says that backlogs and the rate of a group count input records", async () => {
   await cluster.putNodes("", {
     "units.in": INGESTOR,

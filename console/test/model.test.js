@@ -38,12 +38,15 @@ test("groups a fan-in from other pipelines", () => {
   ]);
 });
 
-test("keeps the alarm for a silent junction across a failover, until it has an output", () => {
-  /** @type {Health} */
-  const alarm = { severity: "error", label: "no output", detail: "" };
-  const assessAfterAlarm = (/** @type {number} */ outputRecords) =>
-    assessNode(/** @type {NodeStatus} */ ({ outputRecords }), alarm).severity;
-  assert.deepEqual([0, 1].map(assessAfterAlarm), ["error", "ok"]);
+test("keeps the alarm of a silent junction through a failover, until an output or a change", () => {
+  const problem = { severity: "error", label: "no output", detail: "" };
+  const createStatus = (/** @type {number} */ generation, /** @type {object} */ properties = {}) =>
+    /** @type {NodeStatus} */ ({ instances: [{ generation }], outputRecords: 0, ...properties });
+  const alarm = assessNode(createStatus(1, { problem }), undefined, 7);
+  assert.equal(assessNode(createStatus(2), alarm, 7).severity, "error");
+  assert.equal(assessNode(createStatus(2, { outputRecords: 1 }), alarm, 7).severity, "ok");
+  assert.equal(assessNode(createStatus(2), alarm, 8).severity, "ok");
+  assert.equal(assessNode(createStatus(1), alarm, 7).severity, "ok");
 });
 
 test("formats different values differently", () => {

@@ -126,7 +126,10 @@ export class ClusterState {
     );
     this.problems = new Map(
       [...nodes]
-        .map(([id, node]) => /** @type {const} */ ([id, assessNode(node, this.problems.get(id))]))
+        .map(
+          ([id, node]) =>
+            /** @type {const} */ ([id, assessNode(node, this.problems.get(id), status.revision)]),
+        )
         .filter(([, health]) => health !== HEALTHY)
         .sort((a, b) => compareHealth(a[1], b[1])),
     );

@@ -13,16 +13,23 @@ export function compareHealth(first, second) {
  * Returns the problem that the server has named, or else its stored dead letters.
  * @param {NodeStatus} status
  * @param {Health | undefined} previous the result of the previous poll
+ * @param {number} revision the graph's current revision
  * @returns {Health}
  */
-export function assessNode(status, previous) {
-  // A failover resets the counters, but only an output shows that the junction passes records again.
-  const isStillSilent = previous?.label === "no output" && status.outputRecords === 0 && !status.removed;
+export function assessNode(status, previous, revision) {
+  const generations = status.instances.map(({ generation }) => generation).join();
+  // A failover resets the counters, so the alarm stays until an output or a change.
+  const isStillSilent =
+    previous?.label === "no output" &&
+    previous.generations !== generations &&
+    previous.revision === revision &&
+    status.outputRecords === 0 &&
+    !status.removed;
   if (isStillSilent && status.problem?.severity !== "error" && previous.severity === "error") {
     return previous;
   }
   if (status.problem) {
-    return status.problem;
+    return { ...status.problem, generations, revision };
   }
   if (status.deadLetterCount) {
     const detail = `It has ${formatCount(status.deadLetterCount, "dead letter")} to replay or purge`;

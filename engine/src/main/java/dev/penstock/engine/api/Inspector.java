@@ -113,7 +113,8 @@ public interface Inspector {
   /**
    * One instance of a relay, junction or emitter.
    *
-   * @param inputCountSinceOutput the records that a junction has read since its last output
+   * @param inputCountSinceOutput the records that a junction has read since its last output or
+   *     change
    * @param inputLogIds the logs whose {@link LogUsage#backlogs} hold this task's backlog
    * @param sinkErrors the failure that an emitter is retrying, for each destination that has one
    * @param duplicateCount the messages and records that a source has dropped as repetitions
@@ -181,19 +182,24 @@ public interface Inspector {
   /**
    * The part of a junction's counts that says nothing about its records since the last output.
    *
-   * @param inputCount the inputs before the revision of the last output
-   * @param outputCount the outputs before that revision
-   * @param failureCount the failures up to the last output
+   * @param inputCount the inputs before the revision of the last output, and those after that
+   *     output whose logic a change has replaced
+   * @param outputCount the outputs before the revision of the last output
+   * @param failureCount the failures up to the last output or change
    * @param longestGapCount the most inputs without an output that an output has followed, in the
    *     current revision
    * @param hasRecentOutput whether the last output, or else the first input, is less than 5 s old
+   * @param inputAgeNanos the time since the last input
+   * @param outputAgeNanos the time since the last output, or {@link Long#MAX_VALUE} without one
    */
   record Baseline(
       long inputCount,
       long outputCount,
       long failureCount,
       long longestGapCount,
-      boolean hasRecentOutput) {}
+      boolean hasRecentOutput,
+      long inputAgeNanos,
+      long outputAgeNanos) {}
 
   /**
    * How far a task has come on one partition towards one destination.

@@ -34,6 +34,11 @@ final class Counters {
   private long baselineFailureCount;
   private long longestGapCount;
   private long gapStartNanos;
+  private long lastInputNanos;
+  private long lastOutputNanos;
+
+  /** The records of earlier revisions are evaluated by logic that a change has replaced. */
+  private long firstCurrentRevision;
 
   private long sampledInputCount;
   private long sampledOutputCount;
@@ -48,12 +53,26 @@ final class Counters {
   }
 
   Inspector.Baseline getBaseline() {
+    long nowNanos = monotonicClock.getAsLong();
     return new Inspector.Baseline(
         baselineInputCount,
         baselineOutputCount,
         baselineFailureCount,
         longestGapCount,
-        inputCount > 0 && monotonicClock.getAsLong() - gapStartNanos < RECENT_OUTPUT_NANOS);
+        inputCount > 0 && nowNanos - gapStartNanos < RECENT_OUTPUT_NANOS,
+        nowNanos - lastInputNanos,
+        outputCount == 0 ? Long.MAX_VALUE : nowNanos - lastOutputNanos);
+  }
+
+  void setFirstCurrentRevision(long firstRevision) {
+    firstCurrentRevision = firstRevision;
+  }
+
+  /** Moves the inputs since the last output to the baseline, because their logic has changed. */
+  void discardGap() {
+    baselineInputCount += inputCountSinceOutput;
+    baselineFailureCount = failureCount;
+    inputCountSinceOutput = 0;
   }
 
   /** Returns the activity since the previous call. */
@@ -98,8 +117,12 @@ final class Counters {
       outputCountBeforeRevision = outputCount;
       longestGapCount = 0;
     }
+    long nowNanos = monotonicClock.getAsLong();
+    if (inputRowCount > 0) {
+      lastInputNanos = nowNanos;
+    }
     if (outputRowCount > 0 || inputCount == 0) {
-      gapStartNanos = monotonicClock.getAsLong();
+      gapStartNanos = nowNanos;
       longestGapCount =
           Math.max(
               longestGapCount,
@@ -110,9 +133,12 @@ final class Counters {
     inputCountSinceOutput = outputRowCount > 0 ? 0 : inputCountSinceOutput + inputRowCount;
     failureCount += failedRowCount;
     if (outputRowCount > 0) {
+      lastOutputNanos = nowNanos;
       baselineInputCount = inputCountBeforeRevision;
       baselineOutputCount = outputCountBeforeRevision;
       baselineFailureCount = failureCount;
+    } else if (outputRevision < firstCurrentRevision) {
+      discardGap();
     }
   }
 

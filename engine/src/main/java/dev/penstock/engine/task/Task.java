@@ -80,13 +80,13 @@ final class Task {
   /** Applies the task's item and all flows into its node. */
   void update(SliceItem.Task newItem, Collection<SliceItem.Flow> flows) {
     item = newItem;
+    updateRevisions(flows);
     long instanceIndex = item.taskId() - FlowNode.getNodeKey(item.taskId());
     Set<LaneKey> removedKeys = new LinkedHashSet<>(lanes.keySet());
     for (SliceItem.Flow flow : flows) {
       Set<@Nullable String> destinations = new LinkedHashSet<>();
       for (SliceItem.Segment segment : flow.segments()) {
         destinations.add(segment.destination());
-        revision = Math.max(revision, segment.openRevision());
       }
       for (long index = instanceIndex;
           index < flow.partitionCount();
@@ -104,6 +104,25 @@ final class Task {
     }
     removedKeys.forEach(key -> Objects.requireNonNull(lanes.remove(key)).close());
     output.onSliceChanged(item, flows);
+  }
+
+  private void updateRevisions(Collection<SliceItem.Flow> flows) {
+    long previousRevision = revision;
+    long firstCurrentRevision = Long.MAX_VALUE;
+    for (SliceItem.Flow flow : flows) {
+      for (SliceItem.Segment segment : flow.segments()) {
+        revision = Math.max(revision, segment.openRevision());
+        if (!segment.closed()) {
+          firstCurrentRevision = Math.min(firstCurrentRevision, segment.openRevision());
+        }
+      }
+    }
+    // The slice omits the open segments behind a long backlog.
+    counters.setFirstCurrentRevision(
+        firstCurrentRevision == Long.MAX_VALUE ? 0 : firstCurrentRevision);
+    if (revision > previousRevision) {
+      counters.discardGap();
+    }
   }
 
   void collectReports(List<Report> reports) {

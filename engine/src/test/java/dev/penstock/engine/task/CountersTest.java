@@ -22,6 +22,21 @@ class CountersTest {
   }
 
   @Test
+  void excludesTheBacklogOfReplacedLogicFromTheGap() {
+    counters.add(1, 10, 10, 0);
+    counters.add(1, 50, 0, 50);
+    counters.setFirstCurrentRevision(2);
+    counters.discardGap();
+    counters.add(1, 20, 0, 20);
+    assertThat(counters.inputCountSinceOutput).isZero();
+
+    counters.add(2, 5, 0, 0);
+    assertThat(counters.inputCountSinceOutput).isEqualTo(5);
+    assertThat(counters.getBaseline().inputCount()).isEqualTo(70);
+    assertThat(counters.getBaseline().failureCount()).isEqualTo(70);
+  }
+
+  @Test
   void reportsAnOutputAsRecentForFiveSeconds() {
     counters.add(1, 1, 1, 0);
     assertThat(counters.getBaseline().hasRecentOutput()).isTrue();

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,29 @@ public final class ClusterSample {
   public Inspector.@Nullable TaskStatus findTask(String server, long taskId) {
     Answer answer = answers.get(server);
     return answer == null ? null : answer.tasks().get(taskId);
+  }
+
+  /** Returns the tasks of {@code node} whose primaries have answered. */
+  List<Inspector.TaskStatus> listTasks(NodePlacement node) {
+    return IntStream.range(0, node.instances().size())
+        .mapToObj(index -> findTask(node.instances().get(index).primary(), node.nodeKey() + index))
+        .flatMap(Stream::ofNullable)
+        .toList();
+  }
+
+  /** Returns the tasks of a junction that have had an input since the last output of any. */
+  List<Inspector.TaskStatus> listTasksSinceOutput(NodePlacement node) {
+    List<Inspector.TaskStatus> tasks = listTasks(node);
+    long outputAgeNanos =
+        tasks.stream()
+            .flatMap(task -> Stream.ofNullable(task.baseline()))
+            .mapToLong(Inspector.Baseline::outputAgeNanos)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return tasks.stream()
+        .filter(
+            task -> task.baseline() == null || task.baseline().inputAgeNanos() <= outputAgeNanos)
+        .toList();
   }
 
   public Inspector.@Nullable LogUsage findLog(String server, long logId) {

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -239,7 +240,11 @@ public final class NodeHealth {
       return null;
     }
     long failureCount =
-        status.path("failureCount").asLong() - sumBaselines(node, Inspector.Baseline::failureCount);
+        sample.listTasksSinceOutput(node).stream()
+            .mapToLong(task ->
+                task.failureCount()
+                    - (task.baseline() == null ? 0 : task.baseline().failureCount()))
+            .sum();
     return new Problem(
         isError,
         "no output",
@@ -251,15 +256,10 @@ public final class NodeHealth {
   }
 
   private long sumBaselines(NodePlacement node, ToLongFunction<Inspector.Baseline> getCount) {
-    long sum = 0;
-    for (int i = 0; i < node.instances().size(); i++) {
-      Inspector.TaskStatus task =
-          sample.findTask(node.instances().get(i).primary(), node.nodeKey() + i);
-      if (task != null && task.baseline() != null) {
-        sum += getCount.applyAsLong(task.baseline());
-      }
-    }
-    return sum;
+    return sample.listTasks(node).stream()
+        .flatMap(task -> Stream.ofNullable(task.baseline()))
+        .mapToLong(getCount)
+        .sum();
   }
 
   /** Returns whether the junction has open windows, whose records are not dropped. */

@@ -151,7 +151,7 @@ public final class NodeStatus {
   public void putRates(ObjectNode document, ClusterSample earlier) {
     double inputRate = 0;
     double outputRate = 0;
-    Counts total = new Counts(0, 0, 0);
+    Counts total = new Counts(0, 0);
     for (int i = 0; i < node.instances().size(); i++) {
       String server = node.instances().get(i).primary();
       Counts before = findCounts(earlier, server, node.nodeKey() + i);
@@ -166,29 +166,28 @@ public final class NodeStatus {
     document
         .put("inputRecords", total.inputCount())
         .put("outputRecords", total.outputCount())
-        .put("inputRecordsSinceOutput", total.inputCountSinceOutput())
+        .put(
+            "inputRecordsSinceOutput",
+            sample.listTasksSinceOutput(node).stream()
+                .mapToLong(Inspector.TaskStatus::inputCountSinceOutput)
+                .sum())
         .put("inputRecordsPerSecond", Math.round(inputRate))
         .put("outputRecordsPerSecond", Math.round(outputRate));
   }
 
-  private record Counts(long inputCount, long outputCount, long inputCountSinceOutput) {
+  private record Counts(long inputCount, long outputCount) {
     Counts add(Counts other) {
-      return new Counts(
-          inputCount + other.inputCount,
-          outputCount + other.outputCount,
-          inputCountSinceOutput + other.inputCountSinceOutput);
+      return new Counts(inputCount + other.inputCount, outputCount + other.outputCount);
     }
   }
 
   private @Nullable Counts findCounts(ClusterSample source, String server, long instanceId) {
     if (node.kind() == NodeKind.INGESTOR) {
       Inspector.LogUsage log = source.findLog(server, instanceId);
-      return log == null ? null : new Counts(log.recordCount(), log.recordCount(), 0);
+      return log == null ? null : new Counts(log.recordCount(), log.recordCount());
     }
     Inspector.TaskStatus task = source.findTask(server, instanceId);
-    return task == null
-        ? null
-        : new Counts(task.inputCount(), task.outputCount(), task.inputCountSinceOutput());
+    return task == null ? null : new Counts(task.inputCount(), task.outputCount());
   }
 
   /** Omits the count if the dead-letter log's primary has not answered. */

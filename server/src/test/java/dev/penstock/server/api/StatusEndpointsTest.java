@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -394,31 +395,81 @@ class StatusEndpointsTest {
         ClusterView.State.UP,
         new NodePlacement(
             "p.filter", EMITTER_KEY, NodeKind.JUNCTION, false, false, INSTANCES, List.of(), null));
-    Inspector.Baseline baseline = new Inspector.Baseline(0, 0, 0, longestGapCount, hasRecentOutput);
+    Inspector.Baseline baseline =
+        new Inspector.Baseline(0, 0, 0, longestGapCount, hasRecentOutput, 0, 0);
     Inspector.TaskStatus task =
-        new Inspector.TaskStatus(
-            EMITTER_KEY,
-            "p.filter",
-            3,
-            1000 + silentCount,
-            500,
-            0,
-            silentCount,
-            List.of(),
-            null,
-            Map.of(),
-            0,
-            0,
-            null,
-            List.of(),
-            baseline,
-            List.of(),
-            0,
-            0);
+        createJunctionTask(0, 1000 + silentCount, 500, 0, silentCount, baseline);
     api.answerWith("getStatus", _ -> new Inspector.ServerStatus(List.of(task), List.of()));
 
     assertThat(api.get("/v1/status").getJson().at("/nodes/0/problem/severity").asString(""))
         .isEqualTo(severity);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, ''", "10, 'It fails on every record: no output for the last 500 records'"})
+  void endsTheSilenceOfAPartitionAtALaterOutputOfAnother(long failureAgeSeconds, String detail)
+      throws Exception {
+    List<NodePlacement.Instance> instances = List.of(INSTANCES.getFirst(), INSTANCES.getFirst());
+    answerCluster(
+        ClusterView.State.UP,
+        new NodePlacement(
+            "p.filter", EMITTER_KEY, NodeKind.JUNCTION, false, false, instances, List.of(), null));
+    long outputAgeNanos = TimeUnit.SECONDS.toNanos(20);
+    List<Inspector.TaskStatus> tasks =
+        List.of(
+            createJunctionTask(
+                0,
+                500,
+                0,
+                500,
+                500,
+                new Inspector.Baseline(
+                    0,
+                    0,
+                    0,
+                    0,
+                    false,
+                    TimeUnit.SECONDS.toNanos(failureAgeSeconds),
+                    Long.MAX_VALUE)),
+            createJunctionTask(
+                1,
+                1,
+                1,
+                0,
+                0,
+                new Inspector.Baseline(0, 0, 0, 0, false, outputAgeNanos, outputAgeNanos)));
+    api.answerWith("getStatus", _ -> new Inspector.ServerStatus(tasks, List.of()));
+
+    assertThat(api.get("/v1/status").getJson().at("/nodes/0/problem/detail").asString(""))
+        .isEqualTo(detail);
+  }
+
+  private static Inspector.TaskStatus createJunctionTask(
+      int instanceIndex,
+      long inputCount,
+      long outputCount,
+      long failureCount,
+      long silentCount,
+      Inspector.Baseline baseline) {
+    return new Inspector.TaskStatus(
+        EMITTER_KEY + instanceIndex,
+        "p.filter",
+        3,
+        inputCount,
+        outputCount,
+        failureCount,
+        silentCount,
+        List.of(),
+        null,
+        Map.of(),
+        0,
+        0,
+        null,
+        List.of(),
+        baseline,
+        List.of(),
+        0,
+        0);
   }
 
   @ParameterizedTest
