@@ -32,6 +32,21 @@ public record ReplayJob(
     return parts.stream().anyMatch(part -> part.phase() == ReplayPart.Phase.INSTALLING);
   }
 
+  /** Returns whether its installation has failed and was cancelled, which is final. */
+  public boolean isAbandoned() {
+    return state == State.CANCELLED && isInstalling();
+  }
+
+  /** Returns the id of the change that resets the state before it is installed. */
+  public String getInstallationId() {
+    return "replay-" + Long.toHexString(startedNanos);
+  }
+
+  /** Returns the author of the installation's commands, which no token's name equals. */
+  public String getInstallationAuthor() {
+    return author + " (replay " + id + ")";
+  }
+
   public ReplayJob withState(State newState, long nowNanos) {
     return new ReplayJob(
         id,

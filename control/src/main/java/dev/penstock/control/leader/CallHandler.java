@@ -252,8 +252,12 @@ final class CallHandler {
           "An attempt with this id was refused; use a new id to try again. The cause was: "
               + refusal);
     }
-    return state.getAccess().hasCommand(call.commandId())
-        ? new Result.Done()
+    if (state.getAccess().hasCommand(call.commandId())) {
+      return new Result.Done();
+    }
+    String conflict = new InstallationLocks(state).findConflict(call.author(), call.command());
+    return conflict != null
+        ? new Result.Failure(ControlException.Code.CONFLICT, conflict)
         : AdminValidator.findFailure(state, call.command());
   }
 

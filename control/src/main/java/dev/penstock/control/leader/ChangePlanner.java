@@ -214,6 +214,11 @@ final class ChangePlanner {
   }
 
   private Outcome checkPlan(ChangeRequest request, Planned plan) {
+    String lock =
+        new InstallationLocks(context.state).findConflict(request, plan.edit().lockedNodeIds());
+    if (lock != null) {
+      return createConflict(lock);
+    }
     List<NodeProblem> problems = new ArrayList<>();
     for (GraphNode node : plan.delta().upserts()) {
       String pin = node.server();

@@ -68,7 +68,13 @@ final class ReplayScheduler {
     ReplayJob replay = replays.findReplay(call.replayId());
     if (replay == null || replay.state() == ReplayJob.State.DONE) {
       callback.accept(getReplays(call.replayId()));
-    } else if (!call.isRunning() && replay.isInstalling()) {
+    } else if (call.isRunning() && replay.isAbandoned()) {
+      callback.accept(
+          createConflict(
+              "The installation was cancelled, so start a new replay: id=" + replay.id()));
+    } else if (!call.isRunning()
+        && replay.isInstalling()
+        && replay.state() == ReplayJob.State.RUNNING) {
       callback.accept(
           createConflict(
               "The replay is installing its state, and cannot be cancelled: id=" + replay.id()));

@@ -36,6 +36,15 @@ public final class ReplayTable {
         .toList();
   }
 
+  /** Returns the installations that have begun, and are neither done nor abandoned. */
+  public List<ReplayJob> listInstalling() {
+    return replaysById.values().stream().filter(ReplayTable::holdsLocks).toList();
+  }
+
+  private static boolean holdsLocks(ReplayJob replay) {
+    return replay.isInstalling() && !replay.isAbandoned();
+  }
+
   void addReplay(Command.AddReplay command) {
     ReplayJob planned = command.planned();
     if (replaysById.containsKey(planned.id())) {
@@ -43,7 +52,7 @@ public final class ReplayTable {
     }
     if (replaysById.size() >= MAX_REPLAY_COUNT) {
       replaysById.values().stream()
-          .filter(replay -> replay.state() != ReplayJob.State.RUNNING)
+          .filter(replay -> replay.state() != ReplayJob.State.RUNNING && !holdsLocks(replay))
           .findFirst()
           .ifPresent(oldest -> setReplay(oldest.id(), null));
     }
@@ -60,9 +69,14 @@ public final class ReplayTable {
    */
   void switchReplay(Command.SwitchReplay command, long currentRevision) {
     ReplayJob replay = replaysById.get(command.replayId());
-    if (replay == null
-        || replay.state() == ReplayJob.State.DONE
-        || command.isRunning() == (replay.state() == ReplayJob.State.RUNNING)) {
+    if (replay == null || replay.state() == ReplayJob.State.DONE || replay.isAbandoned()) {
+      return;
+    }
+    if (replay.isInstalling() && replay.state() == ReplayJob.State.FAILED && !command.isRunning()) {
+      setReplay(replay.id(), replay.withState(ReplayJob.State.CANCELLED, command.epochNanos()));
+      return;
+    }
+    if (command.isRunning() == (replay.state() == ReplayJob.State.RUNNING)) {
       return;
     }
     if (command.isRunning()) {

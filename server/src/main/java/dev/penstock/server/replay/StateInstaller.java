@@ -95,7 +95,7 @@ final class StateInstaller {
             .toList();
     ChangeRequest request =
         new ChangeRequest(
-            "replay-" + Long.toHexString(replay.startedNanos()),
+            replay.getInstallationId(),
             replay.author(),
             "Install the state that replay " + replay.id() + " has rebuilt",
             context.request.revision(),
@@ -203,7 +203,9 @@ final class StateInstaller {
     for (FlowNode node : junctions) {
       callControl(() ->
           control
-              .runCommand(replay.author(), new AdminCommand.PauseEmitter(node.nodeId(), isPaused))
+              .runCommand(
+                  replay.getInstallationAuthor(),
+                  new AdminCommand.PauseEmitter(node.nodeId(), isPaused))
               .thenApply(_ -> node));
     }
   }

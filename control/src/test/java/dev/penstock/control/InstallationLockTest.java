@@ -1,0 +1,84 @@
+package dev.penstock.control;
+
+import static dev.penstock.control.ControlCluster.createEmitter;
+import static dev.penstock.control.ControlCluster.createFilter;
+import static dev.penstock.control.ControlCluster.createIngestor;
+import static dev.penstock.control.ControlCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.Job;
+import dev.penstock.control.api.JobClient;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.graph.Operation;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What may happen to a junction while a replay installs its state. */
+final class InstallationLockTest {
+  private static final Operation REPARTITIONING = createIngestor("p.in", ",'partitions':4");
+  private static final AdminCommand RESUMPTION = new AdminCommand.PauseEmitter("p.sum", false);
+  private static final ReplayPart PART =
+      new ReplayPart(
+          "d0", ReplayPart.Phase.INSTALLING, "", 0, ReplayPart.Counts.NONE, List.of(), 0, null);
+
+  private final ControlCluster cluster = new ControlCluster(1, 3);
+  private final JobClient jobs = cluster.getClient("d0").getJobs();
+  private final ReplayJob replay;
+
+  InstallationLockTest() {
+    long revision =
+        cluster
+            .submitChange(
+                createIngestor("p.in", ""),
+                createNode(
+                    "p.sum",
+                    "'kind':'junction','inputs':['in'],'steps':[{'state':{'n':{'initial':0,'update':'state.n + 1'}}}]"),
+                createEmitter("p.out", "sum", "https://sink", ""))
+            .revision();
+    ReplayRequest request =
+        new ReplayRequest(
+            "p.out", revision, revision, 0, 0, false, 0, null, Map.of(), true, 0, true, List.of());
+    replay =
+        cluster.awaitResult(
+            jobs.startReplay(
+                new ReplayJob(
+                    "r",
+                    "operator",
+                    request,
+                    ReplayJob.State.PLANNED,
+                    0,
+                    0,
+                    true,
+                    true,
+                    List.of(),
+                    List.of(PART))));
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.sum", true));
+  }
+
+  @Test
+  void refusesOnlyWhatAffectsTheJunction() {
+    assertThat(cluster.submitChange(REPARTITIONING).refusal().detail())
+        .contains("Replay r", "p.sum");
+    assertThatThrownBy(() -> cluster.runCommand(RESUMPTION)).hasMessageContaining("Replay r");
+
+    assertThat(cluster.submitChange(createFilter("p.other", "in", 1)).refusal()).isNull();
+    cluster.awaitResult(cluster.getClient().runCommand(replay.getInstallationAuthor(), RESUMPTION));
+  }
+
+  @Test
+  void keepsTheLockAfterAFailureUntilTheReplayIsCancelled() {
+    cluster.awaitResult(jobs.reportReplay(new Job.RunReplay("r", 0), PART.withError("failed")));
+    assertThatThrownBy(() -> cluster.runCommand(RESUMPTION)).hasMessageContaining("it has failed");
+
+    cluster.awaitResult(jobs.setReplayRunning("r", false));
+    cluster.runCommand(RESUMPTION);
+    assertThat(cluster.submitChange(REPARTITIONING).refusal()).isNull();
+    assertThatThrownBy(() -> cluster.awaitResult(jobs.setReplayRunning("r", true)))
+        .hasMessageContaining("start a new replay");
+  }
+}
