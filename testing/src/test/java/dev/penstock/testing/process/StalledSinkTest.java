@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,12 @@ final class StalledSinkTest extends ClusterFixture {
   private static final long BUFFERED_MIB = 64;
   private static final long MEASURED_MIB = 128;
   private static final int RECORDS_PER_MIB = 1024;
+
+  private record HeapSample(List<Long> liveBytes, List<String> primaries) {
+    long sumBytes() {
+      return liveBytes.stream().mapToLong(Long::longValue).sum();
+    }
+  }
 
   StalledSinkTest() {
     super(3, 3);
@@ -175,11 +182,21 @@ final class StalledSinkTest extends ClusterFixture {
         .commit();
 
     postMebibytes(name + ".in", 0, BUFFERED_MIB);
-    long initialBytes = sumLiveHeapBytes();
-    postMebibytes(name + ".in", BUFFERED_MIB, BUFFERED_MIB + MEASURED_MIB);
-    assertThat(sumLiveHeapBytes() - initialBytes).isLessThan((MEASURED_MIB << 20) / 8);
+    long postedMib = BUFFERED_MIB;
+    HeapSample before;
+    HeapSample after = sampleHeaps(name);
+    // A moved primary fills its buffers on another server, so such a period is measured again.
+    do {
+      before = after;
+      postMebibytes(name + ".in", postedMib, postedMib + MEASURED_MIB);
+      postedMib += MEASURED_MIB;
+      after = sampleHeaps(name);
+    } while (!after.primaries.equals(before.primaries) && postedMib < 3 * MEASURED_MIB);
+    assertThat(after.sumBytes() - before.sumBytes())
+        .as("before=%s, after=%s", before, after)
+        .isLessThan((MEASURED_MIB << 20) / 8);
     assertThat(cluster.getNode(emitterId).path("backlogRecords").asLong())
-        .isEqualTo((BUFFERED_MIB + MEASURED_MIB) * RECORDS_PER_MIB);
+        .isEqualTo(postedMib * RECORDS_PER_MIB);
 
     createChange().deleteNode(emitterId).commit();
     cluster.runConfirmed("backlog discard " + emitterId);
@@ -195,12 +212,14 @@ final class StalledSinkTest extends ClusterFixture {
     }
   }
 
-  private long sumLiveHeapBytes() throws IOException {
-    long byteCount = 0;
+  private HeapSample sampleHeaps(String pipeline) throws IOException {
+    List<Long> liveBytes = new ArrayList<>();
     for (String server : cluster.listServers("data")) {
-      byteCount += cluster.measureLiveHeapBytes(server);
+      liveBytes.add(cluster.measureLiveHeapBytes(server));
     }
-    return byteCount;
+    return new HeapSample(
+        liveBytes,
+        List.of(cluster.getPrimary(pipeline + ".in"), cluster.getPrimary(pipeline + ".out")));
   }
 
   private void writeSecrets(String... names) throws IOException {
