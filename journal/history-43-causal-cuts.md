@@ -17,5 +17,18 @@ A record that was acknowledged before the record that made a window due is then 
 The relay counted a row as read when it was sent, and not when it was committed.
 
 **Cost.** A cut is six messages for each partition, because a deposed primary must not answer. It is taken once a second, after each round of heartbeats,
-and every 30 s when idle. `IdleIngestorsTest` went from under 28 to 54 messages for each ingestor. Cuts are not stored, so a new primary completes no window
-until it has read the backlog that it found. Outputs still wait for the difference between the clocks, because a due time does not name its partition.
+and every 30 s when idle. `IdleIngestorsTest` went from under 28 to 54 messages for each ingestor. Outputs still wait for the difference between the clocks, because a due
+time does not name its partition. Each keyed relay adds that difference, because its stream passes a cut only at the time of the fastest clock.
+
+## Consequences that were only reasoned about at first
+
+`CausalCutTest` showed each of these, and `StoredFormatTest` the last.
+
+| Fault | Fix | Rejected |
+| --- | --- | --- |
+| A relay gained an ingestor whose clock was behind the relay's time. That ingestor's record completed a window at once, and a lagging record became late. | A row is later than the entry that has it. The barrier (`gainsIngestor`) discards the cuts of every relay and window downstream. | Lowering the floors when the relay's floor drops: a task can miss the drop, and a node further downstream never sees it. |
+| A new primary completed no window until it had read its backlog, so the backlog's windows left under a later revision. | `CutWriter` stores one cut a second of each lane that lags. A relay appends its time before a barrier. | Comparing clocks in a backlog without cuts: that was the bug. |
+| An idle relay's barrier had the relay's old time. A window behind it was marked complete although a route edit had sent its first records elsewhere. | The change counts from its commit at the earliest. | A cut for each barrier would add its round trips to the stall. |
+| The backlog of 0.3.0 has no cuts. | Up to its last converted barrier, windows compare estimated clocks, as that release did. | |
+
+After a connection inside a backlog, the rest of that backlog has no valid cut, and its windows complete at its end.

@@ -18,6 +18,6 @@ last relay's time stood still. Three faults had that symptom, and `ChainedStream
 The times are simulated. In the last column, each relay also has a second input.
 
 **Rejected.** A relay that publishes every advance until a request is satisfied has no condition to end: a partial advance looks like an answer, and
-passing a cut raises the next floor. Retries in each relay multiply along a chain, so only the window retries.
+passing a cut raises the next floor. Retries in each relay multiply along a chain, so only the window retries. An estimate of the ingestor's time from the entries stays one interval behind once it has started so; the window reads the heads instead.
 
 **Wrong guesses.** `keepWindows` and the removed step had no part in it. The delay for each node seemed to explain seed 1444, until a longer timeout failed too.

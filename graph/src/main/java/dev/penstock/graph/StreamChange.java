@@ -9,9 +9,15 @@ import java.util.List;
  * @param node the junction's id before the change, or its new id if the change adds it
  * @param inputKeys the keys of its old and new input streams that carry the barrier, ascending
  * @param gainsRecords whether records of keys that it already has can move to it from elsewhere
+ * @param gainsIngestor whether new partitions, with clocks of their own, are upstream at any depth
  */
 public record StreamChange(
-    String node, long nodeKey, List<Long> inputKeys, Release release, boolean gainsRecords) {
+    String node,
+    long nodeKey,
+    List<Long> inputKeys,
+    Release release,
+    boolean gainsRecords,
+    boolean gainsIngestor) {
   /** What happens to the windows or records that the junction holds. */
   public enum Release {
     KEEP,

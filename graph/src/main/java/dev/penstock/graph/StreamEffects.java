@@ -83,7 +83,8 @@ final class StreamEffects {
               key,
               inputKeys,
               getRelease(key),
-              receivingKeys.contains(key)));
+              receivingKeys.contains(key),
+              gainsIngestor(key)));
     });
     return List.copyOf(changes);
   }
@@ -120,6 +121,17 @@ final class StreamEffects {
         effect,
         List.copyOf(oldGraph.getFlows(old.nodeId()).keySet()),
         reroutedIds);
+  }
+
+  private boolean gainsIngestor(long key) {
+    GraphNode old = oldGraph.findNodeByKey(key);
+    GraphNode node = graph.findNodeByKey(key);
+    return old != null
+        && node != null
+        && !oldGraph
+            .getFlows(old.nodeId())
+            .keySet()
+            .containsAll(graph.getFlows(node.nodeId()).keySet());
   }
 
   private Release getRelease(long key) {

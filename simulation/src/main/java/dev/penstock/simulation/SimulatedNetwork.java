@@ -49,7 +49,7 @@ final class SimulatedNetwork implements Network {
         loop.execute(() -> receiver.accept(server, message));
       } else if (process.isAlive()) {
         byte[] bytes = codec.encode(message);
-        simulation.getTopology().countMessage(bytes);
+        simulation.getTopology().countMessage(message, bytes);
         getOrOpenSession(server).send(lane, protocol, bytes);
       }
     };

@@ -20,6 +20,7 @@ public final class Topology {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<String> isolatedServers = new HashSet<>();
   private final Map<String, Double> lossRatesByServer = new HashMap<>();
+  private final Map<Class<?>, Long> messageCountsByType = new HashMap<>();
   private long minDelayNanos = 100_000;
   private long maxDelayNanos = 1_000_000;
   private long messageCount;
@@ -92,6 +93,11 @@ public final class Topology {
     return messageCount;
   }
 
+  /** Returns the number of remote messages of exactly {@code type} sent so far. */
+  public long getMessageCount(Class<?> type) {
+    return messageCountsByType.getOrDefault(type, 0L);
+  }
+
   /** Returns the size of the largest remote message since the previous call. */
   public int takeMaxMessageBytes() {
     int sizeBytes = maxMessageBytes;
@@ -99,7 +105,8 @@ public final class Topology {
     return sizeBytes;
   }
 
-  void countMessage(byte[] bytes) {
+  void countMessage(Object message, byte[] bytes) {
+    messageCountsByType.merge(message.getClass(), 1L, Long::sum);
     messageCount++;
     maxMessageBytes = Math.max(maxMessageBytes, bytes.length);
     simulation.recordTrace(Arrays.hashCode(bytes));

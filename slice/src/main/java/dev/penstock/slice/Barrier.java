@@ -44,7 +44,8 @@ public record Barrier(
             stream.release,
             stream.previousRevision,
             stream.endsStream,
-            stream.gainsRecords);
+            stream.gainsRecords,
+            stream.gainsIngestor);
       }
     }
     return null;
@@ -59,7 +60,8 @@ public record Barrier(
       StreamChange.Release release,
       long previousRevision,
       boolean endsStream,
-      boolean gainsRecords) {
+      boolean gainsRecords,
+      boolean gainsIngestor) {
     public Barrier createBarrier(long revision, List<JunctionChange> streams) {
       return new Barrier(revision, nodeKey, null, flows, sharingNodeKeys, streams);
     }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param previousRevision the revision of the stream's previous barrier, or 0
  * @param endsStream whether the revision removes the junction or its step
  * @param gainsRecords see {@link StreamChange#gainsRecords}
+ * @param gainsIngestor see {@link StreamChange#gainsIngestor}
  */
 public record StreamBarrier(
     Barrier barrier,
@@ -19,4 +20,5 @@ public record StreamBarrier(
     StreamChange.Release release,
     long previousRevision,
     boolean endsStream,
-    boolean gainsRecords) {}
+    boolean gainsRecords,
+    boolean gainsIngestor) {}

@@ -59,7 +59,8 @@ public final class BarrierFactory {
             stream.release(),
             state.getNode(key).activeRevision(),
             !state.graph.startsStream(key),
-            stream.gainsRecords()));
+            stream.gainsRecords(),
+            stream.gainsIngestor()));
     stream.inputKeys().forEach(inputKey -> junctionKeysByInput.update(inputKey, key, true));
   }
 

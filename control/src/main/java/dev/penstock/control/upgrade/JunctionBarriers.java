@@ -53,6 +53,7 @@ final class JunctionBarriers {
                     needsDrain(revision) ? StreamChange.Release.DRAIN : StreamChange.Release.KEEP,
                     barriers.isEmpty() ? 0 : barriers.getLast().barrier().revision(),
                     findHoldingVersion(revision) == null,
+                    false,
                     false)));
     return barriers.isEmpty() ? null : new StreamConversion(barriers, collectFormerInputEnds());
   }

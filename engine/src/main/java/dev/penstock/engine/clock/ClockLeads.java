@@ -59,19 +59,6 @@ public final class ClockLeads {
             samples.values().stream().mapToLong(Sample::offsetNanos).min().orElse(localNanos));
   }
 
-  /** Returns the local time, or the partition's current ingest time if that is ahead. */
-  public long estimateCurrentTime(long partitionId) {
-    Sample sample = samples.get(partitionId);
-    return sample == null
-        ? loop.getEpochNanos()
-        : Math.max(
-            loop.getEpochNanos(), decayTime(sample, loop.getMonotonicNanos() + sample.offsetNanos));
-  }
-
-  private static long decayTime(Sample sample, long timeNanos) {
-    return timeNanos - (timeNanos - sample.timeNanos) / DECAY_DIVISOR;
-  }
-
   /** Returns the partition's ingest time {@code timeNanos} without its lead. */
   public long correctTime(long partitionId, long timeNanos) {
     Sample sample = samples.get(partitionId);

@@ -1,10 +1,11 @@
 package dev.penstock.engine.clock;
 
 import dev.penstock.core.Backoff;
+import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.link.LogLinks;
+import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,9 +35,6 @@ public final class InputCuts {
   /** A round over many partitions is made less often. */
   private static final long ROUND_NANOS_PER_INPUT = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** Beyond this many cuts of one partition, every second one is dropped. */
-  private static final int MAX_CUT_COUNT = 1024;
-
   /**
    * How far a lane has read its partition.
    *
@@ -45,28 +43,17 @@ public final class InputCuts {
   public record Progress(
       long partitionId, long timeNanos, long nextRecordNumber, long connectedNanos) {}
 
-  private record Cut(long floorNanos, LogResponse.Head head) {}
-
-  private static final class Input {
-    final List<Cut> cuts = new ArrayList<>();
-    @Nullable HeadRequest request;
-    long requestFloorNanos;
-    long headNanos;
-    long connectedNanos;
-    long confirmedNanos;
-    boolean hasResponded;
-  }
-
   private final LogLinks links;
   private final Supplier<List<Progress>> lanes;
   private final LongSupplier floor;
   private final Runnable onCut;
-  private final Map<Long, Input> inputs = new TreeMap<>();
+  private final CutWriter writer;
+  private final Map<Long, CutInput> inputs = new TreeMap<>();
   private EventLoop.@Nullable Timer timer;
   private long timerNanos;
   private long nextRoundNanos;
   private long intervalNanos = INTERVAL.minNanos();
-  private long lastFloorNanos;
+  private boolean isRestored;
 
   /**
    * Creates an instance that sends nothing before {@link #updateInputs}.
@@ -75,29 +62,58 @@ public final class InputCuts {
    * @param floor returns the lowest {@link #getFloorNanos} of all tasks that can share a key
    */
   public InputCuts(
-      LogLinks links, Supplier<List<Progress>> lanes, LongSupplier floor, Runnable onCut) {
+      LogLinks links,
+      LogWriter log,
+      Supplier<List<Progress>> lanes,
+      LongSupplier floor,
+      Runnable onCut) {
     this.links = links;
     this.lanes = lanes;
     this.floor = floor;
     this.onCut = onCut;
+    writer = new CutWriter(links.getLoop(), log);
     nextRoundNanos = links.getLoop().getMonotonicNanos();
   }
 
   /** Starts to take cuts of the new lanes, and stops for those that have ended. */
   public void updateInputs() {
+    List<Progress> current = lanes.get();
+    if (!isRestored && !current.isEmpty()) {
+      restoreCuts();
+    }
     Set<Long> endedIds = new TreeSet<>(inputs.keySet());
-    for (Progress lane : lanes.get()) {
-      Input input = inputs.computeIfAbsent(lane.partitionId, _ -> new Input());
+    long maxFloorNanos = Long.MAX_VALUE;
+    for (Progress lane : current) {
+      CutInput input = inputs.computeIfAbsent(lane.partitionId, _ -> new CutInput());
       if (!endedIds.remove(lane.partitionId)) {
         scheduleRound(0);
       }
       if (lane.connectedNanos != 0 && lane.connectedNanos != input.connectedNanos) {
         // Earlier floors did not cover this partition, whose clock may be behind them.
-        lowerFloors(lane.connectedNanos);
+        maxFloorNanos = Math.min(maxFloorNanos, lane.connectedNanos);
       }
       input.connectedNanos = lane.connectedNanos;
     }
-    endedIds.forEach(this::removeInput);
+    endedIds.forEach(id -> Objects.requireNonNull(inputs.remove(id)).cancelRequest());
+    if (maxFloorNanos != Long.MAX_VALUE) {
+      lowerFloors(maxFloorNanos);
+    }
+  }
+
+  /**
+   * Confirms no time until new cuts have been taken. Call it before the first row of an ingestor
+   * that is no input of the task itself, because the earlier floors may be ahead of its clock.
+   */
+  public void discardCuts() {
+    updateInputs();
+    isRestored = true;
+    for (CutInput input : inputs.values()) {
+      input.cancelRequest();
+      input.cuts.clear();
+      input.head = null;
+    }
+    lowerFloors(0);
+    scheduleRound(0);
   }
 
   /** Takes cuts once the heartbeats that the caller has just requested should have arrived. */
@@ -111,10 +127,9 @@ public final class InputCuts {
   public long getFloorNanos() {
     long floorNanos = Long.MAX_VALUE;
     for (Progress lane : lanes.get()) {
-      Input input = inputs.get(lane.partitionId);
+      CutInput input = inputs.get(lane.partitionId);
       if (lane.connectedNanos != 0) {
-        floorNanos =
-            Math.min(floorNanos, Math.max(lane.timeNanos, input == null ? 0 : input.headNanos));
+        floorNanos = Math.min(floorNanos, input == null ? 0 : input.getFloorNanos(lane));
       }
     }
     return floorNanos;
@@ -122,40 +137,34 @@ public final class InputCuts {
 
   /** Returns the floor of the last cut that {@code lane} has passed, or 0. */
   public long getConfirmedNanos(Progress lane) {
-    Input input = inputs.get(lane.partitionId);
-    if (input == null) {
-      return 0;
-    }
-    while (!input.cuts.isEmpty() && hasPassed(lane, input.cuts.getFirst().head)) {
-      input.confirmedNanos = Math.max(input.confirmedNanos, input.cuts.removeFirst().floorNanos);
-    }
-    return input.confirmedNanos;
+    CutInput input = inputs.get(lane.partitionId);
+    return input == null ? 0 : input.passCuts(lane);
   }
 
   public void close() {
-    List.copyOf(inputs.keySet()).forEach(this::removeInput);
+    inputs.values().forEach(CutInput::cancelRequest);
+    inputs.clear();
     if (timer != null) {
       timer.cancel();
     }
   }
 
-  private static boolean hasPassed(Progress lane, LogResponse.Head head) {
-    return lane.nextRecordNumber >= head.nextRecordNumber() || lane.timeNanos > head.timeNanos();
-  }
-
-  private void removeInput(long partitionId) {
-    HeadRequest request = Objects.requireNonNull(inputs.remove(partitionId)).request;
-    if (request != null) {
-      request.cancel();
-    }
+  private void restoreCuts() {
+    isRestored = true;
+    StateUpdate.StoredCuts stored = writer.readCuts();
+    stored
+        .connectionTimesByInputId()
+        .forEach((id, timeNanos) ->
+            inputs.computeIfAbsent(id, _ -> new CutInput()).connectedNanos = timeNanos);
+    stored
+        .cuts()
+        .forEach(cut -> inputs.computeIfAbsent(cut.inputId(), _ -> new CutInput()).cuts.add(cut));
+    scheduleRound(0);
   }
 
   private void lowerFloors(long maxNanos) {
-    for (Input input : inputs.values()) {
-      input.confirmedNanos = Math.min(input.confirmedNanos, maxNanos);
-      input.requestFloorNanos = Math.min(input.requestFloorNanos, maxNanos);
-      input.cuts.replaceAll(cut -> new Cut(Math.min(cut.floorNanos, maxNanos), cut.head));
-    }
+    inputs.values().forEach(input -> input.lowerFloors(maxNanos));
+    writer.onFloorsLowered(inputs);
   }
 
   private void scheduleRound(long delayNanos) {
@@ -179,11 +188,8 @@ public final class InputCuts {
             + Math.min(inputs.size() * ROUND_NANOS_PER_INPUT, INTERVAL.minNanos());
     long knownNanos = floor.getAsLong();
     long floorNanos = knownNanos == Long.MAX_VALUE ? 0 : knownNanos;
-    if (floorNanos != 0 && floorNanos < lastFloorNanos) {
-      // Another task has connected a partition whose clock is behind.
-      lowerFloors(floorNanos);
-    }
-    lastFloorNanos = floorNanos == 0 ? lastFloorNanos : floorNanos;
+    lanes.get().forEach(this::getConfirmedNanos);
+    writer.appendDueCuts(inputs);
     inputs.forEach((partitionId, input) -> {
       if (input.request == null) {
         input.requestFloorNanos = floorNanos;
@@ -196,24 +202,13 @@ public final class InputCuts {
     }
   }
 
-  private void addCut(Input input, LogResponse.Head head) {
-    input.request = null;
-    List<Cut> cuts = input.cuts;
-    if (!cuts.isEmpty() && cuts.getLast().head.timeNanos() == head.timeNanos()) {
-      input.requestFloorNanos = Math.max(input.requestFloorNanos, cuts.removeLast().floorNanos);
-    }
-    for (int index = cuts.size() < MAX_CUT_COUNT ? 0 : cuts.size() - 1; index > 0; index -= 2) {
-      cuts.remove(index);
-    }
-    cuts.add(new Cut(input.requestFloorNanos, head));
-    long previousNanos = input.headNanos;
-    // The floor of a stream without a clock decreases if it gains an input whose clock is behind.
-    input.headNanos = head.floorNanos() == Long.MAX_VALUE ? 0 : head.floorNanos();
-    if (input.headNanos > previousNanos) {
+  private void addCut(CutInput input, LogResponse.Head head) {
+    LogResponse.Head previous = input.head;
+    input.addCut(head);
+    if (previous == null || head.floorNanos() > previous.floorNanos()) {
       intervalNanos = INTERVAL.minNanos();
-      scheduleRound(input.hasResponded ? intervalNanos : HEARTBEAT_DELAY_NANOS);
+      scheduleRound(previous == null ? HEARTBEAT_DELAY_NANOS : intervalNanos);
     }
-    input.hasResponded = true;
     onCut.run();
   }
 }

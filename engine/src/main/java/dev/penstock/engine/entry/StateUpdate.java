@@ -128,6 +128,23 @@ public sealed interface StateUpdate {
   record ShuffleProgress(Map<Long, Long> positionsByInputId, long gapNanos)
       implements StateUpdate {}
 
+  /**
+   * The causal cuts that the lanes of a window or a keyed relay have yet to pass.
+   *
+   * @param replacesAll false if {@code cuts} follow the earlier ones
+   * @param connectionTimesByInputId the inputs that the floors cover; empty unless {@code
+   *     replacesAll}
+   */
+  record StoredCuts(boolean replacesAll, Map<Long, Long> connectionTimesByInputId, List<Cut> cuts)
+      implements StateUpdate {}
+
+  /** The head of an input, requested after all inputs had committed {@code floorNanos}. */
+  record Cut(long inputId, long floorNanos, long headNanos, long nextRecordNumber) {
+    public Cut withFloor(long newFloorNanos) {
+      return new Cut(inputId, newFloorNanos, headNanos, nextRecordNumber);
+    }
+  }
+
   /** Removes a cursor that has passed its closing barrier. */
   record CursorFinished(CursorKey key) implements StateUpdate {}
 

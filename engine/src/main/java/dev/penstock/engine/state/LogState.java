@@ -35,6 +35,7 @@ public final class LogState {
   private final TreeMap<Long, StateUpdate> unsentFailures = new TreeMap<>();
   private final DeadLetterTable deadLetters = new DeadLetterTable();
   private final ShuffleState shuffle = new ShuffleState();
+  private final CutTable cuts = new CutTable();
   private final StoreTasks storeTasks = new StoreTasks();
   private @Nullable StateStore store;
   private boolean ignoresStoreDeltas;
@@ -89,6 +90,7 @@ public final class LogState {
       case StateUpdate.InputProgress(long partitionId, Mark head) ->
           streams.put(partitionId, getStream(partitionId).withHead(head));
       case StateUpdate.ShuffleProgress progress -> shuffle.apply(progress);
+      case StateUpdate.StoredCuts stored -> cuts.apply(stored);
       case StateUpdate.PendingRuns pending -> pendingRuns = pending.runs();
       case StateUpdate.UnsentFailures unsent ->
           unsentFailures.compute(
@@ -125,6 +127,10 @@ public final class LogState {
 
   public ShuffleState getShuffle() {
     return shuffle;
+  }
+
+  public CutTable getCuts() {
+    return cuts;
   }
 
   public StoreTasks getStoreTasks() {
@@ -240,7 +246,7 @@ public final class LogState {
 
   /** Returns the approximate size of a checkpoint. */
   public long getSizeBytes() {
-    long itemCount = (long) streams.size() + cursors.getAll().size();
+    long itemCount = (long) streams.size() + cursors.getAll().size() + cuts.getCutCount();
     return itemCount * ESTIMATED_ITEM_BYTES
         + partition.getSizeBytes()
         + deadLetters.getSizeBytes()
@@ -326,6 +332,9 @@ public final class LogState {
     deadLetters.captureWriters(updates);
     partition.captureSmallState(updates);
     shuffle.captureProgress(updates);
+    if (cuts.getCutCount() > 0) {
+      updates.add(cuts.captureCuts());
+    }
     if (!pendingRuns.isEmpty()) {
       updates.add(new StateUpdate.PendingRuns(pendingRuns));
     }

@@ -1,12 +1,14 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.clock.HeadTimes;
+import dev.penstock.engine.clock.UpstreamHeads;
+import dev.penstock.engine.link.LogLinks;
 import dev.penstock.runtime.EventLoop;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,58 +23,82 @@ final class HeartbeatRetries {
   private static final int WAIT_DIVISOR = 4;
 
   private final EventLoop loop;
-  private final Collection<Lane> lanes;
-  private final LongUnaryOperator progress;
-  private final Map<Long, Long> expectedTimesByPartitionId = new HashMap<>();
+  private final Supplier<List<Lane>> lanes;
+  private final ToLongFunction<Lane> progress;
+  private final UpstreamHeads heads;
   private EventLoop.@Nullable Timer timer;
   private long requestNanos;
+  private long expectedNanos;
+  private boolean awaitsHeads;
 
-  /** {@code progress} returns the ingest time up to which a partition has been read. */
-  HeartbeatRetries(EventLoop loop, Collection<Lane> lanes, LongUnaryOperator progress) {
-    this.loop = loop;
+  /**
+   * Creates an instance that sends nothing before {@link #start}.
+   *
+   * @param lanes returns the lanes that read a stream without a clock
+   * @param progress returns the ingest time up to which a lane has read
+   */
+  HeartbeatRetries(LogLinks links, Supplier<List<Lane>> lanes, ToLongFunction<Lane> progress) {
     this.lanes = lanes;
     this.progress = progress;
+    loop = links.getLoop();
+    heads =
+        new UpstreamHeads(
+            links,
+            () -> lanes.get().stream().map(Lane::getPartitionId).collect(Collectors.toSet()),
+            false);
   }
 
-  /** Takes note that {@code partitionId} has just been asked for {@code timeNanos}. */
-  void expectTime(long partitionId, long timeNanos) {
-    expectedTimesByPartitionId.put(partitionId, timeNanos);
-    requestNanos = loop.getMonotonicNanos();
-    setTimer(MIN_DELAY_NANOS);
+  /** Takes note that the lanes have just been asked for heartbeats. */
+  void start() {
+    if (!lanes.get().isEmpty()) {
+      requestNanos = loop.getMonotonicNanos();
+      expectedNanos = loop.getEpochNanos();
+      setTimer(MIN_DELAY_NANOS, this::readHeads);
+    }
   }
 
-  /** Ends all retries. */
-  void cancel() {
-    expectedTimesByPartitionId.clear();
-    cancelTimer();
-  }
-
-  private void setTimer(long delayNanos) {
-    cancelTimer();
-    timer = loop.schedule(delayNanos, this::repeatRequests);
-  }
-
-  private void cancelTimer() {
+  /** Ends the retries until the next {@link #start}. */
+  void stop() {
     if (timer != null) {
       timer.cancel();
       timer = null;
     }
   }
 
-  private void repeatRequests() {
-    List<Lane> laggingLanes = lanes.stream().filter(this::isLagging).toList();
-    if (laggingLanes.isEmpty()) {
-      cancel();
-      return;
-    }
-    laggingLanes.forEach(Lane::requestHeartbeat);
-    setTimer(Math.max(MIN_DELAY_NANOS, (loop.getMonotonicNanos() - requestNanos) / WAIT_DIVISOR));
+  void close() {
+    stop();
+    heads.close();
   }
 
-  private boolean isLagging(Lane lane) {
-    long partitionId = lane.getPartitionId();
-    return lane.hasInput()
-        && progress.applyAsLong(partitionId)
-            < expectedTimesByPartitionId.getOrDefault(partitionId, 0L);
+  /** The ingestors have appended their heartbeats by now, and their clocks may be ahead. */
+  private void readHeads() {
+    if (!awaitsHeads) {
+      awaitsHeads = true;
+      heads.readHeads(this::onHeads);
+    }
+    repeatRequests();
+  }
+
+  private void onHeads(HeadTimes times) {
+    awaitsHeads = false;
+    if (times.earliestNanos() != Long.MAX_VALUE) {
+      expectedNanos = Math.max(expectedNanos, times.earliestNanos());
+    }
+  }
+
+  private void repeatRequests() {
+    List<Lane> laggingLanes =
+        lanes.get().stream().filter(lane -> progress.applyAsLong(lane) < expectedNanos).toList();
+    laggingLanes.forEach(Lane::requestHeartbeat);
+    if (awaitsHeads || !laggingLanes.isEmpty()) {
+      setTimer(
+          Math.max(MIN_DELAY_NANOS, (loop.getMonotonicNanos() - requestNanos) / WAIT_DIVISOR),
+          this::repeatRequests);
+    }
+  }
+
+  private void setTimer(long delayNanos, Runnable task) {
+    stop();
+    timer = loop.schedule(delayNanos, task);
   }
 }

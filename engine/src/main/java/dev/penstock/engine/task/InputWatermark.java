@@ -55,6 +55,7 @@ final class InputWatermark {
   private static final long ROUND_NANOS_PER_LANE = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop loop;
+  private final ServingLog log;
   private final LogState state;
   private final StateAccount account;
   private final long ownStreamId;
@@ -105,6 +106,7 @@ final class InputWatermark {
   private boolean isStale = true;
 
   InputWatermark(LogLinks links, ServingLog log, Collection<Lane> lanes) {
+    this.log = log;
     account = log.getStateAccount();
     ownStreamId = log.getLogId();
     loop = links.getLoop();
@@ -114,8 +116,18 @@ final class InputWatermark {
     clockRequestNanos = nextRoundNanos - MIN_INTERVAL_NANOS;
     leads = new ClockLeads(loop);
     clocks = new PartitionClocks(links, this::onLanesChanged);
-    cuts = new InputCuts(links, this::listComparedLanes, this::getFloorNanos, () -> isStale = true);
-    retries = new HeartbeatRetries(loop, lanes, id -> getProgressNanos(state.getStream(id)));
+    cuts =
+        new InputCuts(
+            links,
+            log.getWriter(),
+            this::listComparedLanes,
+            this::getFloorNanos,
+            () -> isStale = true);
+    retries =
+        new HeartbeatRetries(
+            links,
+            this::listClocklessLanes,
+            lane -> getProgressNanos(state.getStream(lane.getPartitionId())));
   }
 
   /**
@@ -152,12 +164,29 @@ final class InputWatermark {
    * was connected after {@code input}.
    */
   long getOtherIngestorsNanos(Origin input) {
+    if (precedesConvertedBarrier()) {
+      return findSlowestOtherNanos(input, estimatedRanking, this::getCorrectedNanos);
+    }
     long otherNanos = findSlowestOtherNanos(input, confirmedRanking, this::getConfirmedNanos);
     // The windows of the others must also wait for this partition, whose clock may be ahead.
     return otherNanos == Long.MAX_VALUE
         ? otherNanos
         : Math.min(
             otherNanos, cuts.getConfirmedNanos(getProgress(state.getStream(input.partitionId()))));
+  }
+
+  /** A release that took no cuts has stored those entries, and it compared their times. */
+  private boolean precedesConvertedBarrier() {
+    return log.getItem()
+            .conversion()
+            .findNextBarrier(state.getStream(ownStreamId).barrierRevision())
+        != null;
+  }
+
+  /** Call it before a lane passes a barrier that connects an ingestor upstream of its stream. */
+  void onIngestorConnected() {
+    cuts.discardCuts();
+    isStale = true;
   }
 
   boolean hasOtherIngestors(Origin input) {
@@ -307,7 +336,7 @@ final class InputWatermark {
     cancelTimer();
     clocks.requestReadings(Set.of());
     cuts.close();
-    retries.cancel();
+    retries.close();
   }
 
   private void cancelTimer() {
@@ -342,6 +371,12 @@ final class InputWatermark {
   /** Such a stream has no clock. Its time is that of the junction's slowest input. */
   private boolean isJunctionStream(long partitionId) {
     return state.getStream(partitionId).head().revisions() != null;
+  }
+
+  private List<Lane> listClocklessLanes() {
+    return lanes.stream()
+        .filter(lane -> lane.hasInput() && isJunctionStream(lane.getPartitionId()))
+        .toList();
   }
 
   private boolean holdsRecords(Junction current) {
@@ -506,7 +541,7 @@ final class InputWatermark {
       recordNumbers.put(
           lane.getPartitionId(), state.getStream(lane.getPartitionId()).head().nextRecordNumber());
     }
-    retries.cancel();
+    retries.stop();
     // Without new records the state does not grow, so only open windows and a large state need the
     // time.
     if (junction == null
@@ -518,13 +553,13 @@ final class InputWatermark {
     }
     for (Lane lane : lanes) {
       long partitionId = lane.getPartitionId();
-      boolean lacksClock = isJunctionStream(partitionId);
-      if (lacksClock || Objects.equals(recordNumbers.get(partitionId), previous.get(partitionId))) {
+      if (isJunctionStream(partitionId)
+          || Objects.equals(recordNumbers.get(partitionId), previous.get(partitionId))) {
         lane.requestHeartbeat();
       }
-      if (lacksClock && junction.hasWindow()) {
-        retries.expectTime(partitionId, leads.estimateCurrentTime(partitionId));
-      }
+    }
+    if (junction.hasWindow()) {
+      retries.start();
     }
     cuts.requestCuts();
     scheduleRequests(junction);

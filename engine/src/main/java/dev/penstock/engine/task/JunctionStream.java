@@ -333,7 +333,7 @@ final class JunctionStream implements Scheduler.Pollable {
   private void recordInputChange(StreamBarrier barrier, List<StreamAlignment.Arrival> arrivals) {
     long timeNanos =
         arrivals.stream()
-            .mapToLong(arrival -> arrival.header().origin().ingestTimeNanos())
+            .mapToLong(this::findChangeNanos)
             .max()
             .orElse(context.loop().getEpochNanos());
     boolean mayMoveKeys = arrivals.stream().anyMatch(StreamAlignment.Arrival::mayMoveKeys);
@@ -343,6 +343,25 @@ final class JunctionStream implements Scheduler.Pollable {
     if (barrier.gainsRecords() && (mayMoveKeys || arrivals.isEmpty())) {
       Holder.recordGap(state.getStore(), timeNanos);
     }
+  }
+
+  /**
+   * The time of a stream without a clock stands still while nothing asks for it, so its barrier can
+   * precede the records that took another path before the change.
+   */
+  private long findChangeNanos(StreamAlignment.Arrival arrival) {
+    long timeNanos = arrival.header().origin().ingestTimeNanos();
+    if (arrival.header().mark().revisions() == null) {
+      return timeNanos;
+    }
+    return Math.max(
+        timeNanos,
+        flows.stream()
+            .flatMap(flow -> flow.segments().stream())
+            .filter(segment -> segment.openRevision() == arrival.getRevision())
+            .mapToLong(SliceItem.Segment::committedNanos)
+            .max()
+            .orElse(context.loop().getEpochNanos()));
   }
 
   private void sweepOldParts() {

@@ -289,6 +289,10 @@ final class LogOutput implements TaskOutput {
       }
       return false;
     }
+    StreamBarrier own = barrier.findStream(log.getNodeKey());
+    if (own != null && own.gainsIngestor() && isConnected && header.mark().revisions() != null) {
+      watermark.onIngestorConnected();
+    }
     if (change != null && isConnected) {
       junctionState.closeSegment(program, entry, change);
     }

@@ -61,6 +61,10 @@ final class RelayStream implements ShuffleMember {
   private final Map<Long, Mark> marksByInputId = new HashMap<>();
 
   private long readyRevision;
+
+  /** The latest ready revision that has connected an ingestor upstream. */
+  private long connectingRevision;
+
   private long committedRevision;
   private boolean followsRecords;
   private boolean hasFlows;
@@ -101,8 +105,9 @@ final class RelayStream implements ShuffleMember {
     cuts =
         new InputCuts(
             context.links(),
+            log.getWriter(),
             this::listProgress,
-            () -> group.getSummary().floorNanos(),
+            this::getGroupFloorNanos,
             this::onCut);
     alignment.setAnnouncedBarriers(group.getBarriers());
     sender = group.addMember(getIndex(), this, this::onRowsCommitted);
@@ -171,12 +176,18 @@ final class RelayStream implements ShuffleMember {
       long revision = due.barrier().revision();
       if (revision > readyRevision) {
         readyRevision = revision;
+        if (due.gainsIngestor()) {
+          connectingRevision = revision;
+          cuts.discardCuts();
+        }
         group.publishStatuses();
       }
       ShuffleGroup.Summary summary = group.getSummary();
       if (summary.readyRevision() < revision) {
         return;
       }
+      // The windows that this time completes then leave under the old revision.
+      var _ = group.tryAppendHeartbeat(this);
       BarrierWriter.appendOwnBarrier(
           log.getWriter(),
           due.barrier(),
@@ -291,6 +302,14 @@ final class RelayStream implements ShuffleMember {
     lanes.forEach(Lane::requestHeartbeat);
     outdatedNanos = computeTimeNanos();
     group.publishStatuses();
+  }
+
+  /** The floor of a partition that is not ready for a new ingestor may not cover that one. */
+  private long getGroupFloorNanos() {
+    ShuffleGroup.Summary summary = group.getSummary();
+    return summary.readyRevision() < Math.max(connectingRevision, getStream().barrierRevision())
+        ? 0
+        : summary.floorNanos();
   }
 
   private void onRowsCommitted() {

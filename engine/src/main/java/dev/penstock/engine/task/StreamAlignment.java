@@ -256,7 +256,7 @@ final class StreamAlignment {
             .distinct()
             .toList();
     // Any key can have had records in the lost windows.
-    return new StreamBarrier(lost, inputKeys, StreamChange.Release.DRAIN, 0, false, true);
+    return new StreamBarrier(lost, inputKeys, StreamChange.Release.DRAIN, 0, false, true, true);
   }
 
   private Stream<Barrier> streamLostBarriers() {

@@ -55,12 +55,16 @@ final class WindowBatch {
     aggregates = step.layout().aggregates();
     history = StreamHistory.read(attempt.getState().store());
     emitted = new EmittedWindows(step, attempt.getState(), history);
-    nowNanos = input.getLatestIngestTimeNanos();
+    isRekeyed = rowCount > 0 && input.provenance() != null && input.provenance().isRekeyed(0);
+    // The relay's time was confirmed before these rows, even if their ingestor's clock is behind
+    // it.
+    nowNanos =
+        Math.max(
+            input.getLatestIngestTimeNanos(), isRekeyed ? input.origin().ingestTimeNanos() + 1 : 0);
     expiredUntilNanos =
         step.declaration()
             .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     AllocationBudget.chargeBytes(input.getSizeBytes());
-    isRekeyed = rowCount > 0 && input.provenance() != null && input.provenance().isRekeyed(0);
     closer =
         new WindowCloser(step, attempt.getState(), history, input.origin(), nowNanos, isRekeyed);
     keys = new KeyIndex(input.keys(), rowCount);

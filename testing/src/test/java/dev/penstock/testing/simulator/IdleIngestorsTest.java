@@ -5,9 +5,11 @@ import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.log.LogConfig;
 import dev.penstock.simulation.Simulation;
+import dev.penstock.simulation.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +20,8 @@ final class IdleIngestorsTest {
   private static final int INGESTOR_COUNT = 350;
   private static final int WINDOW_COUNT = 15;
 
-  /** At most five cuts, each a request, its response, and a confirmation by two followers. */
-  private static final int CUT_MESSAGE_COUNT = 30;
+  /** A request, its response, and a confirmation by two followers. */
+  private static final int MESSAGES_PER_CUT = 6;
 
   @Test
   void emitsFrequentWindowsWithoutAHeartbeatOfEveryIngestorForEach() {
@@ -42,14 +44,19 @@ final class IdleIngestorsTest {
                 .formatted(inputs)));
     operations.add(createEmitter("p.out", "data-2", "window", 1));
     cluster.applyChange(operations);
-    long initialMessageCount = simulation.getTopology().getMessageCount();
+    Topology topology = simulation.getTopology();
+    long initialMessageCount = topology.getMessageCount();
+    long initialCutCount = topology.getMessageCount(LogRequest.ReadHead.class);
 
     for (int second = 0; second <= WINDOW_COUNT; second++) {
       cluster.appendTimes("p.in0", second);
     }
     simulation.runUntil(() -> cluster.getOutputs().size() == WINDOW_COUNT, Duration.ofSeconds(3));
 
-    assertThat((simulation.getTopology().getMessageCount() - initialMessageCount) / INGESTOR_COUNT)
-        .isLessThan(28 + CUT_MESSAGE_COUNT);
+    long cutCount = topology.getMessageCount(LogRequest.ReadHead.class) - initialCutCount;
+    long otherMessageCount =
+        topology.getMessageCount() - initialMessageCount - cutCount * MESSAGES_PER_CUT;
+    assertThat(cutCount).isBetween(1L, 5L * INGESTOR_COUNT);
+    assertThat(otherMessageCount / INGESTOR_COUNT).isLessThan(28);
   }
 }
