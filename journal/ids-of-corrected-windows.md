@@ -24,3 +24,19 @@ The second evaluation was assumed to be enough. Behind a keyed relay or several 
 takes its id from its lowest partition, whatever arrives first. The id of an open window is not visible, so no delivered id changes. The fields are still those of the first arrival.
 
 Not covered: equal event times of two ingestors in a `sort` before the window, where the live order decides.
+
+## Versions
+
+Sinks keep the highest `version`, and a replay can compute fewer or more versions than the live graph did: 3 of 13 intervals stayed wrong.
+
+| Option | Outcome |
+| --- | --- |
+| Let a replay ignore `version` in PostgreSQL | Not built. It repairs one sink type, and can undo a later live correction. |
+| Send every replayed version under the highest live number | Not built. A replay without any bad change would show old values until it ends. |
+| Count both sides' versions in a first pass, and give only the last one the live number | Chosen. A path with `correctFor` is evaluated four times, and only intervals with several versions are stored. |
+
+## Refusals
+
+A tester found eight further wrong answers, all with `exact: true`. `ExactnessCheck` now lists what is modeled, and everything else needs `allowPartial`.
+Comparing the second evaluation with the live outputs would be a proof, but a junction's log is not retained. Two refusals have a known fix that is not built:
+installing the state of windows with their live version numbers, and naming a window after the log in which it opened.

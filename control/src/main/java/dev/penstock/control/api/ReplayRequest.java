@@ -40,12 +40,21 @@ public record ReplayRequest(
   }
 
   public ReplayRequest withRevision(long newRevision) {
+    return withRevisions(newRevision, beforeRevision);
+  }
+
+  /** Returns the request for all records from the start of the range on. */
+  public ReplayRequest withoutEnd() {
+    return withRevisions(revision, Long.MAX_VALUE);
+  }
+
+  private ReplayRequest withRevisions(long newRevision, long newBeforeRevision) {
     return new ReplayRequest(
         nodeId,
         newRevision,
         fromRevision,
         fromNanos,
-        beforeRevision,
+        newBeforeRevision,
         allowPartial,
         recordsPerSecond,
         idSuffix,

@@ -1,7 +1,11 @@
 package dev.penstock.server.replay;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Column;
 import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.LongColumn;
@@ -15,6 +19,7 @@ import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,7 @@ final class CorrectionIds implements AutoCloseable {
   /** The time of an entry whose window the live graph has yet to emit. */
   private static final long STILL_OPEN = Long.MAX_VALUE;
 
+  private static final long UNCHANGED_VERSION = Long.MAX_VALUE;
   private static final int SWEEP_COUNT_PER_HORIZON = 8;
 
   private record Id(long partitionId, long recordNumber, String suffix) {
@@ -63,8 +69,12 @@ final class CorrectionIds implements AutoCloseable {
     }
   }
 
+  private record Replacement(Id id, long version) {}
+
   private final ReplayContext context;
   private final Runnable memoryCheck;
+  private final VersionCounts versions;
+  private final boolean countsVersions;
   private final DeliveredIntervals delivered;
   private final PagedStateStore store = (PagedStateStore) StateStore.create();
 
@@ -76,12 +86,13 @@ final class CorrectionIds implements AutoCloseable {
   /** The delivered ids, except those that a correction has as its own. */
   private final StateTable reservedIds = store.openTable("reserved");
 
-  /** By a correction's own id, the one that it gets instead. */
+  /** By a correction's own id, the id and the version that it gets instead. */
   private final StateTable replacements = store.openTable("replacements");
 
   /** How much ingest time can lie between the two emissions of one interval. */
   private final long horizonNanos;
 
+  private final boolean renumbersVersions;
   private final long startedNanos;
   private long nowNanos;
 
@@ -94,6 +105,7 @@ final class CorrectionIds implements AutoCloseable {
   /**
    * Reads the history.
    *
+   * @param countsVersions whether it only fills {@code versions}, for a later pass
    * @param memoryCheck throws if the replay uses too much memory
    */
   CorrectionIds(
@@ -101,7 +113,12 @@ final class CorrectionIds implements AutoCloseable {
       StateHistory history,
       List<ReplayCursor.Range> ranges,
       long startedNanos,
+      VersionCounts versions,
+      boolean countsVersions,
       Runnable memoryCheck) {
+    this.versions = versions;
+    this.countsVersions = countsVersions;
+    renumbersVersions = context.deliversVersions();
     this.context = context;
     this.startedNanos = startedNanos;
     this.memoryCheck = memoryCheck;
@@ -125,47 +142,72 @@ final class CorrectionIds implements AutoCloseable {
   }
 
   long getMemoryBytes() {
-    return store.getMemoryBytes() + delivered.getMemoryBytes();
+    return store.getMemoryBytes() + versions.getMemoryBytes() + delivered.getMemoryBytes();
+  }
+
+  /** Runs one step of the evaluation of the remaining entries. Returns false at their end. */
+  boolean readToEnd() {
+    nowNanos = Long.MAX_VALUE;
+    return readAhead();
   }
 
   private void addDelivered(FlowNode node, long splitRevision, Intervals intervals) {
     for (int row = 0; row < intervals.records().getRowCount(); row++) {
-      Id id = Id.fromRow(intervals.records(), row);
       byte[] interval = encodeInterval(node, splitRevision, intervals, row);
-      List<Id> ids = readIds(freeIds, interval);
-      ids.add(id);
-      long timeNanos = emitsOpenWindows ? STILL_OPEN : Math.max(nowNanos, delivered.getTimeNanos());
-      writeIds(freeIds, interval, ids, timeNanos);
-      writeIds(reservedIds, id.toKey(), List.of(id), timeNanos);
+      if (renumbersVersions) {
+        versions.addLiveVersion(interval, intervals.getVersion(row));
+      }
+      if (!countsVersions) {
+        Id id = Id.fromRow(intervals.records(), row);
+        byte[] key = appendVersion(interval, intervals.getVersion(row));
+        List<Id> ids = readIds(freeIds, key);
+        ids.add(id);
+        long timeNanos =
+            emitsOpenWindows ? STILL_OPEN : Math.max(nowNanos, delivered.getTimeNanos());
+        writeIds(freeIds, key, ids, timeNanos);
+        writeIds(reservedIds, id.toKey(), List.of(id), timeNanos);
+      }
     }
     evictEntries(intervals.records().getRowCount());
   }
 
-  /** Selects the ids of intervals of the corrected evaluation. */
+  /** Selects the ids and versions of intervals of the corrected evaluation. */
   void addCorrected(FlowNode node, long splitRevision, Intervals intervals) {
     for (int row = 0; row < intervals.records().getRowCount(); row++) {
+      byte[] interval = encodeInterval(node, splitRevision, intervals, row);
+      long ownVersion = intervals.getVersion(row);
+      if (countsVersions) {
+        versions.addReplayedVersion(interval, ownVersion);
+        continue;
+      }
       Id own = Id.fromRow(intervals.records(), row);
-      Id selected = takeDeliveredId(node, encodeInterval(node, splitRevision, intervals, row), own);
-      if (own.equals(selected)) {
-        writeIds(reservedIds, own.toKey(), List.of(), nowNanos);
-        if (!replaceId(own).equals(own)) {
-          // The id starts with that of an interval upstream, whose replacement must not apply.
-          writeIds(replacements, own.toKey(), List.of(own), nowNanos);
-        }
-      } else if (selected != null) {
-        writeIds(replacements, own.toKey(), List.of(selected), nowNanos);
-      } else {
-        Id derived = replaceId(own);
-        if (reservedIds.findAddress(derived.toKey()) != StateTable.ABSENT || !derived.equals(own)) {
-          writeIds(
-              replacements,
-              own.toKey(),
-              List.of(derived.withSuffix(derived.suffix + NEW_OUTPUT_SEGMENT)),
-              nowNanos);
-        }
+      long version = renumbersVersions ? versions.selectVersion(interval, ownVersion) : ownVersion;
+      Id selected =
+          version == VersionCounts.SUPERSEDED
+              ? own
+              : selectId(node, appendVersion(interval, version), own);
+      // The replacement of an interval upstream, with whose id this one starts, must not apply.
+      if (!selected.equals(own) || version != ownVersion || findReplacement(own) != null) {
+        ByteWriter value = new ByteWriter(32);
+        selected.writeId(value);
+        value.writeVarint(intervals.versionIndex() < 0 ? UNCHANGED_VERSION : version);
+        replacements.putEntry(replacements.findAddress(own.toKey()), own.toKey(), nowNanos, value);
       }
     }
     evictEntries(intervals.records().getRowCount());
+  }
+
+  private Id selectId(FlowNode node, byte[] interval, Id own) {
+    Id selected = takeDeliveredId(node, interval, own);
+    if (selected == null) {
+      return reservedIds.findAddress(own.toKey()) == StateTable.ABSENT
+          ? own
+          : own.withSuffix(own.suffix + NEW_OUTPUT_SEGMENT);
+    }
+    if (selected.equals(own)) {
+      writeIds(reservedIds, own.toKey(), List.of(), nowNanos);
+    }
+    return selected;
   }
 
   /**
@@ -211,31 +253,62 @@ final class CorrectionIds implements AutoCloseable {
     return true;
   }
 
-  /** Replaces the part of each id that names a corrected interval. */
-  Records replaceIds(Records records) {
+  /**
+   * Replaces the part of each id that names a corrected interval, and that interval's version.
+   *
+   * @param supersededRows receives the rows that must not be delivered
+   */
+  Records replaceIds(Records records, BitSet supersededRows) {
     int rowCount = records.getRowCount();
     long[] partitionIds = new long[rowCount];
     long[] recordNumbers = new long[rowCount];
     ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, rowCount);
+    Batch batch = records.batch();
+    int versionIndex =
+        renumbersVersions ? batch.schema().indexOf(VersionCounts.VERSION_FIELD.name()) : -1;
+    long[] rowVersions =
+        versionIndex < 0
+            ? new long[rowCount]
+            : ((LongColumn) batch.columns().get(versionIndex)).values().clone();
     for (int row = 0; row < rowCount; row++) {
-      Id id = replaceId(Id.fromRow(records, row));
+      Id id = Id.fromRow(records, row);
+      Replacement replacement = findReplacement(id);
+      if (replacement != null) {
+        id = replacement.id;
+        supersededRows.set(row, replacement.version == VersionCounts.SUPERSEDED);
+        rowVersions[row] =
+            replacement.version == UNCHANGED_VERSION ? rowVersions[row] : replacement.version;
+      }
       partitionIds[row] = id.partitionId;
       recordNumbers[row] = id.recordNumber;
       byte[] suffix = id.suffix.getBytes(StandardCharsets.UTF_8);
       suffixes.appendBytes(suffix, 0, suffix.length);
     }
-    return records.withIds(partitionIds, recordNumbers, (BytesColumn) suffixes.build());
+    List<Column> columns = new ArrayList<>(batch.columns());
+    if (versionIndex >= 0) {
+      columns.set(versionIndex, new LongColumn(rowVersions, null));
+    }
+    return records
+        .withBatch(new Batch(batch.schema(), rowCount, columns))
+        .withIds(partitionIds, recordNumbers, (BytesColumn) suffixes.build());
   }
 
   /** The longest prefix is the id of the last interval on the row's path. */
-  private Id replaceId(Id id) {
+  private @Nullable Replacement findReplacement(Id id) {
     for (int end = id.suffix.length(); end > 0; end = id.suffix.lastIndexOf('/', end - 1)) {
-      List<Id> ids = readIds(replacements, id.withSuffix(id.suffix.substring(0, end)).toKey());
-      if (!ids.isEmpty()) {
-        return ids.getFirst().withSuffix(ids.getFirst().suffix + id.suffix.substring(end));
+      int address = replacements.findAddress(id.withSuffix(id.suffix.substring(0, end)).toKey());
+      if (address != StateTable.ABSENT) {
+        ByteReader input = new ByteReader(replacements.readValue(address), 0);
+        Id prefix = Id.readId(input);
+        return new Replacement(
+            prefix.withSuffix(prefix.suffix + id.suffix.substring(end)), input.readVarint());
       }
     }
-    return id;
+    return null;
+  }
+
+  private static byte[] appendVersion(byte[] interval, long version) {
+    return Bytes.concat(interval, Longs.toByteArray(version));
   }
 
   private static byte[] encodeInterval(
@@ -244,7 +317,6 @@ final class CorrectionIds implements AutoCloseable {
     output.writeLong(node.nodeKey());
     output.writeVarint(intervals.isWindow() ? splitRevision + 1 : 0);
     output.writeLong(intervals.getStartNanos(row));
-    output.writeVarint(intervals.getVersion(row));
     switch (intervals.records().keys()) {
       case LongColumn keys -> output.writeLong(keys.values()[row]);
       case BytesColumn keys ->

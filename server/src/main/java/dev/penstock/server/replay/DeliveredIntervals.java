@@ -47,6 +47,7 @@ final class DeliveredIntervals implements AutoCloseable {
     addDisconnectedIngestors(
         origins.stream().mapToLong(Origin::ingestTimeNanos).min().orElse(Long.MAX_VALUE));
     version = laterVersions.remove();
+    scratch.replaceFlows(version.flowsByIngestor().values(), version.revision());
     boundaries.stream()
         .filter(boundary -> boundary.revision() <= version.revision())
         .forEach(scratch::switchStream);
@@ -101,7 +102,9 @@ final class DeliveredIntervals implements AutoCloseable {
     LogReader reader = context.createReader(partition.partition());
     Inspector.EntryPage bounds = reader.readBounds();
     LogReader.Entry first =
-        reader.searchEntry(bounds, origin -> origin.ingestTimeNanos() >= startNanos);
+        reader.searchEntry(
+            bounds,
+            origin -> origin.ingestTimeNanos() >= startNanos || context.request.hasStarted(origin));
     return new Range(
         partition.getId(),
         first == null ? bounds.endOffset() : first.getOffset(),

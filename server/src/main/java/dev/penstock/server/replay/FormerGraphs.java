@@ -128,7 +128,7 @@ final class FormerGraphs {
                 plan.diff().stream().map(PlanSummary.NodeDiff::node))
             .flatMap(ids -> ids)
             .anyMatch(nodeId -> graph.findNode(nodeId) != null || isTarget(nodeId));
-    if (isAffected) {
+    if (isAffected && !StateInstaller.isInstallation(change)) {
       long timeNanos = Math.max(change.committedNanos(), change.activeNanos());
       if (change.revision() > context.request.fromRevision()
           && timeNanos > context.request.fromNanos()) {

@@ -11,6 +11,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.ClusterServices;
@@ -40,7 +41,11 @@ public final class ReplayContext {
 
   final ClusterServices services;
   final NodeFlows flows;
+  final ReplayRequest statedRequest;
+
+  /** Has no end if outputs after the range can be wrong because of it. */
   final ReplayRequest request;
+
   final Function<FlowNode, Junction> junctions;
 
   /** What the replay has had to skip. */
@@ -54,7 +59,11 @@ public final class ReplayContext {
       ClusterServices services, NodeFlows flows, ReplayRequest request, Duration retryTimeout) {
     this.services = services;
     this.flows = flows;
-    this.request = request;
+    statedRequest = request;
+    this.request =
+        listNodes().stream().anyMatch(node -> node.hasStep("resample") || hasCorrections(node))
+            ? request.withoutEnd()
+            : request;
     this.retryTimeout = retryTimeout;
     junctions = services.createJunctionCache();
   }
@@ -89,6 +98,28 @@ public final class ReplayContext {
     Map<Long, FlowNode> nodes = new LinkedHashMap<>();
     graphs.forEach(flow -> flow.nodes().forEach(node -> nodes.putIfAbsent(node.nodeKey(), node)));
     return List.copyOf(nodes.values());
+  }
+
+  static boolean hasCorrections(FlowNode node) {
+    return GraphJson.MAPPER
+        .readTree(node.logicJson())
+        .path("steps")
+        .valueStream()
+        .anyMatch(step ->
+            step.path("window").has("correctFor") || step.path("resample").has("correctFor"));
+  }
+
+  /** Returns whether the emitter delivers several versions of an interval, with their numbers. */
+  boolean deliversVersions() {
+    return listNodes().stream().anyMatch(ReplayContext::hasCorrections)
+        && flows
+            .flows()
+            .getFirst()
+            .nodes()
+            .getLast()
+            .outputSchema()
+            .fields()
+            .contains(VersionCounts.VERSION_FIELD);
   }
 
   boolean emitsIntervals() {
@@ -199,8 +230,7 @@ public final class ReplayContext {
 
   void reportGap(String detail) {
     if (!request.allowPartial()) {
-      throw new HttpProblem(
-          409, detail + ". To replay the rest, set allowPartial (--allow-partial)");
+      throw new HttpProblem(409, detail + ". To replay anyway, set allowPartial (--allow-partial)");
     }
     gaps.add(detail);
   }

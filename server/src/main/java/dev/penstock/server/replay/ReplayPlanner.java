@@ -26,6 +26,10 @@ public final class ReplayPlanner {
     if (request.installState()) {
       notes.add(StateInstaller.describeInstallation(context));
     }
+    if (request.beforeRevision() != context.statedRequest.beforeRevision()) {
+      notes.add(
+          "The replay continues beyond beforeRevision, because later intervals and corrections depend on the records of the range");
+    }
     List<Range> ranges = new RangeFinder(context).findRanges();
     boolean hasState = !context.listStatefulNodes().isEmpty();
     if (hasState && (!ranges.isEmpty() || request.installState())) {
@@ -64,7 +68,7 @@ public final class ReplayPlanner {
     return new ReplayJob(
         replayId,
         author,
-        request,
+        context.statedRequest,
         ReplayJob.State.PLANNED,
         0,
         0,

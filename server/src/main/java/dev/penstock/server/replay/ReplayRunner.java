@@ -142,14 +142,32 @@ final class ReplayRunner {
   }
 
   private void replayWithState(ReplayContext context) {
-    try (StatefulReplay steps =
-        new StatefulReplay(context, redelivery, start, replay.startedNanos(), maxStateBytes)) {
+    try (VersionCounts versions = new VersionCounts()) {
+      if (context.deliversVersions()) {
+        try (StatefulReplay counting = createSteps(context, versions, true)) {
+          while (counting.runStep()) {
+            reportProgress(reported);
+          }
+        }
+      }
+      deliverOutputs(context, versions);
+    }
+  }
+
+  private StatefulReplay createSteps(
+      ReplayContext context, VersionCounts versions, boolean countsVersions) {
+    return new StatefulReplay(
+        context, redelivery, start, replay.startedNanos(), maxStateBytes, versions, countsVersions);
+  }
+
+  private void deliverOutputs(ReplayContext context, VersionCounts versions) {
+    try (StatefulReplay steps = createSteps(context, versions, false)) {
       runSteps(context, steps, true);
       long installedRevision = 0;
       if (replay.request().installState()) {
         installedRevision = installState(context, steps);
       } else {
-        steps.finishHolders(replay.startedNanos());
+        steps.finishHolders();
       }
       reportProgress(context, steps, Phase.DONE, steps.flushOutputs(), installedRevision);
     }

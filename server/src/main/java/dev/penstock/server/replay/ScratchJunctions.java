@@ -74,7 +74,7 @@ final class ScratchJunctions implements AutoCloseable {
   /**
    * Returns the keys of the nodes that read several streams. A junction that holds rows starts one.
    */
-  private static Set<Long> findMergingKeys(Collection<FlowGraph> flows) {
+  static Set<Long> findMergingKeys(Collection<FlowGraph> flows) {
     SetMultimap<Long, Long> streamKeys = HashMultimap.create();
     for (FlowGraph flow : flows) {
       Map<String, Set<Long>> outputStreams = new HashMap<>();

@@ -14,6 +14,7 @@ import dev.penstock.graph.StreamChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +50,9 @@ final class StateHistory {
       ScratchStream laterStream)
       implements PartitionMerger.Alignment {}
 
+  /** An ingestor whose records are in the state, and that the replay does not read. */
+  record Departure(String ingestorId, long revision, long timeNanos) {}
+
   /** The nodes by the id that they have at the revision being read. */
   private Map<String, FlowNode> nodesById = new HashMap<>();
 
@@ -60,6 +64,11 @@ final class StateHistory {
 
   private final List<Boundary> boundaries = new ArrayList<>();
   private final Map<String, Long> firstRevisionsByIngestor = new HashMap<>();
+
+  /** The names that denote an ingestor of the replay at the revision being read. */
+  private final Set<String> ingestorNames = new HashSet<>();
+
+  private @Nullable Departure latestDeparture;
   private final Set<Long> editRevisions = new TreeSet<>();
 
   /** Reads the changes up to {@code lastRevision}. */
@@ -79,6 +88,7 @@ final class StateHistory {
 
   private StateHistory(ReplayContext context) {
     context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
+    context.flows.flows().forEach(flow -> ingestorNames.add(flow.getIngestor().nodeId()));
     context
         .listStatefulNodes()
         .forEach(node ->
@@ -127,6 +137,10 @@ final class StateHistory {
     return editRevisions;
   }
 
+  @Nullable Departure getLatestDeparture() {
+    return latestDeparture;
+  }
+
   private void readChange(ChangeView change) {
     PlanSummary plan = Objects.requireNonNull(change.plan());
     Map<String, PlanSummary.Gate> gates = Maps.uniqueIndex(plan.gates(), PlanSummary.Gate::node);
@@ -145,14 +159,19 @@ final class StateHistory {
       PlanSummary.Gate gate = gates.get(nodeId);
       Set<String> startedNames =
           olderNames.get(node.nodeKey()).stream()
+              .filter(_ -> !StateInstaller.isInstallation(change))
               .filter(name -> startsState(plan, nodeId, formerId, name))
               .collect(Collectors.toSet());
       olderNames.get(node.nodeKey()).removeAll(startedNames);
       if (gate != null) {
         gate.ingestors()
             .forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));
+        if (latestDeparture == null && olderNames.containsKey(node.nodeKey())) {
+          latestDeparture = findDeparture(change, plan, gate);
+        }
         if (olderNames.containsKey(node.nodeKey())
             && node.getLogic().hasKeyedState()
+            && !StateInstaller.isInstallation(change)
             && plan.diff().stream().anyMatch(this::editsJunction)) {
           editRevisions.add(change.revision());
         }
@@ -191,6 +210,27 @@ final class StateHistory {
             boundary.stream == null ? Integer.MAX_VALUE : plan.streams().indexOf(boundary.stream)));
     boundaries.addAll(0, added);
     nodesById = nodesByFormerId;
+    plan.diff().stream()
+        .filter(diff -> diff.action() != PlanSummary.Action.EDIT)
+        .forEach(diff -> ingestorNames.remove(diff.node()));
+  }
+
+  private @Nullable Departure findDeparture(
+      ChangeView change, PlanSummary plan, PlanSummary.Gate gate) {
+    return gate.ingestors().stream()
+        .filter(ingestorId ->
+            !ingestorNames.contains(ingestorId)
+                || plan.diff().stream()
+                    .anyMatch(diff ->
+                        diff.node().equals(ingestorId)
+                            && diff.action() == PlanSummary.Action.REPLACE))
+        .findFirst()
+        .map(ingestorId ->
+            new Departure(
+                ingestorId,
+                change.revision(),
+                Math.max(change.committedNanos(), change.activeNanos())))
+        .orElse(null);
   }
 
   private boolean editsJunction(PlanSummary.NodeDiff diff) {

@@ -2,6 +2,7 @@ package dev.penstock.server.replay;
 
 import static dev.penstock.server.response.Futures.awaitResult;
 
+import com.google.common.base.Strings;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
@@ -14,6 +15,7 @@ import dev.penstock.operator.state.DeltaTables;
 import dev.penstock.operator.state.KeyPartitioning;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTransfer;
+import dev.penstock.operator.step.LargeFields;
 import dev.penstock.server.response.HttpProblem;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ import java.util.stream.IntStream;
  * result into the new tables, and resumes. Each step can be repeated. Blocks.
  */
 final class StateInstaller {
+  private static final String CHANGE_ID_PREFIX = "replay-";
+  private static final String MESSAGE_PREFIX = "Install the state that replay ";
   private static final int PAGE_BYTES = 512 << 10;
 
   private final ReplayContext context;
@@ -73,6 +77,15 @@ final class StateInstaller {
         .formatted(junctions.stream().map(FlowNode::nodeId).collect(Collectors.joining(" and ")));
   }
 
+  /**
+   * Returns whether {@code change} has reset state only to replace it with that of the whole
+   * history.
+   */
+  static boolean isInstallation(ChangeView change) {
+    return change.id().startsWith(CHANGE_ID_PREFIX)
+        && Strings.nullToEmpty(change.message()).startsWith(MESSAGE_PREFIX);
+  }
+
   private static List<FlowNode> listJunctions(ReplayContext context) {
     return context.listStatefulNodes().stream()
         .filter(node -> node.getLogic().hasKeyedState())
@@ -97,7 +110,7 @@ final class StateInstaller {
         new ChangeRequest(
             replay.getInstallationId(),
             replay.author(),
-            "Install the state that replay " + replay.id() + " has rebuilt",
+            MESSAGE_PREFIX + replay.id() + " has rebuilt",
             context.request.revision(),
             context.listNodes().stream().map(FlowNode::nodeId).toList(),
             null,
@@ -169,7 +182,7 @@ final class StateInstaller {
       StateTransfer.ScanPage page =
           StateTransfer.scanEntries(
               store,
-              (_, _, _) -> null,
+              LargeFields::inlineFields,
               position,
               partitioning,
               PAGE_BYTES * Math.min(8, partitioning.logCount()));

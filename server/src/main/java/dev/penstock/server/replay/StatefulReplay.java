@@ -14,6 +14,7 @@ import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.PartitionMerger.Input;
 import dev.penstock.server.response.HttpProblem;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,8 @@ final class StatefulReplay implements AutoCloseable {
   private final long holdingNanos;
   private final PartitionMerger merger = new PartitionMerger();
   private final long maxStateBytes;
+  private final boolean countsVersions;
+  private final long startedNanos;
 
   /** Whether a window with requested records can have the id of a later record. */
   private final boolean mergesPartitions;
@@ -66,14 +69,23 @@ final class StatefulReplay implements AutoCloseable {
   private final ArrayDeque<Records> withheldOutputs = new ArrayDeque<>();
   private @Nullable Input lastInput;
   private long withheldBytes;
+  private boolean hasFinishedHolders;
   private long maxWithheldBytes;
 
+  /**
+   * With {@code countsVersions}, it delivers nothing, and only fills {@code versions} for another
+   * replay.
+   */
   StatefulReplay(
       ReplayContext context,
       Redelivery redelivery,
       ReplayPart part,
       long startedNanos,
-      long maxStateBytes) {
+      long maxStateBytes,
+      VersionCounts versions,
+      boolean countsVersions) {
+    this.countsVersions = countsVersions;
+    this.startedNanos = startedNanos;
     this.maxStateBytes = maxStateBytes;
     this.context = context;
     this.redelivery = redelivery;
@@ -93,17 +105,18 @@ final class StatefulReplay implements AutoCloseable {
     List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
     merger.addRanges(context, ranges);
     plannedCount = ranges.stream().mapToLong(ReplayCursor.Range::recordCount).sum();
-    skippedStepCount = part.deliveredCount();
+    skippedStepCount = countsVersions ? Long.MAX_VALUE : part.deliveredCount();
     correctionIds =
         context.emitsIntervals()
-            ? new CorrectionIds(context, history, ranges, startedNanos, this::checkMemory)
+            ? new CorrectionIds(
+                context, history, ranges, startedNanos, versions, countsVersions, this::checkMemory)
             : null;
   }
 
   /** Evaluates for about a second. Returns false once nothing remains. */
   boolean runStep() {
     long startNanos = System.nanoTime();
-    while (passNext()) {
+    while (passNext() || finishCounting()) {
       if (System.nanoTime() - startNanos >= Replay.STEP_NANOS) {
         checkMemory();
         return true;
@@ -113,17 +126,17 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   /**
-   * Emits the rows whose keys have been idle up to {@code nowNanos}, and reports the windows that
-   * remain open.
+   * Emits the rows whose keys have been idle up to the start of the replay, and reports the windows
+   * that remain open.
    */
-  void finishHolders(long nowNanos) {
+  void finishHolders() {
     if (merger.hasEntry(_ -> true)) {
       return;
     }
     stepCount++;
-    advanceTime(nowNanos);
+    advanceTime(startedNanos);
     for (FlowNode node : holders) {
-      scratch.emitIdleRows(node, nowNanos);
+      scratch.emitIdleRows(node, startedNanos);
       if (node.getLogic().hasWindow()
           && unreleasedKeys.contains(node.nodeKey())
           && request.beforeRevision() != Long.MAX_VALUE
@@ -184,6 +197,18 @@ final class StatefulReplay implements AutoCloseable {
     if (correctionIds != null) {
       correctionIds.close();
     }
+  }
+
+  /** Runs one step of counting the versions that no entry of the replay emits. */
+  private boolean finishCounting() {
+    if (!countsVersions || correctionIds == null) {
+      return false;
+    }
+    if (!hasFinishedHolders) {
+      hasFinishedHolders = true;
+      finishHolders();
+    }
+    return correctionIds.readToEnd();
   }
 
   private void checkMemory() {
@@ -337,11 +362,13 @@ final class StatefulReplay implements AutoCloseable {
 
   /** Returns the rows that correct an output of the range, or derive from one of its records. */
   private Records selectRequestedRows(Records records) {
-    Records renamed = correctionIds == null ? records : correctionIds.replaceIds(records);
+    BitSet supersededRows = new BitSet();
+    Records renamed =
+        correctionIds == null ? records : correctionIds.replaceIds(records, supersededRows);
     int[] rows = new int[records.getRowCount()];
     int count = 0;
     for (int row = 0; row < rows.length; row++) {
-      if (isRequested(records, row) || isRequested(renamed, row)) {
+      if (!supersededRows.get(row) && (isRequested(records, row) || isRequested(renamed, row))) {
         rows[count++] = row;
       }
     }

@@ -94,6 +94,7 @@ final class WarmUpPlanner {
 
   /** Returns a range for each partition, parents before their children. */
   List<Range> extendRanges(List<Range> requested) {
+    ExactnessCheck.checkPaths(context, history);
     for (Range range : requested) {
       LogReader.Entry first =
           context
@@ -108,6 +109,13 @@ final class WarmUpPlanner {
     startNanos = Math.min(startNanos, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
     List<Range> ranges =
         ReplayedPartition.listPartitions(context.flows).stream().map(this::createRange).toList();
+    StateHistory.Departure departure = history.getLatestDeparture();
+    if (departure != null) {
+      recordShortage(
+          departure.timeNanos(),
+          "revision %d removed, renamed or disconnected the ingestor %s, whose records it does not read"
+              .formatted(departure.revision(), departure.ingestorId()));
+    }
     checkLength();
     List<Long> editRevisions =
         history.getEditRevisions().stream().filter(revision -> revision < startRevision).toList();

@@ -3,20 +3,25 @@ package dev.penstock.testing.repair;
 import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +37,18 @@ class RebuiltStateTest {
   private static final String PASS = "{filter: value >= 0}, ";
   private static final String DROP_ODD = "{filter: value % 2 == 0}, ";
   private static final String TIME = "{set: {time: timestamp(value)}}, ";
+  private static final String RESAMPLE =
+      "{set: {second: value / 7 % 100}}, {set: {time: timestamp(second), total: second * second}}, {resample: {time: time, every: 1s, counter: total, as: increase, correctFor: 1h}}";
+  private static final String TWO_INGESTORS =
+      """
+      pipelines:
+        %s:
+          nodes:
+            source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+            other: {kind: ingestor, key: key, schema: {key: string, value: int}}
+            step: {kind: junction, inputs: [%s], steps: [%s]}
+            out: {kind: emitter, inputs: [step], sink: {type: http, url: "%s"}}
+      """;
   private static final String COUNT =
       "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {count: state.count}}";
 
@@ -255,7 +272,7 @@ class RebuiltStateTest {
     pipeline.sendValues(63, 118);
     waitUntil(() -> assertThat(getLatestById("kept")).hasSize(56));
 
-    replayFrom(pipeline, "kept", badRevision);
+    replayInexactly(pipeline, "kept", badRevision, "moved the open windows");
 
     assertThat(getLatestById("kept").values())
         .hasSize(56)
@@ -276,7 +293,7 @@ class RebuiltStateTest {
     pipeline.applyGraph(steps, "reads");
     waitUntil(() -> assertThat(getLatestById("reads")).hasSize(21));
 
-    replayFrom(pipeline, "reads", badRevision);
+    replayInexactly(pipeline, "reads", badRevision, "--install-state");
 
     assertThat(getLatestById("reads").values())
         .hasSize(21)
@@ -307,40 +324,45 @@ class RebuiltStateTest {
   }
 
   /** The bad change has connected another ingestor, and the fix renames the junction. */
-  @Test
-  void correctsChainedWindowsWhoseFirstRecordCameFromAnotherIngestor() throws IOException {
+  @RepeatedTest(4)
+  void correctsChainedWindowsWhoseFirstRecordCameFromAnotherIngestor(RepetitionInfo repetition)
+      throws IOException {
+    // Either ingestor can have the lower partition id.
+    String name = "chain" + repetition.getCurrentRepetition();
     String graph =
         """
         pipelines:
-          stray:
+          NAMEStray:
             nodes:
               source: {kind: ingestor, key: key, schema: {key: string, value: int}}
-          chain:
+          NAME:
             nodes:
               source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
               %s: {kind: junction, %s, steps: [%s{window: {time: time, size: 1h, aggregates: {count: {count: value}}}}]}
               day: {kind: junction, inputs: [%1$s], steps: [{window: {time: time, size: 1d, aggregates: {count: {sum: count}}}}]}
               out: {kind: emitter, inputs: [day], sink: {type: http, url: "%s"}}
-        """;
-    Pipeline pipeline = new Pipeline(directory, api, sink, "chain");
-    String url = sink.getUrl("chain");
+        """
+            .replace("NAME", name);
+    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    String url = sink.getUrl(name);
     String badRevision =
-        pipeline.applyText(graph.formatted("hour", "inputs: [source, stray.source]", TIME, url));
-    new Pipeline(directory, api, sink, "stray").sendValues(0, 6);
+        pipeline.applyText(
+            graph.formatted("hour", "inputs: [source, " + name + "Stray.source]", TIME, url));
+    new Pipeline(directory, api, sink, name + "Stray").sendValues(0, 6);
     pipeline.sendValues(7, 20);
     pipeline.applyText(graph.formatted("hourly", "renamedFrom: hour, inputs: [source]", TIME, url));
-    waitUntil(() -> assertThat(getLatestById("chain")).hasSize(7));
+    waitUntil(() -> assertThat(getLatestById(name)).hasSize(7));
 
     pipeline.runJson(
         "replay",
-        "chain.out",
+        name + ".out",
         "--from-revision",
         badRevision,
         "--rebuild-state",
         "--allow-partial",
         "--yes");
 
-    assertThat(getLatestById("chain").values())
+    assertThat(getLatestById(name).values())
         .extracting(record -> record.path("count").asLong())
         .hasSize(7)
         .containsOnly(2L);
@@ -374,6 +396,125 @@ class RebuiltStateTest {
         .extracting(record -> record.path("recordCount").asLong())
         .hasSize(20)
         .containsOnly(14L);
+  }
+
+  /**
+   * The live graph has more versions of some intervals than the replay, and fewer of others. The
+   * last interval with a dropped read is emitted after the range.
+   */
+  @Test
+  void givesTheLastCorrectionTheHighestDeliveredVersion() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "versions");
+    pipeline.applyGraph(RESAMPLE, "versions");
+    sendReads(pipeline, 0, 0, 2);
+    String badRevision = pipeline.applyGraph("{filter: value < 0}, " + RESAMPLE, "versions");
+    sendReads(pipeline, 1, 1, 3, 4);
+    String fixedRevision = pipeline.applyGraph(RESAMPLE, "versions");
+    sendReads(pipeline, 2, 7, 6, 5);
+    waitUntil(() -> assertThat(sink.getRecords("versions")).hasSize(16));
+
+    pipeline.runJson(
+        "replay",
+        "versions.out",
+        "--from-revision",
+        badRevision,
+        "--before-revision",
+        fixedRevision,
+        "--rebuild-state",
+        "--allow-partial",
+        "--yes");
+
+    assertThat(getLatestById("versions")).hasSize(16);
+    assertThat(listIncreases("versions")).containsExactly(1L, 3L, 5L, 7L, 9L, 11L, 13L);
+  }
+
+  @Test
+  void installsTheReadsOfAResampleTwice() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "installed");
+    String revision = pipeline.applyGraph(RESAMPLE, "installed");
+    for (int round = 0; round < 2; round++) {
+      sendReads(pipeline, round, 4 * round, 4 * round + 2, 4 * round + 3);
+      pipeline.runJson(
+          "replay",
+          "installed.out",
+          "--from-revision",
+          revision,
+          "--rebuild-state",
+          "--install-state",
+          "--allow-partial",
+          "--yes");
+    }
+
+    sendReads(pipeline, 2, 1, 5);
+
+    waitUntil(
+        () -> assertThat(listIncreases("installed")).containsExactly(1L, 3L, 5L, 7L, 9L, 11L, 13L));
+  }
+
+  @Test
+  void refusesAWarmUpThatLacksADisconnectedIngestor() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "departed");
+    String url = sink.getUrl("departed");
+    pipeline.applyText(TWO_INGESTORS.formatted("departed", "source, other", COUNT, url));
+    pipeline.applyText(TWO_INGESTORS.formatted("departed", "source", COUNT, url));
+    String revision =
+        pipeline.applyText(TWO_INGESTORS.formatted("departed", "source", PASS + COUNT, url));
+    pipeline.sendValues(0, 6);
+
+    replayInexactly(pipeline, "departed", revision, "disconnected the ingestor departed.other");
+  }
+
+  /** Sends one key's reads at {@code seconds}. Calls of one test need ascending {@code round}s. */
+  private static void sendReads(Pipeline pipeline, int round, int... seconds) throws IOException {
+    for (int index = 0; index < seconds.length; index++) {
+      long value = 7 * (100L * (10L * round + index) + seconds[index]);
+      pipeline.sendValues(value, value);
+    }
+  }
+
+  /** Returns the increase in the highest version of each interval, in the order of their starts. */
+  private static List<Long> listIncreases(String path) {
+    Map<String, Long> increases = new TreeMap<>();
+    getLatestById(path).values().stream()
+        .sorted(Comparator.comparingLong(record -> record.path("version").asLong()))
+        .forEach(record ->
+            increases.put(
+                record.path("intervalStart").asString(), record.path("increase").asLong()));
+    return List.copyOf(increases.values());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "corrected | source | {window: {time: time, size: 1h, correctFor: 1d}} | later live correction",
+        "merged | source, other | {deduplicate: {fields: [value], within: 1h}} | order that no log stores"
+      })
+  void refusesWhatItCannotRepeatExactly(String name, String inputs, String step, String cause)
+      throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    String revision =
+        pipeline.applyText(TWO_INGESTORS.formatted(name, inputs, TIME + step, sink.getUrl(name)));
+    pipeline.sendValues(0, 6);
+
+    replayInexactly(pipeline, name, revision, cause);
+  }
+
+  /**
+   * Asserts that the replay is refused for {@code cause}, and then runs it with --allow-partial.
+   */
+  private static void replayInexactly(
+      Pipeline pipeline, String name, String revision, String cause) {
+    String[] command = {
+      "replay", name + ".out", "--from-revision", revision, "--rebuild-state", "--yes"
+    };
+    assertThat(pipeline.runCommand(command).err()).contains(cause, "--allow-partial");
+    assertThat(
+            pipeline
+                .runJson(ObjectArrays.concat(command, "--allow-partial"))
+                .path("exact")
+                .asBoolean())
+        .isFalse();
   }
 
   private static JsonNode replayFrom(Pipeline pipeline, String name, String revision) {
