@@ -9,4 +9,7 @@ graph:
   shapes: [simple, statefulDiamond, fanIn, failing, windowDiamond, lookup]
 load: {rate: 3000, sites: 12, sendInterval: 25ms, httpShare: 0.3}
 sinks: {formats: [json, csv, binary], httpShare: 0.3}
-changes: {count: 14, at: 0s}
+changes:
+  count: 16
+  at: 0s
+  kinds: [filter, reroute, format, addConsumer, twelveOperations, removeConsumer, rollback, repartition]

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -53,6 +54,24 @@ record EncodedRequest(
         ? parts.getFirst()
         : CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> parts.stream().flatMap(part -> part.join().stream()).toList());
+  }
+
+  /** Returns one request with the rows of {@code parts}, which have equal schemas and formats. */
+  static EncodedRequest mergeRequests(List<EncodedRequest> parts) {
+    EncodedRequest first = parts.getFirst();
+    OutputBuffer output =
+        new OutputBuffer(parts.stream().mapToInt(part -> part.payload.length).sum());
+    Batch batch =
+        Batch.concatenate(parts.stream().map(part -> Objects.requireNonNull(part.batch)).toList());
+    Codecs.getEncoder(first.format, batch.schema()).encodeBatch(batch, output);
+    return new EncodedRequest(
+        first.firstPartitionId,
+        first.partitionIndex,
+        new int[0],
+        null,
+        first.format,
+        output.toByteArray(),
+        first.schemaHash);
   }
 
   long getBufferedBytes() {

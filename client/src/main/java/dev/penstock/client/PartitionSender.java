@@ -28,6 +28,8 @@ final class PartitionSender {
   /** How long a large request or a failure keeps later requests away from the gateway. */
   private static final long DIRECT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final int MIN_SMALL_REQUEST_COUNT = 2;
+
   private record Request(long sequence, Submission submission) {
     boolean isAnswered() {
       return submission.outcome().isDone();
@@ -41,6 +43,11 @@ final class PartitionSender {
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>(4);
 
   private final ArrayDeque<Request> unsent = new ArrayDeque<>(4);
+
+  private final RequestMerger merger = new RequestMerger();
+
+  /** With this many unanswered requests, small ones wait and are merged. */
+  private final int maxSmallRequestCount;
 
   /** What the partition had not accepted when it was closed, in order. */
   private final List<Submission> returnedSubmissions = new ArrayList<>(0);
@@ -59,7 +66,9 @@ final class PartitionSender {
   private long lastProgressNanos;
   private long attemptStartNanos;
 
-  PartitionSender(ProducerSession session, long partitionId, InetSocketAddress primary) {
+  PartitionSender(
+      ProducerSession session, long partitionId, InetSocketAddress primary, int partitionCount) {
+    maxSmallRequestCount = Math.max(MIN_SMALL_REQUEST_COUNT, Frame.APPEND_WINDOW / partitionCount);
     this.session = session;
     this.partitionId = partitionId;
     this.primary = primary;
@@ -79,7 +88,7 @@ final class PartitionSender {
   }
 
   boolean isIdle() {
-    return inFlight.isEmpty() && unsent.isEmpty();
+    return inFlight.isEmpty() && unsent.isEmpty() && merger.isEmpty();
   }
 
   /** Returns for how long the oldest request has had no final answer. */
@@ -110,7 +119,7 @@ final class PartitionSender {
     } else if (payload.length > MAX_FORWARDED_BYTES && !getTarget().equals(primary)) {
       rewind();
     }
-    unsent.add(new Request(nextSequence++, submission));
+    merger.addSubmission(submission);
     sendRequests();
   }
 
@@ -141,6 +150,11 @@ final class PartitionSender {
 
   /** Sends what the window allows. After a failure, one request probes before the others follow. */
   void sendRequests() {
+    Submission next;
+    while ((next = merger.pollSubmission(inFlight.size() + unsent.size() >= maxSmallRequestCount))
+        != null) {
+      unsent.add(new Request(nextSequence++, next));
+    }
     if (backingOff || unsent.isEmpty()) {
       return;
     }
@@ -241,9 +255,19 @@ final class PartitionSender {
 
   void failRequests(PenstockException failure) {
     rewind();
-    while (!unsent.isEmpty()) {
-      unsent.removeFirst().submission.complete(null, failure);
+    drainSubmissions().forEach(submission -> submission.complete(null, failure));
+  }
+
+  /** Removes what is not in flight, and returns it as it was enqueued. */
+  private List<Submission> drainSubmissions() {
+    if (merger.awaitsAnswer()) {
+      unsent.removeLast();
     }
+    List<Submission> submissions = new ArrayList<>();
+    unsent.forEach(request -> submissions.add(request.submission));
+    unsent.clear();
+    submissions.addAll(merger.drainSubmissions());
+    return submissions;
   }
 
   private void selectGateway(long nowNanos) {
@@ -283,8 +307,7 @@ final class PartitionSender {
     if (!inFlight.isEmpty() && inFlight.getFirst().sequence >= closedSequence) {
       // A partition accepts no request before its predecessor.
       rewind();
-      unsent.forEach(request -> returnedSubmissions.add(request.submission));
-      unsent.clear();
+      returnedSubmissions.addAll(drainSubmissions());
     }
     sendRequests();
   }

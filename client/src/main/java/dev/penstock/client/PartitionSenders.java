@@ -85,7 +85,8 @@ final class PartitionSenders {
                 new PartitionSender(
                     session,
                     firstPartitionId + index,
-                    Transport.parseAddress(layout.primaries().get(index))))
+                    Transport.parseAddress(layout.primaries().get(index)),
+                    layout.primaries().size()))
             .toList();
     waiting.forEach(this::addSubmission);
   }

@@ -24,7 +24,10 @@ public interface Producer extends AutoCloseable {
    */
   CompletableFuture<Receipt> send(Map<String, ?> record);
 
-  /** Splits {@code batch} by partition, encodes it on the calling thread and sends it at once. */
+  /**
+   * Splits {@code batch} by partition, encodes it on the calling thread and sends it. Small parts
+   * are merged while their partition has several unanswered requests.
+   */
   CompletableFuture<Receipts> sendBatch(Batch batch);
 
   /**

@@ -159,6 +159,43 @@ class NativeIngestTest {
     assertThat(producer.getRetryCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "binary"})
+  void mergesTheSmallBatchesOfABusyPartition(String format) {
+    Producer producer = openProducer(new ProducerOptions(format, 32 << 20));
+    setPartitionsFull(true);
+    sendBatches(producer, 300);
+    setPartitionsFull(false);
+
+    assertAppendedOnceInOrder();
+    assertThat(cluster.acceptedRequestCount.get()).isLessThan(60);
+  }
+
+  @Test
+  void failsOnlyTheInvalidBatchOfAMergedRequest() {
+    Schema optional = new Schema(List.of(METER, new Field("value", FieldType.INT, true)));
+    Producer producer = openProducer(new ProducerOptions("json", 32 << 20));
+    CompletableFuture<Receipts> invalid = CompletableFuture.completedFuture(null);
+    setPartitionsFull(true);
+    for (; nextValue < 100; nextValue++) {
+      outcomes.add(producer.sendBatch(Batch.fromRows(optional, List.of(List.of("m", nextValue)))));
+      if (nextValue == 50) {
+        invalid = producer.sendBatch(Batch.fromRows(optional, List.of(Arrays.asList("m", null))));
+      }
+    }
+    setPartitionsFull(false);
+
+    assertFailure(invalid, Code.INVALID_RECORDS, "value");
+    assertAppendedOnceInOrder();
+  }
+
+  private void setPartitionsFull(boolean isFull) {
+    cluster.runOnLoop(() -> {
+      cluster.fullPartitionIds.clear();
+      cluster.fullPartitionIds.addAll(isFull ? List.of(100L, 101L, 102L) : List.of());
+    });
+  }
+
   @Test
   void refusesAKeyOfAnotherPartition() {
     Producer producer = openProducer(ProducerOptions.DEFAULT);

@@ -82,6 +82,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   boolean controlAvailable = true;
   double faultProbability;
   int refusalCount;
+  final AtomicLong acceptedRequestCount = new AtomicLong();
 
   /** Whether only timers advance the monotonic clock, so that a pause of the JVM does not count. */
   boolean usesVirtualClock;
@@ -292,6 +293,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
       }
       log.add(new Stored(Origin.getIdPrefix(request.partitionId()) + log.size(), values));
     }
+    acceptedRequestCount.incrementAndGet();
     known.put(request.sequence(), new Receipt(request.contentHash(), accepted));
     if (known.size() > Partitions.RECEIPT_WINDOW) {
       known.pollFirstEntry();
