@@ -10,8 +10,8 @@ public final class HeapBudget {
   /** The keyed state of all primaries and standbys. */
   public static final long STATE_BYTES = HEAP_BYTES / 2;
 
-  /** The filters, indexes and blocks of spilled state, outside the heap. */
-  public static final long STATE_CACHE_BYTES = HEAP_BYTES / 4;
+  /** The filters and indexes of spilled state, outside the heap. */
+  public static final long STATE_INDEX_BYTES = HEAP_BYTES / 4;
 
   public static final long LOOKUP_TABLE_BYTES = HEAP_BYTES / 3;
 

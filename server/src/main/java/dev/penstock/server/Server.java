@@ -35,7 +35,7 @@ import dev.penstock.server.config.DataDirectory;
 import dev.penstock.server.config.ServerConfig;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.metrics.MetricsService;
-import dev.penstock.server.state.RocksStateDisk;
+import dev.penstock.server.state.FileStateDisk;
 import dev.penstock.server.table.DeferredTableResolver;
 import dev.penstock.server.table.TableService;
 import dev.penstock.slice.Report;
@@ -86,7 +86,7 @@ public final class Server {
   private volatile @Nullable ControlAgent agent;
   private volatile @Nullable MetricsService metrics;
   private @Nullable DataPlane plane;
-  private volatile @Nullable RocksStateDisk stateDisk;
+
   private @Nullable IngestService ingest;
   private @Nullable RatisConsensus consensus;
 
@@ -156,9 +156,6 @@ public final class Server {
       consensus.announceShutdown();
     }
     closeConnections();
-    if (stateDisk != null) {
-      stateDisk.cancelCompactions();
-    }
   }
 
   /**
@@ -312,16 +309,16 @@ public final class Server {
             SyncDelay.createHook(
                 Objects.requireNonNull(dataDirectory.getLogDirectory().getParent())));
     LogConfig logConfig = createLogConfig();
-    RocksStateDisk spilledState =
-        new RocksStateDisk(dataDirectory.getStateDirectory(), HeapBudget.STATE_CACHE_BYTES);
-    stateDisk = spilledState;
+    FileStateDisk spilledState =
+        new FileStateDisk(dataDirectory.getStateDirectory(), HeapBudget.STATE_INDEX_BYTES);
+
     return new DataPlane(
         loop,
         network,
         listener -> {
           ReplicaManager logs =
               new ReplicaManager(loop, network, disk, incarnation, logConfig, listener);
-          logs.chargeExternalFiles(spilledState::measureSizeBytes);
+          logs.chargeExternalFiles(spilledState::getSizeBytes);
           loops.supervisor.execute(() -> monitorHealth(disk, logs));
           return logs;
         },

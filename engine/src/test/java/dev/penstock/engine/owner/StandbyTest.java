@@ -74,7 +74,7 @@ class StandbyTest {
     }
 
     @Override
-    public long measureSizeBytes() {
+    public long getSizeBytes() {
       return 0;
     }
   }

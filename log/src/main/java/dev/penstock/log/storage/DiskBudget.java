@@ -43,7 +43,7 @@ final class DiskBudget {
     this.config = config;
   }
 
-  /** Other files of {@code externalBytes} are charged twice, because a compaction rewrites them. */
+  /** {@code externalBytes} are those of other files that share the budget. */
   void updateBudget(long walBytes, long externalBytes, long usableBytes) {
     this.usableBytes = usableBytes;
     measuredRetainedBytes = retainedBytes;
@@ -52,8 +52,7 @@ final class DiskBudget {
         usedBytes
             + Math.min(
                 config.diskBudgetBytes() - usedBytes - externalBytes,
-                usableBytes - config.reserveBytes())
-            - externalBytes;
+                usableBytes - config.reserveBytes());
   }
 
   void addSpilledBytes(long byteCount) {

@@ -59,7 +59,7 @@ public final class LogStore {
   private boolean isDeleting;
   private long logLimitBytes = Long.MAX_VALUE;
   private boolean isWalOversized;
-  private volatile LongSupplier externalSize = () -> 0;
+  private LongSupplier externalSize = () -> 0;
   private boolean isPollScheduled;
 
   /**
@@ -291,19 +291,17 @@ public final class LogStore {
         failure -> LOGGER.warn("Cannot delete a log file: {}", failure.toString()));
   }
 
-  /** Charges other files to the disk budget. A worker calls {@code sizeBytes}. */
+  /** Charges other files to the disk budget. */
   public void chargeExternalFiles(LongSupplier sizeBytes) {
     externalSize = sizeBytes;
   }
 
-  private record DiskUsage(long externalBytes, long usableBytes) {}
-
   /** Measures the free space, and keeps measuring while it is short. */
   void refreshBudget() {
     maintenance.submit(
-        () -> new DiskUsage(externalSize.getAsLong(), disk.getUsableBytes()),
-        usage -> {
-          budget.updateBudget(wal.getDiskBytes(), usage.externalBytes, usage.usableBytes);
+        disk::getUsableBytes,
+        usableBytes -> {
+          budget.updateBudget(wal.getDiskBytes(), externalSize.getAsLong(), usableBytes);
           retention.evictExcess();
           budget.expireRequiredBytes(loop.getMonotonicNanos());
           reclaimer.reclaimIfNeeded();

@@ -15,12 +15,13 @@ public interface StateDisk {
   /** Returns false while the latest write of some map has failed. It does no I/O. */
   boolean isWritable();
 
-  /** Returns the size of all maps' files. It may block. */
-  long measureSizeBytes();
+  /** Returns the size of all maps' files. It does no I/O. */
+  long getSizeBytes();
 
   /**
-   * A map in the unsigned order of its keys. One thread may write while another reads. A failed
-   * read throws {@link java.io.IOError}, because only a replay of the log can repair the map.
+   * A map in the unsigned order of its keys, which start with a position: the byte 0 or 1, and a
+   * hash of four bytes. One thread may write while another reads. A failed read throws {@link
+   * java.io.IOError}, because only a replay of the log can repair the map.
    */
   interface SortedFileMap {
     /** Applies all of {@code writes} or none. They ascend by key, and a null value deletes. */
@@ -29,7 +30,7 @@ public interface StateDisk {
     /** Returns the value of each key, or null for one that is absent. */
     List<byte @Nullable []> readValues(List<byte[]> keys);
 
-    /** Visits the entries in {@code [fromKey, toKey)} until {@code visitor} returns false. */
+    /** Visits the entries from one position up to another, until {@code visitor} returns false. */
     void scanEntries(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor);
 
     /** Deletes the map in the background. No call may be in progress, or follow. */

@@ -65,6 +65,8 @@ public interface StateStore {
    * Freezes the largest table's entries in memory, unless they occupy less than {@code minBytes}.
    * The caller must write the result before the next call. No earlier {@link UndoLog} may be rolled
    * back.
+   *
+   * @param beforeRead precedes each read of the disk, and may throw to prevent it
    */
   @Nullable Spill startSpill(StateDisk disk, Runnable beforeRead, long minBytes);
 

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares stores that spill to RocksDB at random moments with one that stays in memory. */
+/** Compares stores that spill to files at random moments with one that stays in memory. */
 final class SpilledStoreTest {
   private static final String TABLE_NAME = "1/window/" + StateTable.WINDOW_LAYOUT;
   private static final int KEY_COUNT = 3000;
@@ -45,7 +45,7 @@ final class SpilledStoreTest {
   private final PagedStateStore expected = new PagedStateStore();
   private final Random random = new Random();
   private @TempDir Path directory;
-  private RocksStateDisk disk;
+  private FileStateDisk disk;
   private int spillCount;
 
   private final class Replica {
@@ -74,7 +74,7 @@ final class SpilledStoreTest {
   @ValueSource(longs = {1, 2})
   void primariesStandbysCheckpointsAndTransfersEqualAStoreInMemory(long seed) throws IOException {
     random.setSeed(seed);
-    disk = new RocksStateDisk(directory.resolve("state"), 1 << 20);
+    disk = new FileStateDisk(directory.resolve("state"), 1 << 20, 16 << 10);
     Replica primary = new Replica();
     Replica standby = new Replica();
     // Each has the log from the start of one of the last two passes.
@@ -120,7 +120,7 @@ final class SpilledStoreTest {
     assertThat(passCount).isGreaterThan(10);
     assertThat(spillCount).isGreaterThan(30);
     List.of(primary, standby, older, newer).forEach(replica -> replica.store.close());
-    RocksStateDiskTest.waitUntilDeleted(disk, directory.resolve("state"));
+    FileStateDiskTest.waitUntilDeleted(disk, directory.resolve("state"));
   }
 
   /** Makes the same random change in {@code store} and {@link #expected}, and returns its delta. */

@@ -51,7 +51,7 @@ final class ClusterRun {
     } else if (features.contains(Feature.WIDE_FAN_OUT)) {
       cluster = new SimulatedCluster(simulation, dataServerCount, EngineLimits.DEFAULT);
     } else {
-      cluster = new SimulatedCluster(simulation, dataServerCount);
+      cluster = SimulatedCluster.createForRandomRun(simulation, dataServerCount);
     }
     operators = new SimulatedOperators(cluster, features);
     faults = new FaultSchedule(cluster);

@@ -49,7 +49,7 @@ final class RekeyRun {
   private RekeyRun(long seed) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
-    cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
+    cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
     faults = new FaultSchedule(cluster);
     faults.stepsClocks = false;
     maxSendGapMillis = random.nextBoolean() ? 10 : 300;

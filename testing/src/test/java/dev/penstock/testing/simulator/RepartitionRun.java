@@ -55,7 +55,7 @@ final class RepartitionRun {
   private RepartitionRun(long seed, boolean hasCorrections) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
-    cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
+    cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
     faults = new FaultSchedule(cluster);
     graph = new RepartitionGraph(random, hasCorrections);
     corrections = hasCorrections ? new CorrectionScenario(random) : null;

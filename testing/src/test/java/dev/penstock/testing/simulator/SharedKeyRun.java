@@ -65,7 +65,7 @@ final class SharedKeyRun {
   private SharedKeyRun(long seed) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
-    cluster = new SimulatedCluster(simulation, 4);
+    cluster = SimulatedCluster.createForRandomRun(simulation, 4);
     graph = new SharedKeyGraph(random);
     sentCountsByKey = new long[1 << random.nextInt(6)];
     hasRepairs = random.nextInt(3) == 0;

@@ -98,7 +98,7 @@ final class SimulatedCluster {
   private final Map<String, Member> members = new HashMap<>();
 
   SimulatedCluster(Simulation simulation, int dataServerCount) {
-    this(simulation, dataServerCount, pickLimits(simulation));
+    this(simulation, dataServerCount, pickLimits(simulation, false));
   }
 
   SimulatedCluster(Simulation simulation, int dataServerCount, EngineLimits limits) {
@@ -119,7 +119,7 @@ final class SimulatedCluster {
     return new SimulatedCluster(
         simulation,
         dataServerCount,
-        replaceExecution(pickLimits(simulation), ExecutionLimits.DEFAULT));
+        replaceExecution(pickLimits(simulation, false), ExecutionLimits.DEFAULT));
   }
 
   static EngineLimits replaceExecution(EngineLimits limits, ExecutionLimits execution) {
@@ -134,9 +134,14 @@ final class SimulatedCluster {
         limits.receiptBytes());
   }
 
-  private static EngineLimits pickLimits(Simulation simulation) {
+  /** Creates a cluster that spills its keyed state in a third of the seeds. */
+  static SimulatedCluster createForRandomRun(Simulation simulation, int dataServerCount) {
+    return new SimulatedCluster(simulation, dataServerCount, pickLimits(simulation, true));
+  }
+
+  private static EngineLimits pickLimits(Simulation simulation, boolean maySpill) {
     int choice = simulation.getRandom().nextInt(3);
-    if (choice == 2 || Boolean.getBoolean("simulation.alwaysSpills")) {
+    if ((maySpill && choice == 2) || Boolean.getBoolean("simulation.alwaysSpills")) {
       return new EngineLimits(
           SMALL_LIMITS.subscriptionWindowBytes(),
           SMALL_LIMITS.retainedFeedBytes(),
@@ -321,7 +326,7 @@ final class SimulatedCluster {
                   ReplicaManager logs =
                       new ReplicaManager(
                           shard, network, process.getDisk(), incarnation, logConfig, listener);
-                  logs.chargeExternalFiles(stateDisk::measureSizeBytes);
+                  logs.chargeExternalFiles(stateDisk::getSizeBytes);
                   process.execute(() ->
                       agent[0].startHealthMonitor(
                           process.createMachineProbe(), logs::getWriteAgeNanos));

@@ -50,7 +50,7 @@ final class SimulatedStateDisk implements StateDisk {
   }
 
   @Override
-  public long measureSizeBytes() {
+  public long getSizeBytes() {
     return sizeBytes;
   }
 

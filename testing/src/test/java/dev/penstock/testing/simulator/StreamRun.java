@@ -36,7 +36,7 @@ final class StreamRun {
     random = simulation.getRandom();
     features = StreamFeature.pickFeatures(random);
     features.addAll(requiredFeatures);
-    cluster = new SimulatedCluster(simulation, random.nextInt(3, 6));
+    cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
     cluster.history.hasRollingSinks = features.contains(StreamFeature.ROLLING_SINKS);
     faults = new FaultSchedule(cluster);
     faults.stepsClocks = !features.contains(StreamFeature.SHARED_KEYS);

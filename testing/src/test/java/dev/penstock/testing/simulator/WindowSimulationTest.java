@@ -49,7 +49,7 @@ final class WindowSimulationTest {
     random = simulation.getRandom();
     keyCount = random.nextBoolean() ? 20 : 10_000;
     remainingChangeCount = pick(List.of(2, 5, 100));
-    cluster = new SimulatedCluster(simulation, 4);
+    cluster = SimulatedCluster.createForRandomRun(simulation, 4);
     ScriptedCluster script = new ScriptedCluster(cluster);
     script.applyChange(
         List.of(
