@@ -23,10 +23,11 @@ final class EntryPages {
   private static final int UNMARKED = 2;
   private static final int MARKED = 3;
 
+  private final boolean isAlwaysReleased;
   private final int[] freeLists = new int[MAX_EXACT_BYTES / Long.BYTES + Integer.SIZE + 1];
 
   /** Page 0 holds no entry, but makes address 0 readable. */
-  private UnsafeBuffer[] pages = {PagePool.allocatePage(PREFETCH_BYTES)};
+  private UnsafeBuffer[] pages = {PagePool.allocatePage(PREFETCH_BYTES, false)};
 
   private int pageCount = 1;
   private int usedBytes = PREFETCH_BYTES;
@@ -39,6 +40,10 @@ final class EntryPages {
   private long allocatedBytes;
   private long freeBytes;
   private long entryBytes;
+
+  EntryPages(boolean isAlwaysReleased) {
+    this.isAlwaysReleased = isAlwaysReleased;
+  }
 
   /** Returns the address of a new entry, whose value and time are undefined. */
   int allocateEntry(byte[] key, int keyOffset, int keyLength, int valueLength) {
@@ -237,7 +242,7 @@ final class EntryPages {
       pages = Arrays.copyOf(pages, 2 * pageCount);
     }
     int pageBytes = PagePool.getNextPageBytes(allocatedBytes, Math.max(minBytes, MAX_EXACT_BYTES));
-    pages[pageCount++] = PagePool.allocatePage(pageBytes);
+    pages[pageCount++] = PagePool.allocatePage(pageBytes, isAlwaysReleased);
     allocatedBytes += pageBytes;
     usedBytes = 0;
   }

@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
  * Once frozen, it is immutable and any thread may read it.
  */
 final class Generation {
-  final EntryPages pages = new EntryPages();
-  final HashDirectory directory = new HashDirectory();
+  final EntryPages pages;
+  final HashDirectory directory;
 
   /** The entries that have open windows; always empty in a table of another step. */
-  final HashDirectory openDirectory = new HashDirectory();
+  final HashDirectory openDirectory;
 
   private final boolean holdsWindows;
+  private final boolean isAlwaysReleased;
 
   /** The keys that are deleted from older generations, unless this one has an entry for them. */
   private @Nullable Generation deletedKeys;
@@ -27,7 +28,11 @@ final class Generation {
 
   private long entryCount;
 
-  Generation(boolean holdsWindows) {
+  Generation(boolean holdsWindows, boolean isAlwaysReleased) {
+    this.isAlwaysReleased = isAlwaysReleased;
+    pages = new EntryPages(isAlwaysReleased);
+    directory = new HashDirectory(isAlwaysReleased);
+    openDirectory = new HashDirectory(isAlwaysReleased);
     this.holdsWindows = holdsWindows;
   }
 
@@ -160,8 +165,8 @@ final class Generation {
     openDirectory.releaseSlabs();
   }
 
-  private static Generation addKey(@Nullable Generation keys, int hash, byte[] key) {
-    Generation target = keys == null ? new Generation(false) : keys;
+  private Generation addKey(@Nullable Generation keys, int hash, byte[] key) {
+    Generation target = keys == null ? new Generation(false, isAlwaysReleased) : keys;
     if (target.findAddress(hash, key, 0, key.length) == StateTable.ABSENT) {
       var _ = target.allocateEntry(hash, key, 0, key.length, 0);
     }

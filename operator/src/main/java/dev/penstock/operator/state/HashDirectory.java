@@ -25,7 +25,7 @@ final class HashDirectory {
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
   // These have an element for each hash prefix of length depth. A segment may span several.
-  private UnsafeBuffer[] slabs = {PagePool.allocatePage(Long.BYTES << MIN_SLOT_BITS)};
+  private UnsafeBuffer[] slabs = {PagePool.allocatePage(Long.BYTES << MIN_SLOT_BITS, false)};
 
   /** A segment's offset in its slab, its own depth, and the logarithm of its size. */
   private int[] layouts = {MIN_SLOT_BITS};
@@ -33,10 +33,15 @@ final class HashDirectory {
   /** A segment's number of entries, at its first prefix. */
   private int[] counts = {0};
 
+  private final boolean isAlwaysReleased;
   private int depth;
   private final List<UnsafeBuffer> allocatedSlabs = new ArrayList<>(List.of(slabs));
   private int usedSlotCount = 1 << MIN_SLOT_BITS;
   private long allocatedSlotCount = usedSlotCount;
+
+  HashDirectory(boolean isAlwaysReleased) {
+    this.isAlwaysReleased = isAlwaysReleased;
+  }
 
   void releaseSlabs() {
     allocatedSlabs.forEach(PagePool::releasePage);
@@ -226,7 +231,7 @@ final class HashDirectory {
     int slotCount = 1 << slotBits;
     if (slotCount > allocatedSlabs.getLast().capacity() / Long.BYTES - usedSlotCount) {
       int slabBytes = PagePool.getNextPageBytes(getAllocatedBytes(), slotCount * Long.BYTES);
-      allocatedSlabs.add(PagePool.allocatePage(slabBytes));
+      allocatedSlabs.add(PagePool.allocatePage(slabBytes, isAlwaysReleased));
       allocatedSlotCount += slabBytes / Long.BYTES;
       usedSlotCount = 0;
     }

@@ -19,6 +19,12 @@ final class PagePool {
   /** The size of a huge page. */
   static final int PAGE_BYTES = 2 << 20;
 
+  /**
+   * The first 4 MiB of every table and generation are in smaller pages, which together could fill
+   * the heap.
+   */
+  private static final int MIN_NATIVE_BYTES = 32 << 10;
+
   private static final int PAGES_PER_ALLOCATION = 32;
   private static final int ZEROED_PAGE_COUNT = 6;
   private static final Executor ZEROING_THREAD =
@@ -34,17 +40,28 @@ final class PagePool {
     return Math.max(minBytes, (int) Math.min(Long.highestOneBit(allocatedBytes) / 2, PAGE_BYTES));
   }
 
-  /** Returns a page of zeros. It is on the heap unless {@code sizeBytes} is {@link #PAGE_BYTES}. */
-  static UnsafeBuffer allocatePage(int sizeBytes) {
-    return sizeBytes == PAGE_BYTES
-        ? takeZeroedPage().join()
-        : new UnsafeBuffer(new byte[sizeBytes]);
+  /**
+   * Returns a page of zeros. It is outside the heap if {@code sizeBytes} is {@link #PAGE_BYTES}, or
+   * if it is not small and the caller {@code isAlwaysReleased}.
+   */
+  static UnsafeBuffer allocatePage(int sizeBytes, boolean isAlwaysReleased) {
+    if (sizeBytes == PAGE_BYTES) {
+      return takeZeroedPage().join();
+    }
+    if (!isAlwaysReleased || sizeBytes < MIN_NATIVE_BYTES) {
+      return new UnsafeBuffer(new byte[sizeBytes]);
+    }
+    UnsafeBuffer page = new UnsafeBuffer(UnsafeApi.allocateMemory(sizeBytes), sizeBytes);
+    page.setMemory(0, sizeBytes, (byte) 0);
+    return page;
   }
 
   /** Makes {@code page} empty, so that any further access throws, and reuses its memory. */
   static synchronized void releasePage(UnsafeBuffer page) {
     if (page.capacity() == PAGE_BYTES) {
       FREE_PAGES.push(new UnsafeBuffer(page.addressOffset(), PAGE_BYTES));
+    } else if (page.byteArray() == null) {
+      UnsafeApi.freeMemory(page.addressOffset());
     }
     page.wrap(new byte[0]);
   }

@@ -25,6 +25,16 @@ public final class PagedStateStore implements StateStore {
   private @Nullable UndoLog undoLog;
   private int nextTimeIndex;
   private boolean isSpilled;
+  final boolean isAlwaysClosed;
+
+  public PagedStateStore() {
+    this(false);
+  }
+
+  /** A store that {@code isAlwaysClosed} keeps nearly all of its memory outside the heap. */
+  public PagedStateStore(boolean isAlwaysClosed) {
+    this.isAlwaysClosed = isAlwaysClosed;
+  }
 
   /** Returns the size of the delta that is not drained yet, without its evictions. */
   public int getWrittenBytes() {

@@ -66,7 +66,7 @@ public final class StateTable {
     this.name = name;
     this.delta = delta;
     holdsWindows = name.endsWith("/" + WINDOW_LAYOUT);
-    active = new Generation(holdsWindows);
+    active = new Generation(holdsWindows, store.isAlwaysClosed);
   }
 
   /** Stores the addresses of the groups {@code [from, to)} of {@code keys}. */
@@ -318,7 +318,7 @@ public final class StateTable {
     SpilledEntries target = spilled == null ? new SpilledEntries(disk, beforeRead) : spilled;
     Spill spill = target.addGeneration(active, isFirst, keyCount);
     spilled = target;
-    active = new Generation(holdsWindows);
+    active = new Generation(holdsWindows, store.isAlwaysClosed);
     hasSpillMarks = true;
     return spill;
   }

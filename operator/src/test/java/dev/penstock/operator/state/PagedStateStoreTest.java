@@ -121,7 +121,7 @@ class PagedStateStoreTest {
 
   @Test
   void directoryHoldsMoreEqualHashesThanASegmentHasSlots() {
-    HashDirectory directory = new HashDirectory();
+    HashDirectory directory = new HashDirectory(false);
     IntStream.rangeClosed(1, 3000).forEach(address -> directory.insertAddress(-7, address));
     IntStream.rangeClosed(1, 2999).forEach(address -> directory.removeAddress(-7, address));
     assertThat(directory.findCandidate(-7)).isEqualTo(3000);

@@ -19,7 +19,8 @@ final class RunWriter {
 
   private final FileStateDisk disk;
   private final FileChannel channel;
-  private final boolean isOldest; private final boolean hasIndexMemory;
+  private final boolean isOldest;
+  private final boolean hasIndexMemory;
   private final ByteWriter buffer = new ByteWriter(LARGE_BLOCK_BYTES);
   private final LongStream.Builder blockIndex = LongStream.builder();
   private final IntStream.Builder hashes = IntStream.builder();
@@ -36,7 +37,8 @@ final class RunWriter {
    */
   RunWriter(FileStateDisk disk, boolean isOldest) {
     this.disk = disk;
-    this.isOldest = isOldest; hasIndexMemory = disk.hasIndexMemory(isOldest);
+    this.isOldest = isOldest;
+    hasIndexMemory = disk.hasIndexMemory(isOldest);
     channel = disk.createFile();
   }
 
@@ -75,7 +77,9 @@ final class RunWriter {
     try {
       // Newer runs are often merged before the system writes them. This bounds the dirty pages of
       // the others, whose writes would delay the syncs of the logs.
-      if (isOldest) { channel.force(false); }
+      if (isOldest) {
+        channel.force(false);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
