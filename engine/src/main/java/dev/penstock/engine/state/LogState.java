@@ -6,6 +6,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -141,7 +142,7 @@ public final class LogState {
   public StateStore getStore() {
     storeTasks.finishAll();
     if (store == null) {
-      store = StateStore.create();
+      store = new PagedStateStore(true);
     }
     return store;
   }

@@ -63,6 +63,19 @@ class PagedStateStoreTest {
   }
 
   @Test
+  void aStoreThatIsAlwaysClosedKeepsATableOfMediumSizeOutsideTheHeap() {
+    PagedStateStore store = new PagedStateStore(true);
+    writeRandomEntries(KEY_COUNT);
+    store.applyDelta(primary.drainDelta());
+    EntryPages pages = store.openTable("table").getActive().pages;
+
+    assertThat(store.getMemoryBytes()).isBetween(512L << 10, 4L << 20);
+    assertThat(pages.getPage(pages.getLastAddress()).byteArray()).isNull();
+    assertThat(readEntries(store)).isEqualTo(model);
+    store.close();
+  }
+
+  @Test
   void incrementalPassCopiesOnlyIdleKeys() {
     writeRandomEntries(1000);
     assertThat(IntStream.range(0, 4).mapToLong(_ -> copyStore(true).getKeyCount()))

@@ -46,7 +46,7 @@ public final class FileStateDisk implements StateDisk {
    *     index of 1/2,000 of their size.
    */
   public FileStateDisk(Path directory, long maxIndexBytes) throws IOException {
-    this(directory, maxIndexBytes, MAX_RUN_BYTES);
+    this(directory, maxIndexBytes, Math.min(MAX_RUN_BYTES, maxIndexBytes / 4));
   }
 
   FileStateDisk(Path directory, long maxIndexBytes, long maxRunBytes) throws IOException {

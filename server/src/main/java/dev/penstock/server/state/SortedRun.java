@@ -105,7 +105,7 @@ final class SortedRun {
   }
 
   private int getFilterWord(long mixed) {
-    return (int) ((mixed >>> Integer.SIZE) * filterWordCount >>> Integer.SIZE);
+    return (int) (((mixed >>> Integer.SIZE) * filterWordCount) >>> Integer.SIZE);
   }
 
   /** All bits of a key are in one word, so a probe has one cache miss. */

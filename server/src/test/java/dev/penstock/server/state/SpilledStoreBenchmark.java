@@ -26,7 +26,7 @@ final class SpilledStoreBenchmark {
   private static final int CHECKPOINT_STEP_BYTES = 128 << 10;
 
   private static final class Replica {
-    final PagedStateStore store = new PagedStateStore();
+    final PagedStateStore store = new PagedStateStore(true);
     final FileStateDisk disk;
     final long maxBytes;
     CompletableFuture<Void> write = CompletableFuture.completedFuture(null);

@@ -49,7 +49,7 @@ final class SpilledStoreTest {
   private int spillCount;
 
   private final class Replica {
-    final PagedStateStore store = new PagedStateStore();
+    final PagedStateStore store = new PagedStateStore(true);
     private @Nullable Spill unwritten;
 
     void changeLayout() throws IOException {

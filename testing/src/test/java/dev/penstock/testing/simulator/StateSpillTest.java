@@ -82,7 +82,7 @@ final class StateSpillTest {
 
   @Test
   void aJunctionThatFillsItsDiskShareStopsNoOtherAndContinuesWithMoreSpace() {
-    setDiskCapacity(6 << 20);
+    setDiskCapacity(4 << 20);
     startPipeline("p0");
     startPipeline("p1");
     appendKeys("p0", 0, 50_000);
