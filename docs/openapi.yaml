@@ -632,6 +632,59 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin-secrets:
+    put:
+      operationId: putAdminSecrets
+      summary: Replace the secrets of the administrator token
+      x-permission: administer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [secrets]
+              properties:
+                secrets: {type: array, minItems: 1, maxItems: 8, items: {type: string, minLength: 16, maxLength: 256}}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/certificates:
+    get:
+      operationId: getCertificates
+      summary: Show the answering server's certificate, and what it trusts
+      x-permission: read
+      responses:
+        "200":
+          description: SHA-256 fingerprints
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  server: {type: string}
+                  fingerprint: {type: string}
+                  expires: {type: string, format: date-time}
+                  authorities: {type: array, items: {type: string}}
+                  revoked: {type: array, items: {type: string}}
+                  error: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: extendTrust
+      summary: Trust further authorities, or revoke certificates
+      x-permission: administer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                authorities: {type: array, items: {type: string, description: PEM text}}
+                revoke: {type: array, items: {type: string, pattern: "^[0-9a-f]{64}$"}}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
       operationId: listAuditRecords

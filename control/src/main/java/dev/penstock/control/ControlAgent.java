@@ -14,6 +14,7 @@ import dev.penstock.control.agent.UnansweredHellos;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.leader.Controller;
 import dev.penstock.control.leader.Environment;
 import dev.penstock.control.protocol.AgentMessage;
@@ -115,6 +116,8 @@ public final class ControlAgent {
   private boolean isMissingTables;
   private @Nullable Long historyId;
   private LongConsumer historyListener = _ -> {};
+  private TrustPolicy trust = TrustPolicy.EMPTY;
+  private Consumer<TrustPolicy> trustListener = _ -> {};
   private int featureLevel;
   private IntConsumer featureLevelListener = _ -> {};
   private volatile Consumer<Job> jobListener = _ -> {};
@@ -272,6 +275,11 @@ public final class ControlAgent {
     jobListener = listener;
   }
 
+  /** Passes the trust policy to {@code listener}, which must not block, whenever it arrives. */
+  public void setTrustListener(Consumer<TrustPolicy> listener) {
+    trustListener = listener;
+  }
+
   /** Returns the thread-safe client. */
   public ControlClient getClient() {
     return client;
@@ -322,6 +330,10 @@ public final class ControlAgent {
           applyFeatureLevel(level);
         }
       }
+      case AgentMessage.Trust(TrustPolicy policy) -> {
+        trust = trust.merge(policy);
+        trustListener.accept(trust);
+      }
       case AgentMessage.Response response -> {
         if (!(response.result() instanceof Result.NotLeader)) {
           dispatcher.completeCall(response.requestId(), response.result());
@@ -331,6 +343,7 @@ public final class ControlAgent {
       }
       case AgentMessage.DirectoryRequest(long tokenDigest) -> {
         if (hasDirectory) {
+          peers.send(sender, Network.Lane.CONTROL, new AgentMessage.Trust(trust));
           peers.send(
               sender,
               Network.Lane.CONTROL,

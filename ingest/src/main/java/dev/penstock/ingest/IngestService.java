@@ -6,8 +6,11 @@ import dev.penstock.engine.api.Partitions;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,8 @@ public final class IngestService implements AutoCloseable {
   private final RejectionLog rejections = new RejectionLog(System::nanoTime);
   private final NativeSession.Context nativeContext;
   private final HttpSubmission.Context httpContext;
+  private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private volatile @Nullable SslContext nativeTls;
 
   /**
    * Registers the protocols between servers. Called on the event loop.
@@ -76,7 +81,24 @@ public final class IngestService implements AutoCloseable {
    */
   public InetSocketAddress listen(
       EventLoopGroup threads, InetSocketAddress address, @Nullable SslContext tls) {
-    return Transport.listen(threads, address, tls, () -> new NativeSession(nativeContext));
+    nativeTls = tls;
+    return Transport.listen(
+        threads,
+        address,
+        channel -> {
+          channels.add(channel);
+          Transport.addHandlers(channel, nativeTls, new NativeSession(nativeContext));
+        });
+  }
+
+  /** Uses {@code tls} for new connections. The result closes the connections that are open now. */
+  public Runnable replaceTls(SslContext tls) {
+    nativeTls = tls;
+    ChannelGroup earlier = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+    earlier.addAll(channels);
+    return () -> {
+      var _ = earlier.close();
+    };
   }
 
   /**

@@ -30,6 +30,8 @@ import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.system.SystemProbe;
 import dev.penstock.runtime.tls.TlsIdentity;
 import dev.penstock.server.api.ApiServer;
+import dev.penstock.server.api.CredentialEndpoints;
+import dev.penstock.server.config.CertificateStore;
 import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.DataDirectory;
 import dev.penstock.server.config.ServerConfig;
@@ -78,6 +80,7 @@ public final class Server {
   private final ServerConfig config;
   private final Credentials credentials;
   private final DataDirectory dataDirectory;
+  private final CertificateStore certificates;
   private final ServerLoops loops;
   private final JunctionCompiler compiler =
       new JunctionCompiler(new DeferredTableResolver(this::getTables));
@@ -109,7 +112,8 @@ public final class Server {
             identity.getClusterId(),
             config.name(),
             LOCK_TIMEOUT);
-    loops = new ServerLoops(identity, config.toPeerAddress());
+    certificates = new CertificateStore(identity, configDirectory, dataDirectory);
+    loops = new ServerLoops(certificates.getIdentity(), config.toPeerAddress());
     String secrets = config.secretsDirectory();
     connectors =
         new ConnectorRegistry(
@@ -225,6 +229,7 @@ public final class Server {
           _ -> {},
           failure -> LOG.warn("Cannot record featureLevel={}", level, failure));
     });
+    agent.setTrustListener(certificates::mergePolicy);
     agent.setTokenStore(
         dataDirectory.readTokens(),
         tokens ->
@@ -396,14 +401,15 @@ public final class Server {
 
   /** Registers last, so that nothing is placed on a server whose ports are still closed. */
   private void openPorts(InetAddress bindAddress, Inspector inspector) throws IOException {
-    TlsIdentity identity = credentials.identity();
+    TlsIdentity identity = certificates.getIdentity();
     IngestService service = Objects.requireNonNull(ingest);
     loops.listen(new InetSocketAddress(bindAddress, config.ports().peer()));
     service.listen(
         loops.sourceThreads,
         new InetSocketAddress(bindAddress, config.ports().ingest()),
         config.usesClientTls() ? identity.createNativeServerContext() : null);
-    new ApiServer(
+    ApiServer api =
+        new ApiServer(
             config.name(),
             getControl(),
             inspector,
@@ -411,11 +417,16 @@ public final class Server {
             service::startUpload,
             getTables()::storeTable,
             compiler,
-            connectors)
-        .start(
-            bindAddress.getHostAddress(),
-            config.ports().http(),
-            config.usesClientTls() ? identity.createHttpServerContext() : null);
+            connectors);
+    api.addEndpoints(
+        new CredentialEndpoints(getControl(), certificates::getIdentity, certificates::getError));
+    api.start(
+        bindAddress.getHostAddress(),
+        config.ports().http(),
+        config.usesClientTls() ? identity.createHttpServerContext() : null);
+    certificates.startReloading(
+        new CertificateSwitcher(
+            loops, service, api, config.usesClientTls(), identity.getCertificate()));
     loops.supervisor.execute(
         () -> Objects.requireNonNull(agent).setGatewayCost(service::getGatewayNanos));
     loops.supervisor.execute(this::registerWhenCaughtUp);

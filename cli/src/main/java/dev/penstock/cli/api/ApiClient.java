@@ -254,7 +254,8 @@ public final class ApiClient implements AutoCloseable {
     return new InterruptedIOException("Interrupted during a request");
   }
 
-  private static SSLContext createSslContext(String caCertificate) throws IOException {
+  /** Returns a client context that trusts the authorities in {@code caCertificate}. */
+  public static SSLContext createSslContext(String caCertificate) throws IOException {
     try {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);

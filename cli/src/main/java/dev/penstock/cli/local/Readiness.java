@@ -1,5 +1,6 @@
 package dev.penstock.cli.local;
 
+import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.setup.ClusterSetup;
 import dev.penstock.client.cluster.ClusterFile;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -110,6 +112,10 @@ final class Readiness {
       var request =
           (HttpURLConnection)
               URI.create(server.url() + path).toURL().openConnection(Proxy.NO_PROXY);
+      if (request instanceof HttpsURLConnection https && cluster.caCertificate() != null) {
+        https.setSSLSocketFactory(
+            ApiClient.createSslContext(cluster.caCertificate()).getSocketFactory());
+      }
       request.setConnectTimeout(REQUEST_TIMEOUT_MILLIS);
       request.setReadTimeout(REQUEST_TIMEOUT_MILLIS);
       request.setRequestProperty("Authorization", "Bearer " + cluster.token());

@@ -21,7 +21,16 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code penstock cluster}. */
-@Command(name = "cluster", description = "Write the certificates and configurations of a cluster.")
+@Command(
+    name = "cluster",
+    description = "Write and rotate the certificates and configurations of a cluster.",
+    subcommands = {
+      RotationCommand.RotateToken.class,
+      RotationCommand.RotateCertificate.class,
+      RotationCommand.RotateAuthority.class,
+      RotationCommand.RevokeServer.class,
+      RotationCommand.FinishRotation.class
+    })
 public final class ClusterCommand {
   @Spec private CommandSpec spec;
 

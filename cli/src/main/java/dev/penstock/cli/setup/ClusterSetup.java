@@ -3,17 +3,22 @@ package dev.penstock.cli.setup;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.runtime.tls.CertificateAuthority;
 import dev.penstock.runtime.tls.Pem;
+import dev.penstock.runtime.tls.TlsIdentity;
 import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * The directory that describes a cluster: {@code cluster.json}, the authority's key, and one
@@ -51,10 +56,8 @@ public record ClusterSetup(Path directory) {
     String certificate = Pem.formatCertificate(authority.certificate());
     Credentials.writeSecret(getAuthorityKeyFile(), Pem.formatKey(authority.key()));
     Files.writeString(getAuthorityCertificateFile(), certificate);
-    byte[] secret = new byte[TOKEN_BYTES];
-    new SecureRandom().nextBytes(secret);
     String trusted = servers.getFirst().usesClientTls() ? certificate : null;
-    writeServers(new ClusterFile(HexFormat.of().formatHex(secret), trusted, List.of()), servers);
+    writeServers(new ClusterFile(generateSecret(), trusted, List.of()), servers);
   }
 
   /** Writes the files of new servers, or new files for existing ones. */
@@ -72,16 +75,11 @@ public record ClusterSetup(Path directory) {
   }
 
   private void writeServers(ClusterFile base, List<ServerConfig> servers) throws IOException {
-    CertificateAuthority authority =
-        new CertificateAuthority(
-            Pem.readKey(getAuthorityKeyFile()), Pem.readCertificate(getAuthorityCertificateFile()));
     ClusterFile cluster = base;
     for (ServerConfig config : servers) {
       Path configFile = getConfigFile(config.name());
-      Path serverDirectory =
-          Files.createDirectories(Objects.requireNonNull(configFile.getParent()));
-      new Credentials(authority.issueIdentity(config.name(), config.host()), base.token())
-          .write(serverDirectory);
+      Path serverDirectory = Files.createDirectories(getServerDirectory(config.name()));
+      issueCredentials(config, base.token());
       config.write(configFile);
       if (SECRETS_DIRECTORY.equals(config.secretsDirectory())) {
         Files.createDirectories(
@@ -102,11 +100,79 @@ public record ClusterSetup(Path directory) {
     cluster.write(getClusterFilePath());
   }
 
-  private Path getAuthorityKeyFile() {
+  static String generateSecret() {
+    byte[] secret = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return HexFormat.of().formatHex(secret);
+  }
+
+  /** Returns the authority that issues certificates, which is the one whose key is here. */
+  CertificateAuthority readAuthority() throws IOException {
+    PrivateKey key = Pem.readKey(getAuthorityKeyFile());
+    for (X509Certificate certificate : Pem.readCertificates(getAuthorityCertificateFile())) {
+      if (TlsIdentity.isKeyOf(key, certificate)) {
+        return new CertificateAuthority(key, certificate);
+      }
+    }
+    throw new IOException(
+        getAuthorityKeyFile() + " belongs to no certificate in " + getAuthorityCertificateFile());
+  }
+
+  /** Gives a server a new key and certificate, and retires those that it had. */
+  void issueCredentials(ServerConfig config, String token) throws IOException {
+    Path serverDirectory = getServerDirectory(config.name());
+    if (Files.exists(getConfigFile(config.name()))) {
+      retireCertificate(readCertificate(config.name()), config.name());
+    }
+    TlsIdentity identity =
+        readAuthority()
+            .issueIdentity(config.name(), config.host())
+            .withTrust(Pem.readCertificates(getAuthorityCertificateFile()), List.of());
+    new Credentials(identity, token).write(serverDirectory);
+  }
+
+  X509Certificate readCertificate(String server) throws IOException {
+    return Pem.readCertificate(getServerDirectory(server).resolve(Credentials.CERTIFICATE_FILE));
+  }
+
+  /**
+   * Notes a certificate for the end of the rotation, which revokes it.
+   *
+   * @param server its subject, or empty for an authority
+   */
+  void retireCertificate(X509Certificate certificate, String server) throws IOException {
+    Files.writeString(
+        getRetiredFile(),
+        TlsIdentity.computeFingerprint(certificate) + " " + server + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+  }
+
+  /**
+   * Returns the fingerprints that {@link #retireCertificate} has noted for the selected servers.
+   */
+  List<String> listRetiredFingerprints(Predicate<String> selectsServer) throws IOException {
+    return Files.readAllLines(getRetiredFile()).stream()
+        .map(line -> line.split(" ", 2))
+        .filter(columns -> columns.length == 2 && selectsServer.test(columns[1]))
+        .map(columns -> columns[0])
+        .distinct()
+        .toList();
+  }
+
+  Path getRetiredFile() {
+    return directory.resolve("retired-certificates");
+  }
+
+  Path getServerDirectory(String server) {
+    return Objects.requireNonNull(getConfigFile(server).getParent());
+  }
+
+  Path getAuthorityKeyFile() {
     return directory.resolve("authority.key");
   }
 
-  private Path getAuthorityCertificateFile() {
+  Path getAuthorityCertificateFile() {
     return directory.resolve("authority.crt");
   }
 }

@@ -202,6 +202,21 @@ public final class Transport {
       InetSocketAddress address,
       @Nullable SslContext tls,
       Supplier<? extends ChannelHandler> handlerFactory) {
+    return listen(threads, address, channel -> addHandlers(channel, tls, handlerFactory.get()));
+  }
+
+  /** Sets up an accepted connection. */
+  public static void addHandlers(
+      Channel channel, @Nullable SslContext tls, ChannelHandler handler) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(ReadThrottle.INSTANCE, handler);
+  }
+
+  /** Like the other {@code listen}, but {@code initializer} adds all handlers of a connection. */
+  public static InetSocketAddress listen(
+      EventLoopGroup threads, InetSocketAddress address, Consumer<Channel> initializer) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
@@ -219,10 +234,7 @@ public final class Transport {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (tls != null) {
-                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                    }
-                    channel.pipeline().addLast(ReadThrottle.INSTANCE, handlerFactory.get());
+                    initializer.accept(channel);
                   }
                 })
             .bind(

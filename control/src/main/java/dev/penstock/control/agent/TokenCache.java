@@ -53,8 +53,8 @@ public final class TokenCache {
 
   private Version latest = Version.NONE;
 
-  /** Empty until the leader or a peer has answered, since the disk may lack a revocation. */
-  private volatile TokenSet effectiveTokens = TokenSet.EMPTY;
+  /** Null until the leader or a peer has answered, since the disk may lack a revocation. */
+  private volatile @Nullable TokenSet effectiveTokens;
 
   private StoredTokens stored = StoredTokens.NONE;
   private Consumer<StoredTokens> writer = _ -> {};
@@ -117,11 +117,15 @@ public final class TokenCache {
 
   /** Compares hashes only, so its running time reveals nothing about a secret. */
   public @Nullable Token authenticate(String secret) {
-    if (secret.isEmpty()) {
+    TokenSet tokens = effectiveTokens;
+    if (tokens == null || secret.isEmpty()) {
       return null;
     }
     String hash = Hashes.computeSha256(secret);
-    return hash.equals(bootstrapHash) ? Token.BOOTSTRAP : effectiveTokens.findToken(hash);
+    // From the first rotation on, the configured secret counts only if the table has it.
+    return tokens.adminSecretCount() == 0 && hash.equals(bootstrapHash)
+        ? Token.BOOTSTRAP
+        : tokens.findToken(hash);
   }
 
   /**

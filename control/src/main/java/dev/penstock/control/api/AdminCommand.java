@@ -68,6 +68,12 @@ public sealed interface AdminCommand {
     }
   }
 
+  /** Replaces the secrets of {@link Token#BOOTSTRAP}, including the one in the servers' files. */
+  record SetAdminSecrets(List<String> secretHashes) implements TokenCommand {}
+
+  /** Trusts further authorities, or revokes certificates. */
+  record ExtendTrust(TrustPolicy addition) implements AdminCommand {}
+
   /** Removes those of the tokens that exist. */
   record RevokeTokens(List<String> names) implements TokenCommand {}
 

@@ -3,6 +3,7 @@ package dev.penstock.control.leader;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.Hashes;
@@ -60,6 +61,7 @@ final class SlicePublisher {
     boolean needsDirectory;
     boolean tokensStale = true;
     long tokenDigest;
+    boolean trustStale = true;
 
     /** Whether the server holds parts of an update, and waits for the last one. */
     boolean awaitsLastPart;
@@ -99,6 +101,7 @@ final class SlicePublisher {
   private boolean directoryFlushScheduled;
   private boolean continuationScheduled;
   private long tokenEditCount;
+  private TrustPolicy publishedTrust;
   private int featureLevel;
 
   SlicePublisher(LeaderContext context, SliceRenderer renderer) {
@@ -106,6 +109,7 @@ final class SlicePublisher {
     this.state = context.state;
     this.renderer = renderer;
 
+    this.publishedTrust = state.getAccess().getTrust();
     this.featureLevel = state.getFeatureLevel();
     this.flushTrigger = context.createTrigger(this::flushUpdates);
   }
@@ -199,6 +203,11 @@ final class SlicePublisher {
     if (featureLevel != state.getFeatureLevel()) {
       featureLevel = state.getFeatureLevel();
       state.getFlows().getAll().forEach(flow -> invalidateFlow(flow.id()));
+    }
+    if (!publishedTrust.equals(state.getAccess().getTrust())) {
+      publishedTrust = state.getAccess().getTrust();
+      streams.values().forEach(stream -> stream.trustStale = true);
+      scheduleAllStreams();
     }
     if (!delta.tokenHashes().isEmpty()) {
       tokenEditCount++;
@@ -419,6 +428,10 @@ final class SlicePublisher {
    * is sent again, so the parts add up to the slice at the time of the last one.
    */
   private int sendUpdate(String server, Stream stream) {
+    if (stream.trustStale && !publishedTrust.equals(TrustPolicy.EMPTY)) {
+      context.environment.sendMessage(server, new AgentMessage.Trust(publishedTrust));
+    }
+    stream.trustStale = false;
     UpdatePart part = new UpdatePart();
     int keyCount = 0;
     for (; !stream.staleKeys.isEmpty() && !part.isFull(keyCount); keyCount++) {

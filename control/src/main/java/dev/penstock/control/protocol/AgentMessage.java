@@ -3,6 +3,7 @@ package dev.penstock.control.protocol;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ public sealed interface AgentMessage {
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */
   record FeatureLevel(int level, long historyId) implements AgentMessage {}
+
+  /** The sender's policy, which the receiver adds to its own. */
+  record Trust(TrustPolicy policy) implements AgentMessage {}
 
   record Response(long requestId, Result result) implements AgentMessage {}
 

@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.TokenEdit;
 import dev.penstock.control.protocol.TokenSet;
 import dev.penstock.control.protocol.TokenUpdate;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The tokens and the audit records. */
+/** The tokens, the trusted certificates and the audit records. */
 public final class AccessTable {
   private static final int MAX_AUDIT_RECORD_COUNT = 100_000;
 
@@ -29,6 +30,7 @@ public final class AccessTable {
   private final ArrayDeque<EditBatch> recentBatches = new ArrayDeque<>();
 
   private int recentEditCount;
+  private TrustPolicy trust = TrustPolicy.EMPTY;
 
   AccessTable(UpdateRecorder recorder) {
     this.recorder = recorder;
@@ -36,6 +38,10 @@ public final class AccessTable {
 
   public TokenSet getTokens() {
     return tokens;
+  }
+
+  public TrustPolicy getTrust() {
+    return trust;
   }
 
   /** Returns the update for a server whose tokens have {@code knownDigest}. */
@@ -91,6 +97,11 @@ public final class AccessTable {
       recentEditCount -= recentBatches.remove().edits.size();
     }
     tokens = tokens.applyEdits(edits);
+  }
+
+  void extendTrust(TrustPolicy addition) {
+    recorder.recordUpdate(() -> new TableUpdate.AddTrust(addition));
+    trust = trust.merge(addition);
   }
 
   void restoreTokens(TokenSet restored) {

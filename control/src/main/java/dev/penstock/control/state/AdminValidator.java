@@ -2,11 +2,15 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions of operator commands, checked before the proposal and again when applying. */
 public final class AdminValidator {
+  private static final int MAX_AUTHORITY_COUNT = 1000;
+  private static final int MAX_REVOCATION_COUNT = 100_000;
+
   private AdminValidator() {}
 
   /** Returns why {@code command} cannot run in {@code state}, or null if it can. */
@@ -28,6 +32,8 @@ public final class AdminValidator {
           state.removedSources.findByNodeId(nodeId).isEmpty()
               ? createConflict("No removed source is unfinished: nodeId=" + nodeId)
               : null;
+      case AdminCommand.ExtendTrust(TrustPolicy addition) ->
+          checkTrust(state.access.getTrust().merge(addition));
       case AdminCommand.TokenCommand edit ->
           TokenCommands.findFailure(state.access.getTokens(), edit);
     };
@@ -70,6 +76,15 @@ public final class AdminValidator {
     return pin == null
         ? checkDataServer(state, move.server())
         : createConflict("Node " + move.nodeId() + " has server=" + pin + "; edit that property");
+  }
+
+  private static Result.@Nullable Failure checkTrust(TrustPolicy policy) {
+    return policy.authorities().size() > MAX_AUTHORITY_COUNT
+            || policy.revokedFingerprints().size() > MAX_REVOCATION_COUNT
+        ? createConflict(
+            "Too many certificates: maxAuthorityCount=%d, maxRevocationCount=%d"
+                .formatted(MAX_AUTHORITY_COUNT, MAX_REVOCATION_COUNT))
+        : null;
   }
 
   private static Result.Failure createConflict(String detail) {

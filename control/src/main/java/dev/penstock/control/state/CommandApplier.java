@@ -2,6 +2,7 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
@@ -183,6 +184,11 @@ public final class CommandApplier {
       case AdminCommand.AbandonSource(String nodeId) -> {
         state.removedSources.findByNodeId(nodeId).forEach(revisions::releaseSource);
         yield "abandon the removed source of " + nodeId;
+      }
+      case AdminCommand.ExtendTrust(TrustPolicy addition) -> {
+        state.access.extendTrust(addition);
+        yield "trust %d further authorities, and revoke the certificates %s"
+            .formatted(addition.authorities().size(), addition.revokedFingerprints());
       }
       case AdminCommand.TokenCommand edit -> TokenCommands.runCommand(state.access, delta, edit);
     };

@@ -90,6 +90,7 @@ public final class DecisionApplier {
       case TableUpdate.SetToken(String secretHash, var token) ->
           state.access.editTokens(List.of(new TokenEdit(secretHash, token)));
       case TableUpdate.EditTokens(var edits) -> state.access.editTokens(edits);
+      case TableUpdate.AddTrust(var addition) -> state.access.extendTrust(addition);
       case TableUpdate.AddAuditRecord(long commandId, var auditRecord) ->
           state.access.addAuditRecord(commandId, auditRecord);
       case TableUpdate.PutSinkUse(var use) -> state.sinkUses.putUse(use);

@@ -2,6 +2,7 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Token;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.TokenSet;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
@@ -9,6 +10,7 @@ import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param programs likewise
  * @param tokensByHash empty, except from releases before 0.4.0
  * @param tokens null from those
+ * @param trust likewise
  */
 public record Snapshot(
     GraphDelta graph,
@@ -33,6 +36,7 @@ public record Snapshot(
     List<Report.GatePassed> gateTimes,
     Map<String, Token> tokensByHash,
     @Nullable TokenSet tokens,
+    @Nullable TrustPolicy trust,
     Map<Long, AuditRecord> auditRecords,
     List<PlainIdClaim> plainIdClaims,
     List<SinkUse> sinkUses,
@@ -59,6 +63,7 @@ public record Snapshot(
     List<ChangeRecord> changes = state.history.copyAll();
     List<Report.GatePassed> gateTimes = state.history.copyGateTimes();
     TokenSet tokens = state.access.getTokens();
+    TrustPolicy trust = state.access.getTrust();
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
 
     List<PlainIdClaim> plainIdClaims = List.copyOf(state.getPlainIdClaims());
@@ -79,6 +84,7 @@ public record Snapshot(
             gateTimes,
             Map.of(),
             tokens,
+            trust,
             auditRecords,
             plainIdClaims,
             sinkUses,
@@ -102,6 +108,7 @@ public record Snapshot(
     changes.forEach(state.history::add);
     gateTimes.forEach(state.history::addGateTime);
     state.access.restoreTokens(tokens == null ? TokenSet.fromMap(tokensByHash) : tokens);
+    state.access.extendTrust(Objects.requireNonNullElse(trust, TrustPolicy.EMPTY));
     auditRecords.forEach(state.access::addAuditRecord);
 
     state.getPlainIdClaims().addAll(plainIdClaims);

@@ -6,6 +6,7 @@ import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.Token;
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.TokenEdit;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;
@@ -103,6 +104,8 @@ public sealed interface TableUpdate {
   record SetToken(String secretHash, @Nullable Token token) implements TableUpdate {}
 
   record EditTokens(List<TokenEdit> edits) implements TableUpdate {}
+
+  record AddTrust(TrustPolicy addition) implements TableUpdate {}
 
   record AddAuditRecord(long commandId, AuditRecord auditRecord) implements TableUpdate {}
 

@@ -34,6 +34,13 @@ final class TokenCommands {
           checkCreation(tokens, creation.values().stream().map(creation::createToken).toList());
       case AdminCommand.RevokeToken(String name) -> checkRevocation(tokens, List.of(name));
       case AdminCommand.RevokeTokens(List<String> names) -> checkRevocation(tokens, names);
+      case AdminCommand.SetAdminSecrets(List<String> hashes) ->
+          hashes.stream()
+                  .map(tokens::findToken)
+                  .allMatch(token -> token == null || token.equals(Token.BOOTSTRAP))
+              ? null
+              : new Result.Failure(
+                  ControlException.Code.CONFLICT, "Another token has one of these secrets");
     };
   }
 
@@ -55,6 +62,11 @@ final class TokenCommands {
             Token first = creation.createToken(creation.values().getFirst());
             yield "create %d tokens, the first %s%s"
                 .formatted(edits.size(), first.name(), describeRights(first));
+          }
+          case AdminCommand.SetAdminSecrets(List<String> hashes) -> {
+            edits.addAll(listRemovals(access.getTokens(), List.of(Token.BOOTSTRAP.name())));
+            hashes.forEach(hash -> edits.add(new TokenEdit(hash, Token.BOOTSTRAP)));
+            yield "set the administrator token's secrets: count=" + hashes.size();
           }
           case AdminCommand.RevokeToken(String name) -> {
             edits.addAll(listRemovals(access.getTokens(), List.of(name)));
@@ -124,7 +136,7 @@ final class TokenCommands {
     if (names.contains(Token.BOOTSTRAP.name())) {
       return new Result.Failure(
           ControlException.Code.INVALID,
-          "The token 'admin' comes from each server's file admin.token; to revoke it, replace that file and restart the servers one at a time");
+          "To replace the token 'admin', which starts as each server's file admin.token, run 'cluster rotate-token' and then 'cluster finish-rotation'");
     }
     return names.getFirst().isEmpty() || tokens.findByNames(names).isEmpty()
         ? new Result.Failure(

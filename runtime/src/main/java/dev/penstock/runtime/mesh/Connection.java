@@ -49,6 +49,8 @@ final class Connection extends ByteToMessageDecoder {
 
   private final MeshNetwork mesh;
   private final @Nullable Lane dialedLane;
+  private final X509Certificate ownCertificate;
+  private @Nullable X509Certificate peerCertificate;
   private @Nullable Session session;
   private @Nullable Channel channel;
   private Lane lane = Lane.CONTROL;
@@ -68,6 +70,7 @@ final class Connection extends ByteToMessageDecoder {
     this.mesh = mesh;
     this.session = session;
     this.dialedLane = dialedLane;
+    this.ownCertificate = mesh.getIdentity().getCertificate();
   }
 
   Channel getChannel() {
@@ -285,9 +288,25 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
+  /** Returns whether this server has replaced its certificate, or the peer's is revoked. */
+  boolean hasStaleCertificate() {
+    TlsIdentity identity = mesh.getIdentity();
+    return !ownCertificate.equals(identity.getCertificate())
+        || (peerCertificate != null && identity.isRevoked(peerCertificate));
+  }
+
+  /** Throws if the peer's certificate is revoked. */
   private String getCertifiedName() throws IOException {
     var tls = getChannel().pipeline().get(SslHandler.class).engine().getSession();
-    return TlsIdentity.getName((X509Certificate) tls.getPeerCertificates()[0]);
+    X509Certificate certificate = (X509Certificate) tls.getPeerCertificates()[0];
+    peerCertificate = certificate;
+    String name = TlsIdentity.getName(certificate);
+    if (mesh.getIdentity().isRevoked(certificate)) {
+      throw new IllegalArgumentException(
+          "Revoked certificate: name=%s, fingerprint=%s"
+              .formatted(name, TlsIdentity.computeFingerprint(certificate)));
+    }
+    return name;
   }
 
   private void sendHello(Hello hello) {

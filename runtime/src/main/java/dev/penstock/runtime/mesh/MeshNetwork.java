@@ -4,6 +4,9 @@ import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Schemas;
 import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Network.Endpoint;
+import dev.penstock.runtime.Network.Lane;
+import dev.penstock.runtime.Network.ResetCause;
 import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.TlsIdentity;
@@ -36,6 +39,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -57,6 +61,7 @@ public final class MeshNetwork implements Network {
   static final long TICK_NANOS = 50_000_000;
   static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
       new AdaptiveRecvByteBufAllocator(2048, 8192, 256 << 10);
+  private static final int MAX_CERTIFICATE_CHECKS_PER_TICK = 4;
   private static final int TCP_USER_TIMEOUT_MILLIS = 5_000;
   private static final Logger LOG = LoggerFactory.getLogger(MeshNetwork.class);
 
@@ -77,9 +82,19 @@ public final class MeshNetwork implements Network {
   Consumer<String> silenceListener = _ -> {};
 
   final Set<Session> sessions = new LinkedHashSet<>();
-  private final TlsIdentity identity;
-  private final SslContext clientContext;
-  private final SslContext serverContext;
+
+  /** A certificate with the contexts that present it. */
+  private record Tls(TlsIdentity identity, SslContext clientContext, SslContext serverContext) {
+    Tls(TlsIdentity identity) throws IOException {
+      this(identity, identity.createPeerClientContext(), identity.createPeerServerContext());
+    }
+  }
+
+  private volatile Tls tls;
+
+  /** The sessions that were open when the identity changed, and have not been checked since. */
+  private final SequencedSet<Session> uncheckedSessions = new LinkedHashSet<>();
+
   private final Worker resolver;
   private final Map<Integer, Decoder> decoders = new ConcurrentHashMap<>();
   private final Map<Lane, Worker> frameWorkers = new EnumMap<>(Lane.class);
@@ -105,10 +120,8 @@ public final class MeshNetwork implements Network {
       throws IOException {
     this.plane = plane;
     this.loop = loop;
-    this.identity = identity;
+    this.tls = new Tls(identity);
     this.advertisedAddress = advertisedAddress;
-    this.clientContext = identity.createPeerClientContext();
-    this.serverContext = identity.createPeerServerContext();
     this.resolver = loop.createWorker("resolver");
     loop.execute(this::tick);
   }
@@ -175,6 +188,15 @@ public final class MeshNetwork implements Network {
     }
   }
 
+  /**
+   * Uses {@code identity} for new connections, and soon resets each session that has another
+   * certificate of this server, or a revoked one. It blocks, so call it off the loop.
+   */
+  public void setIdentity(TlsIdentity identity) throws IOException {
+    tls = new Tls(identity);
+    loop.execute(() -> uncheckedSessions.addAll(sessions));
+  }
+
   /** Sets where {@code server} accepts connections. */
   public void setAddress(String server, HostPort address) {
     getPeer(server).setAddress(address);
@@ -182,7 +204,7 @@ public final class MeshNetwork implements Network {
 
   @Override
   public String getLocalName() {
-    return identity.getName();
+    return tls.identity.getName();
   }
 
   @Override
@@ -213,7 +235,11 @@ public final class MeshNetwork implements Network {
   }
 
   String getClusterId() {
-    return identity.getClusterId();
+    return tls.identity.getClusterId();
+  }
+
+  TlsIdentity getIdentity() {
+    return tls.identity;
   }
 
   Hello createHello(long sessionId, long peerSessionId, Lane lane) {
@@ -295,7 +321,7 @@ public final class MeshNetwork implements Network {
               @Override
               protected void initChannel(Channel channel) {
                 channel.pipeline().addLast(new PreambleWriter());
-                initializeChannel(channel, clientContext, connection);
+                initializeChannel(channel, tls.clientContext, connection);
               }
             })
         .connect(address)
@@ -311,7 +337,7 @@ public final class MeshNetwork implements Network {
     if (isSuspended) {
       var _ = channel.close();
     } else {
-      initializeChannel(channel, serverContext, new Connection(this));
+      initializeChannel(channel, tls.serverContext, new Connection(this));
       channel.config().setAutoRead(true);
       channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
     }
@@ -358,6 +384,13 @@ public final class MeshNetwork implements Network {
 
   private void tick() {
     List.copyOf(sessions).forEach(Session::tick);
+    // One reset in each tick, because it causes new handshakes.
+    boolean hasReset = false;
+    for (int count = 0;
+        !hasReset && count < MAX_CERTIFICATE_CHECKS_PER_TICK && !uncheckedSessions.isEmpty();
+        count++) {
+      hasReset = uncheckedSessions.removeFirst().resetIfCertificateIsStale();
+    }
     loop.schedule(TICK_NANOS, this::tick);
   }
 

@@ -250,6 +250,15 @@ final class Session {
     }
   }
 
+  /** Returns whether it has reset the session. */
+  boolean resetIfCertificateIsStale() {
+    boolean isStale = !closed && connections.stream().anyMatch(Connection::hasStaleCertificate);
+    if (isStale) {
+      reset(ResetCause.CLOSED);
+    }
+    return isStale;
+  }
+
   void reset(ResetCause cause) {
     if (!closed) {
       closed = true;

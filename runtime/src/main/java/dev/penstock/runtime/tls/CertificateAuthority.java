@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -42,7 +43,15 @@ public record CertificateAuthority(PrivateKey key, X509Certificate certificate) 
 
   /** Creates the authority of a new cluster, with a random cluster id. */
   public static CertificateAuthority create() throws IOException {
-    String clusterId = HexFormat.of().toHexDigits(RANDOM.nextLong());
+    return create(HexFormat.of().toHexDigits(RANDOM.nextLong()));
+  }
+
+  /** Creates another authority, with a new key, for the same cluster. */
+  public CertificateAuthority createSuccessor() throws IOException {
+    return create(TlsIdentity.getClusterId(certificate));
+  }
+
+  private static CertificateAuthority create(String clusterId) throws IOException {
     try {
       KeyPair keys = generateKeys();
       X509v3CertificateBuilder builder =
@@ -67,7 +76,7 @@ public record CertificateAuthority(PrivateKey key, X509Certificate certificate) 
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.subjectAlternativeName, false, hosts);
-      return new TlsIdentity(keys.getPrivate(), sign(builder, key), certificate);
+      return new TlsIdentity(keys.getPrivate(), sign(builder, key), List.of(certificate));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot issue a certificate to server=" + name + ": " + e, e);
     }

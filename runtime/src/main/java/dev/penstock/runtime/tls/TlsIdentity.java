@@ -6,8 +6,18 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.MessageDigest;
 import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -16,29 +26,99 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /**
- * A server's key and certificate, and its cluster's authority. The subject's common name is the
- * server name, and its organization is the cluster id. Immutable.
+ * A server's key and certificate, and the certificates that it trusts. The subject's common name is
+ * the server name, and its organization is the cluster id. Immutable.
  */
 public final class TlsIdentity {
   private final PrivateKey key;
   private final X509Certificate certificate;
-  private final X509Certificate authority;
+  private final List<X509Certificate> authorities;
+  private final Set<String> revokedFingerprints;
+  private final Map<X509Certificate, Boolean> verdicts = new ConcurrentHashMap<>();
   private final String name;
   private final String clusterId;
 
-  /** Checks that {@code authority} has signed {@code certificate} and that it is valid now. */
-  public TlsIdentity(PrivateKey key, X509Certificate certificate, X509Certificate authority) {
-    this.key = key;
-    this.certificate = certificate;
-    this.authority = authority;
-    this.name = getName(certificate);
-    this.clusterId = getClusterId(certificate);
+  /**
+   * Checks that one of {@code authorities} has signed {@code certificate}, and that it is valid
+   * now.
+   */
+  public TlsIdentity(
+      PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) {
+    this(key, certificate, authorities, Set.of());
     try {
-      certificate.verify(authority.getPublicKey());
       certificate.checkValidity();
+      if (!hasTrustedIssuer(certificate)) {
+        throw new CertificateException("no authority has signed it");
+      }
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "The certificate of server=" + name + " is expired or from another authority: " + e, e);
+    }
+  }
+
+  private TlsIdentity(
+      PrivateKey key,
+      X509Certificate certificate,
+      List<X509Certificate> authorities,
+      Set<String> revokedFingerprints) {
+    this.key = key;
+    this.certificate = certificate;
+    this.authorities = List.copyOf(authorities);
+    this.revokedFingerprints = revokedFingerprints;
+    this.name = getName(certificate);
+    this.clusterId = getClusterId(certificate);
+  }
+
+  /**
+   * Returns this identity with further authorities, and without trust in the revoked certificates.
+   */
+  public TlsIdentity withTrust(
+      List<X509Certificate> furtherAuthorities, Collection<String> revoked) {
+    return new TlsIdentity(
+        key,
+        certificate,
+        Stream.concat(authorities.stream(), furtherAuthorities.stream()).distinct().toList(),
+        Set.copyOf(revoked));
+  }
+
+  /**
+   * Returns whether a certificate that has passed a TLS handshake, or its authority, is revoked.
+   */
+  public boolean isRevoked(X509Certificate peer) {
+    return !revokedFingerprints.isEmpty()
+        && verdicts.computeIfAbsent(
+            peer,
+            _ -> revokedFingerprints.contains(computeFingerprint(peer)) || !hasTrustedIssuer(peer));
+  }
+
+  public static boolean isKeyOf(PrivateKey key, X509Certificate certificate) {
+    try {
+      Signature signature = Signature.getInstance("SHA256withECDSA");
+      signature.initSign(key);
+      byte[] signed = signature.sign();
+      signature.initVerify(certificate.getPublicKey());
+      return signature.verify(signed);
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
+  public static boolean isIssuedBy(X509Certificate subject, X509Certificate authority) {
+    try {
+      subject.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
+  /** Returns the SHA-256 hash of {@code certificate} in lowercase hexadecimal digits. */
+  public static String computeFingerprint(X509Certificate certificate) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(certificate.getEncoded()));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("Cannot encode the certificate", e);
     }
   }
 
@@ -51,7 +131,7 @@ public final class TlsIdentity {
     return name;
   }
 
-  static String getClusterId(X509Certificate certificate) {
+  public static String getClusterId(X509Certificate certificate) {
     return getSubjectAttribute(certificate, "O");
   }
 
@@ -67,15 +147,25 @@ public final class TlsIdentity {
     return certificate;
   }
 
-  public X509Certificate getAuthority() {
-    return authority;
+  public Set<String> getRevokedFingerprints() {
+    return revokedFingerprints;
   }
 
-  /** Creates the context for dialing peers. The mesh checks the peer's name instead of its host. */
+  /** Returns the authorities that are not revoked. */
+  public List<X509Certificate> getAuthorities() {
+    return authorities.stream()
+        .filter(authority -> !revokedFingerprints.contains(computeFingerprint(authority)))
+        .toList();
+  }
+
+  /**
+   * Creates the context for dialing peers. The mesh checks the peer's name instead of its host, and
+   * {@link #isRevoked}.
+   */
   public SslContext createPeerClientContext() throws SSLException {
     return SslContextBuilder.forClient()
         .keyManager(key, certificate)
-        .trustManager(authority)
+        .trustManager(authorities)
         .endpointIdentificationAlgorithm(null)
         .protocols("TLSv1.3")
         .build();
@@ -84,7 +174,7 @@ public final class TlsIdentity {
   /** Creates the context for accepting peers, which must present a certificate. */
   public SslContext createPeerServerContext() throws SSLException {
     return SslContextBuilder.forServer(key, certificate)
-        .trustManager(authority)
+        .trustManager(authorities)
         .clientAuth(ClientAuth.REQUIRE)
         .protocols("TLSv1.3")
         .build();
@@ -101,7 +191,7 @@ public final class TlsIdentity {
       char[] password = new char[0];
       KeyStore store = KeyStore.getInstance("PKCS12");
       store.load(null, password);
-      store.setKeyEntry(name, key, password, new X509Certificate[] {certificate, authority});
+      store.setKeyEntry(name, key, password, new X509Certificate[] {certificate});
       // The PKIX key manager would decrypt the key with PBKDF2 in every handshake.
       KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
       keys.init(store, password);
@@ -111,6 +201,10 @@ public final class TlsIdentity {
     } catch (GeneralSecurityException e) {
       throw new SSLException("Cannot create the TLS context of server=" + name, e);
     }
+  }
+
+  private boolean hasTrustedIssuer(X509Certificate subject) {
+    return getAuthorities().stream().anyMatch(authority -> isIssuedBy(subject, authority));
   }
 
   private static String getSubjectAttribute(X509Certificate certificate, String type) {

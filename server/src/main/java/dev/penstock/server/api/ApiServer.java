@@ -24,10 +24,15 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -35,6 +40,7 @@ import org.eclipse.jetty.server.LowResourceMonitor;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +66,7 @@ public final class ApiServer implements AutoCloseable {
   private final MetricsEndpoint metrics;
   private final List<Endpoint> endpoints = new ArrayList<>();
   private volatile @Nullable Javalin javalin;
+  private volatile @Nullable ServerConnector openConnector;
 
   public ApiServer(
       String serverName,
@@ -94,6 +101,11 @@ public final class ApiServer implements AutoCloseable {
         Endpoint.get("/v1/nodes/{id}/tap", Permission.READ, new TapEndpoint(repair)::getSample));
   }
 
+  /** Adds the calls that need a real server's files. Call it before {@link #start}. */
+  public void addEndpoints(CredentialEndpoints credentials) {
+    endpoints.addAll(credentials.getEndpoints());
+  }
+
   /** Listens with HTTPS if {@code tls} is set, and returns the bound port. */
   public int start(String host, int port, @Nullable SSLContext tls) {
     Javalin started =
@@ -113,6 +125,23 @@ public final class ApiServer implements AutoCloseable {
             .start();
     javalin = started;
     return started.port();
+  }
+
+  /** Uses {@code tls} for new connections. The result closes the connections that are open now. */
+  public Runnable replaceTls(SSLContext tls) throws IOException {
+    ServerConnector connector = Objects.requireNonNull(openConnector);
+    try {
+      connector
+          .getConnectionFactory(SslConnectionFactory.class)
+          .getSslContextFactory()
+          .reload(factory -> factory.setSslContext(tls));
+    } catch (Exception e) {
+      throw new IOException("Cannot replace the certificate of the HTTP port: " + e, e);
+    }
+    // Weak, so that closed connections do not stay in memory until the revocation.
+    Set<EndPoint> earlier = Collections.newSetFromMap(new WeakHashMap<>());
+    earlier.addAll(connector.getConnectedEndPoints());
+    return () -> earlier.forEach(EndPoint::close);
   }
 
   @Override
@@ -142,7 +171,7 @@ public final class ApiServer implements AutoCloseable {
         new RecordsHandler(header -> authorize(header, Permission.PRODUCE), uploads, metrics));
   }
 
-  private static ServerConnector createConnector(
+  private ServerConnector createConnector(
       Server server, HttpConfiguration http, String host, int port, @Nullable SSLContext tls) {
     SslContextFactory.Server ssl = null;
     if (tls != null) {
@@ -164,6 +193,7 @@ public final class ApiServer implements AutoCloseable {
     connector.setPort(port);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    openConnector = connector;
     return connector;
   }
 

@@ -6,14 +6,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The certificates, key and administrator token in the directory of a server's configuration. */
 public record Credentials(TlsIdentity identity, String token) {
   private static final String KEY_FILE = "server.key";
-  private static final String CERTIFICATE_FILE = "server.crt";
-  private static final String AUTHORITY_FILE = "authority.crt";
-  private static final String TOKEN_FILE = "admin.token";
-  private static final int MIN_TOKEN_LENGTH = 16;
+  public static final String CERTIFICATE_FILE = "server.crt";
+  public static final String AUTHORITY_FILE = "authority.crt";
+  public static final String TOKEN_FILE = "admin.token";
+
+  /** The shortest secret of the administrator token. */
+  public static final int MIN_TOKEN_LENGTH = 16;
 
   public static Credentials read(Path directory) throws IOException {
     String token = Files.readString(directory.resolve(TOKEN_FILE)).strip();
@@ -24,7 +28,7 @@ public record Credentials(TlsIdentity identity, String token) {
         new TlsIdentity(
             Pem.readKey(directory.resolve(KEY_FILE)),
             Pem.readCertificate(directory.resolve(CERTIFICATE_FILE)),
-            Pem.readCertificate(directory.resolve(AUTHORITY_FILE))),
+            Pem.readCertificates(directory.resolve(AUTHORITY_FILE))),
         token);
   }
 
@@ -34,7 +38,12 @@ public record Credentials(TlsIdentity identity, String token) {
     Files.writeString(
         directory.resolve(CERTIFICATE_FILE), Pem.formatCertificate(identity.getCertificate()));
     Files.writeString(
-        directory.resolve(AUTHORITY_FILE), Pem.formatCertificate(identity.getAuthority()));
+        directory.resolve(AUTHORITY_FILE), Pem.formatCertificates(identity.getAuthorities()));
+  }
+
+  /** Returns the files that hold the {@link TlsIdentity}. */
+  public static List<Path> listIdentityFiles(Path directory) {
+    return Stream.of(KEY_FILE, CERTIFICATE_FILE, AUTHORITY_FILE).map(directory::resolve).toList();
   }
 
   /** Writes a file that only its owner can read. */

@@ -1,5 +1,6 @@
 package dev.penstock.server.config;
 
+import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.control.protocol.StoredTokens;
@@ -34,6 +35,7 @@ public final class DataDirectory implements Closeable {
   private static final String HISTORY_FILE_PREFIX = "history-";
   private static final String TOKEN_FILE = "token-hashes";
   private static final String TOKEN_DELTA_FILE = "token-edits";
+  private static final String TRUST_FILE = "trust";
   private static final String CHECKSUM_PREFIX = " checksum=";
   private static final Pattern VERSION_PATTERN = Pattern.compile("formatVersion=([\\w.-]{1,32})");
   private static final long LOCK_RETRY_NANOS = 50_000_000;
@@ -138,6 +140,15 @@ public final class DataDirectory implements Closeable {
     return new StoredTokens(
         recordedTokenBase,
         (AgentMessage.Directory) readValue(TOKEN_DELTA_FILE, AgentMessage.class));
+  }
+
+  void recordTrust(TrustPolicy policy) throws IOException {
+    writeValue(TRUST_FILE, TrustPolicy.class, policy);
+  }
+
+  /** The leader sends the policy again, so a corrupt file counts as an empty one. */
+  TrustPolicy readTrust() throws IOException {
+    return Objects.requireNonNullElse(readValue(TRUST_FILE, TrustPolicy.class), TrustPolicy.EMPTY);
   }
 
   /** Returns the recorded state, or {@link ObservedState#NONE} if the file is absent or corrupt. */

@@ -13,8 +13,11 @@ import dev.penstock.ingest.IngestResponse;
 import dev.penstock.ingest.Upload;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.step.JunctionCompiler;
+import dev.penstock.runtime.tls.CertificateAuthority;
+import dev.penstock.runtime.tls.TlsIdentity;
 import dev.penstock.server.metrics.MetricsHistory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -88,7 +91,18 @@ final class ApiFixture implements AutoCloseable {
             TableHashes::computeHash,
             new JunctionCompiler(),
             createProxy(Connectors.class));
+    server.addEndpoints(
+        new CredentialEndpoints(
+            createProxy(ControlClient.class), ApiFixture::createIdentity, () -> null));
     port = server.start("127.0.0.1", 0, null);
+  }
+
+  private static TlsIdentity createIdentity() {
+    try {
+      return CertificateAuthority.create().issueIdentity("s1", "127.0.0.1");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Completes each call of an asynchronous method with the function's result. */
