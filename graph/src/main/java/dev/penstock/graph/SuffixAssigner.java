@@ -1,5 +1,7 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.penstock.core.connector.SinkAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +25,7 @@ final class SuffixAssigner {
   private final List<NodeProblem> problems;
   private final OverlapAnalysis overlaps = new OverlapAnalysis();
   private final Map<Flow, FlowSuffixes> assigned = new HashMap<>();
+  private final Interner<FlowSuffixes> interner = Interners.newStrongInterner();
   private final Map<Flow, Set<String>> endingsByFlow = new HashMap<>();
   private final Map<String, String> scopesByDestination = new HashMap<>();
 
@@ -40,7 +43,8 @@ final class SuffixAssigner {
     for (FlowChange change : changes) {
       Flow flow = graph.findFlow(change.nodeKey(), change.ingestorKey());
       if (flow != null) {
-        assigned.put(flow, new FlowSuffixes(assignInputs(flow), getPreferredSuffix(flow)));
+        assigned.put(
+            flow, interner.intern(new FlowSuffixes(assignInputs(flow), getPreferredSuffix(flow))));
         if (flow.getNode().destination() != null) {
           deliveries.add(new Graph.DeliveryKey(getScope(flow), change.ingestorKey()));
         }

@@ -23,8 +23,7 @@ record ServerProcess(ClusterSetup setup, ClusterFile.Server server) {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(15);
   private static final String EXTRA_OPTIONS_VARIABLE = "PENSTOCK_SERVER_JAVA_OPTS";
   private static final String CACHE_PROPERTY = "penstock.server.cache";
-  private static final String DATA_HEAP_OPTION = "-Xmx1g";
-  private static final String CONTROL_HEAP_OPTION = "-Xmx768m";
+  private static final String HEAP_OPTION = "-Xmx1g";
 
   /** Launches the JVM on this one's class path, in a session of its own. */
   ServerProcess launch(boolean bootstrap) throws IOException {
@@ -115,7 +114,7 @@ record ServerProcess(ClusterSetup setup, ClusterFile.Server server) {
         "\n",
         readResource("/common.options"),
         readResource("/server.options"),
-        hasDataRole ? DATA_HEAP_OPTION : CONTROL_HEAP_OPTION,
+        HEAP_OPTION,
         hasDataRole ? "" : readResource("/control.options"),
         "-Dpenstock.faults=true",
         cachePath == null ? "" : quoteArgument("-XX:AOTCache=" + cachePath),

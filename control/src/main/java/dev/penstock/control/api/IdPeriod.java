@@ -1,5 +1,7 @@
 package dev.penstock.control.api;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.penstock.graph.FlowSuffixes;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,15 @@ public record IdPeriod(
     @Nullable String nodeId,
     boolean lacksInputs,
     boolean sharesSink) {
+  private static final Interner<FlowSuffixes> SUFFIXES = Interners.newWeakInterner();
+
+  /** The history keeps a period for each flow of a wide change, and most of them are alike. */
+  public IdPeriod {
+    destination = destination == null ? null : destination.intern();
+    suffixes = SUFFIXES.intern(suffixes);
+    nodeId = nodeId == null ? null : nodeId.intern();
+  }
+
   public IdPeriod withEnd(long revision) {
     return new IdPeriod(
         nodeKey, ingestorKey, revision, destination, suffixes, nodeId, lacksInputs, sharesSink);

@@ -366,6 +366,8 @@ final class ChangeCoordinator {
       finishAttempt(attempt, new Result.Changes(List.of(change.view())));
     } else {
       attempt.phase = ChangeAttempt.Phase.COMMITTED;
+      // The plan retains the former graph, for as long as the activation takes.
+      attempt.plan = null;
       attempt.timerStartNanos = context.getNowNanos();
       advanceTrigger.run();
     }

@@ -71,7 +71,7 @@ public final class Controller implements Consensus.StateMachine {
   @Override
   public void apply(long index, byte[] command) {
     switch (command[0]) {
-      case Decision.VERSION -> applyDecision(Decision.decode(command));
+      case Decision.VERSION -> applyDecision(command);
       case StoredSnapshot.VERSION -> applyConversion(command);
       default -> state = replay.applyEntry(state, command);
     }
@@ -87,8 +87,10 @@ public final class Controller implements Consensus.StateMachine {
     }
   }
 
-  private void applyDecision(Decision decision) {
-    if (leader == null || !leader.applyOwnDecision(decision)) {
+  private void applyDecision(byte[] command) {
+    Decision decision = leader == null ? null : leader.applyOwnDecision(command);
+    if (decision == null) {
+      decision = Decision.decode(command);
       boolean hasEffect = DecisionApplier.applyDecision(state, decision, List.of());
       if (hasEffect && leader != null) {
         // The leader's managers have missed the change, and must read the state again.

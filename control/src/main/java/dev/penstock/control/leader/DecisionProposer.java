@@ -6,6 +6,7 @@ import dev.penstock.control.state.DecisionApplier;
 import dev.penstock.control.state.PlannedEdit;
 import dev.penstock.control.state.SpeculativeState;
 import dev.penstock.control.state.StateDelta;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,8 +30,10 @@ final class DecisionProposer {
    *
    * @param onDone null once it has run for an unknown outcome
    */
+  @SuppressWarnings("ArrayRecordComponent")
   private record Proposal(
       SpeculativeState.Outcome outcome,
+      byte[] command,
       List<PlannedEdit> plannedEdits,
       @Nullable Runnable onDone) {}
 
@@ -55,18 +58,26 @@ final class DecisionProposer {
     }
     SpeculativeState.Outcome outcome =
         speculation.decideCommand(context.term, sequence, command, plannedEdits);
-    proposals.put(sequence, new Proposal(outcome, plannedEdits, onDone));
+    byte[] encoded = outcome.decision().encode();
+    proposals.put(sequence, new Proposal(outcome, encoded, plannedEdits, onDone));
     context
         .environment
         .consensus()
         .propose(
-            outcome.decision().encode(),
+            encoded,
             () -> context.schedule(UNKNOWN_OUTCOME_DELAY_NANOS, () -> abandonProposal(sequence)));
   }
 
-  /** Returns whether {@link #applyProposal} knows what {@code decision} changes. */
-  boolean hasProposed(Decision decision) {
-    return decision.term() == context.term && proposals.containsKey(decision.sequence());
+  /**
+   * Returns the unapplied decision that was proposed as {@code command}, or null. Decoding that of
+   * a wide change would take a second copy of its flows.
+   */
+  @Nullable Decision findProposal(byte[] command) {
+    return proposals.values().stream()
+        .filter(proposal -> Arrays.equals(proposal.command, command))
+        .map(proposal -> proposal.outcome.decision())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Applies a committed proposal, passes its changes to {@code listener}, and completes it. */
@@ -94,7 +105,7 @@ final class DecisionProposer {
       return;
     }
     discardSpeculation(sequence);
-    proposals.put(sequence, new Proposal(proposal.outcome, proposal.plannedEdits, null));
+    proposals.put(sequence, new Proposal(proposal.outcome, proposal.command, proposal.plannedEdits, null));
     proposals
         .headMap(sequence - MAX_ABANDONED_COUNT)
         .values()

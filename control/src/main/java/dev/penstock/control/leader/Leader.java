@@ -11,6 +11,7 @@ import dev.penstock.log.LogStatus;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Report;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,13 +114,13 @@ final class Leader {
     detector.handleReset(server, cause);
   }
 
-  /** Applies {@code decision} and returns true if this leader has proposed it. */
-  boolean applyOwnDecision(Decision decision) {
-    if (!context.proposer.hasProposed(decision)) {
-      return false;
+  /** Applies and returns the decision in {@code command} if this leader has proposed it. */
+  @Nullable Decision applyOwnDecision(byte[] command) {
+    Decision decision = context.proposer.findProposal(command);
+    if (decision != null) {
+      context.proposer.applyProposal(decision.sequence(), this::handleDelta);
     }
-    context.proposer.applyProposal(decision.sequence(), this::handleDelta);
-    return true;
+    return decision;
   }
 
   private void handleDelta(StateDelta delta) {

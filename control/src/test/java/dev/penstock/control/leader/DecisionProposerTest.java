@@ -92,6 +92,18 @@ final class DecisionProposerTest {
     assertThat(state.getServer("a").draining()).isTrue();
   }
 
+  @Test
+  void findsOnlyItsOwnUnappliedDecisions() {
+    registerServer("a");
+    Decision own = proposals.getFirst().decision;
+    Decision other = new Decision(2, own.sequence(), own.baseSequence(), own.updates());
+
+    assertThat(proposer.findProposal(own.encode())).isEqualTo(own);
+    assertThat(proposer.findProposal(other.encode())).isNull();
+    commitProposals(0);
+    assertThat(proposer.findProposal(own.encode())).isNull();
+  }
+
   private void registerServer(String name) {
     proposeCommand(
         new Command.RegisterServer(new ServerInfo(name, false, true, "", Map.of()), 1, 1, true));
