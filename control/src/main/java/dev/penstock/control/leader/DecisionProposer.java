@@ -105,7 +105,8 @@ final class DecisionProposer {
       return;
     }
     discardSpeculation(sequence);
-    proposals.put(sequence, new Proposal(proposal.outcome, proposal.command, proposal.plannedEdits, null));
+    proposals.put(
+        sequence, new Proposal(proposal.outcome, proposal.command, proposal.plannedEdits, null));
     proposals
         .headMap(sequence - MAX_ABANDONED_COUNT)
         .values()

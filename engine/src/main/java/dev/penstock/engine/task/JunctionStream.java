@@ -272,6 +272,7 @@ final class JunctionStream implements Scheduler.Pollable {
         emitRows(
             previous,
             isTransfer ? holder::emitOldParts : holder::drain,
+            MAX_STEP_ROW_COUNT,
             () -> drainedRevision = revision);
         return;
       }
@@ -377,8 +378,11 @@ final class JunctionStream implements Scheduler.Pollable {
     String signature = findCurrentSignature();
     Program program = signature == null ? null : programs.find(signature, wakeTask);
     Holder holder = program == null ? null : program.getHolder();
-    if (program != null && holder != null && pacer.admitsStep()) {
-      emitRows(program, holder::emitOldParts, () -> sweptRevision = revision);
+    if (program != null && holder != null) {
+      int rowCount = pacer.admitStep(MAX_STEP_ROW_COUNT);
+      if (rowCount > 0) {
+        emitRows(program, holder::emitOldParts, rowCount, () -> sweptRevision = revision);
+      }
     }
   }
 
@@ -390,7 +394,7 @@ final class JunctionStream implements Scheduler.Pollable {
   /**
    * Appends one step of {@code source}, or runs {@code onEmpty}. The stream is then polled again.
    */
-  private void emitRows(Program program, RowSource source, Runnable onEmpty) {
+  private void emitRows(Program program, RowSource source, int maxRowCount, Runnable onEmpty) {
     if (!services.capacity().admitsRows(log.getLogId())
         || !services.results().admitsFailures()
         || !share.getWriteWindow().tryAdmit(wakeTask)) {
@@ -408,13 +412,14 @@ final class JunctionStream implements Scheduler.Pollable {
                 new JunctionRunner.Call(
                     log.getLogId(),
                     Mark.START,
-                    MAX_STEP_ROW_COUNT,
+                    maxRowCount,
                     Division.WINDOWS,
                     _ -> services.state().createContext(program, getRevision()),
                     (stateContext, rowCount) -> source.emitRows(stateContext, nowNanos, rowCount),
                     result -> {
                       services.results().appendToOwnStream(null, 0, result, 0, false);
                       services.requestDueTime();
+                      pacer.finishStep();
                       if (result.emission() == null) {
                         onEmpty.run();
                       }
