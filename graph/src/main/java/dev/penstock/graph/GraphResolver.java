@@ -179,6 +179,8 @@ final class GraphResolver {
     for (JsonNode step : junction.json().path("steps")) {
       if (step.has("window")) {
         names.add("late");
+      } else if (step.has("silence")) {
+        names.addAll(List.of("silent", "restored"));
       }
     }
     return names;

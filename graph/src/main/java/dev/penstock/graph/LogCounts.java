@@ -131,6 +131,9 @@ final class LogCounts {
     if (step.path("window").has("correctFor")) {
       names.add("version");
     }
+    if (step.has("silence")) {
+      names.add("silent");
+    }
     if (step.has("resample")) {
       names.add(step.at("/resample/as").asString(""));
       names.addAll(List.of("intervalStart", "intervalEnd", "estimated", "version", "change"));

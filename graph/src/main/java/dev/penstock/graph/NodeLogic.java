@@ -30,9 +30,9 @@ public record NodeLogic(
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
 
   /**
-   * A {@code window} or a {@code sort}.
+   * A {@code window}, a {@code sort} or a {@code silence}.
    *
-   * @param keepsOnChange whether it has {@code onChange: keep} or {@code correctFor}
+   * @param keepsOnChange whether it has {@code onChange: keep}, also by default
    * @param properties the step's definition, which must not be modified
    */
   public record HoldingStep(
@@ -54,6 +54,11 @@ public record NodeLogic(
     return hasSort() || relayKey != null;
   }
 
+  public boolean hasSilence() {
+    return stepTypes.contains("silence");
+  }
+
+  /** A {@code silence} counts as a window, which holds the last record of its key. */
   public boolean hasWindow() {
     return holdingStep != null && !holdingStep.isSort;
   }
@@ -74,7 +79,7 @@ public record NodeLogic(
   }
 
   int findHoldingIndex() {
-    return stepTypes.indexOf(hasSort() ? "sort" : "window");
+    return stepTypes.indexOf(hasSort() ? "sort" : hasSilence() ? "silence" : "window");
   }
 
   int findLastStateIndex() {
@@ -88,14 +93,19 @@ public record NodeLogic(
     JsonNode logic = GraphJson.MAPPER.readTree(logicJson);
     HoldingStep holdingStep = null;
     for (JsonNode step : logic.path("steps")) {
-      JsonNode properties = step.has("sort") ? step.get("sort") : step.get("window");
+      JsonNode properties =
+          step.get(step.has("sort") ? "sort" : step.has("silence") ? "silence" : "window");
       if (properties != null) {
         holdingStep =
             new HoldingStep(
                 step.has("sort"),
                 properties.path("time").asString(""),
-                properties.path("onChange").asString("").equals("keep")
-                    || properties.has("correctFor"),
+                properties
+                        .path("onChange")
+                        .asString(properties.has("gap") ? "keep" : "")
+                        .equals("keep")
+                    || properties.has("correctFor")
+                    || step.has("silence"),
                 properties);
       }
     }

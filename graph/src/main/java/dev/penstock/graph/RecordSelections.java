@@ -307,7 +307,7 @@ public final class RecordSelections {
   /** Returns a write for each field that a step other than {@code set} assigns or drops. */
   private static List<FieldWrite> listAssignments(JsonNode step) {
     FieldWrite write = new FieldWrite(null, step);
-    if (step.has("window") || step.has("resample")) {
+    if (step.has("window") || step.has("resample") || step.has("silence")) {
       return List.of(write);
     }
     List<String> fields = new ArrayList<>(step.at("/lookup/fields").propertyNames());

@@ -281,6 +281,9 @@ final class StateResolver {
     if (!old.hasWindow()) {
       return false;
     }
+    if (old.hasSilence() || logic.hasSilence()) {
+      return old.hasSilence() && logic.hasSilence();
+    }
     List<String> ignoredNames = logic.correctsWindows() ? TIMING_PROPERTIES : List.of();
     return Stream.of(old, logic)
             .map(version ->
@@ -332,10 +335,18 @@ final class StateResolver {
       reason = "they would have more than " + 2 * GraphLimits.MAX_FIELD_COUNT + " fields";
     }
     boolean correctsWindows = NodeLogic.of(definition.logicJson()).correctsWindows();
-    if (reason != null && correctsWindows && allowsReset(definition)) {
+    boolean hasSilence = NodeLogic.of(definition.logicJson()).hasSilence();
+    if (reason != null && (correctsWindows || hasSilence) && allowsReset(definition)) {
       return null;
     }
-    if (reason != null) {
+    if (reason != null && hasSilence) {
+      addProblem(
+          definition.nodeId(),
+          "steps",
+          "The last records of the silence cannot be kept, because "
+              + reason
+              + "; drop the field before the step, or set resetState: true to forget each key until its next record");
+    } else if (reason != null) {
       addProblem(
           definition.nodeId(),
           "steps",
@@ -343,7 +354,7 @@ final class StateResolver {
               + reason
               + (correctsWindows
                   ? "; drop the field before the window, or set resetState: true to split them and to end their corrections"
-                  : "; omit keepWindows and onChange: keep to split them"));
+                  : "; omit keepWindows and onChange: keep to split them, and give a window with gap onChange: split"));
     }
     return new WindowEncoding(
         oldEncoding == null ? oldFormat.logicHash() : oldEncoding.logicHash(),

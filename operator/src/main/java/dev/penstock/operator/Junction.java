@@ -9,6 +9,7 @@ import dev.penstock.operator.state.StateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -16,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A junction's compiled steps and routes. Immutable. */
 public interface Junction {
+  /**
+   * Returns how often a junction asks its idle partitions for their time, given its {@link
+   * #getTimeoutNanos}.
+   */
+  static long getHeartbeatIntervalNanos(long timeoutNanos) {
+    return Math.clamp(timeoutNanos / 8, TimeUnit.SECONDS.toNanos(1), TimeUnit.MINUTES.toNanos(1));
+  }
+
   Schema getOutputSchema();
 
   /** Returns the output names. They exclude each other, and index 0 is {@code default}. */

@@ -48,6 +48,7 @@ final class ReferenceWindow {
           (_, last) -> last);
 
   private final Map<Object, Object> windowsByKey;
+  private final boolean isSession;
   private final long sizeNanos;
   private final long correctionNanos;
   private final int versionSlot;
@@ -62,14 +63,17 @@ final class ReferenceWindow {
       throw new IllegalArgumentException("Unsupported by the reference evaluator: window.lateness");
     }
     this.windowsByKey = windowsByKey;
-    sizeNanos = Durations.parseDuration(argument.path("size").asString()).toNanos();
+    isSession = argument.has("gap");
+    sizeNanos =
+        Durations.parseDuration(argument.path(isSession ? "gap" : "size").asString()).toNanos();
     correctionNanos = Durations.parseDuration(argument.path("correctFor").asString("0s")).toNanos();
     versionSlot = correctionNanos == 0 ? -1 : slots.applyAsInt("version");
     lateSlot =
         correctionNanos == 0 ? -1 : slots.applyAsInt(ReferenceJunction.STATE_PREFIX + "_late");
     timeSlot = slots.applyAsInt(argument.path("time").asString());
     metadataSlots = Stream.of("windowStart", "windowEnd", "partial").mapToInt(slots).toArray();
-    aggregates.add(new Aggregate(slots.applyAsInt("recordCount"), "count", _ -> true));
+    // Its values are the event times.
+    aggregates.add(new Aggregate(slots.applyAsInt("recordCount"), "count", row -> row[timeSlot]));
     for (Map.Entry<String, JsonNode> entry : argument.path("aggregates").properties()) {
       String function = entry.getValue().propertyNames().iterator().next();
       Expression value =
@@ -87,9 +91,13 @@ final class ReferenceWindow {
       throw new Expression.Failure();
     }
     List<?> values = aggregates.stream().map(aggregate -> aggregate.value.evaluate(row)).toList();
-    long startNanos = timeNanos - Math.floorMod(timeNanos, sizeNanos);
     Object previous = windowsByKey.get(key);
     OpenWindow window = previous instanceof OpenWindow open ? open : null;
+    long startNanos = timeNanos - Math.floorMod(timeNanos, sizeNanos);
+    if (isSession) {
+      startNanos =
+          window != null && timeNanos <= getEndNanos(window) ? window.startNanos : timeNanos;
+    }
     if (correctionNanos != 0) {
       long watermarkNanos =
           (Long)
@@ -153,6 +161,10 @@ final class ReferenceWindow {
     return output;
   }
 
+  private long getEndNanos(OpenWindow window) {
+    return sizeNanos + (isSession ? (Long) window.values.getFirst().getLast() : window.startNanos);
+  }
+
   private OpenWindow createWindow(long startNanos, @Nullable Object[] firstRow, boolean isPartial) {
     return new OpenWindow(
         startNanos,
@@ -182,7 +194,7 @@ final class ReferenceWindow {
   private @Nullable Object[] buildOutput(OpenWindow window, int slotCount, boolean isPartial) {
     @Nullable Object[] row = Arrays.copyOf(window.firstRow, slotCount);
     row[metadataSlots[0]] = window.startNanos;
-    row[metadataSlots[1]] = window.startNanos + sizeNanos;
+    row[metadataSlots[1]] = getEndNanos(window);
     row[metadataSlots[2]] = isPartial;
     for (int i = 0; i < aggregates.size(); i++) {
       row[aggregates.get(i).slot] = reduceValues(aggregates.get(i).function, window.values.get(i));
@@ -193,6 +205,9 @@ final class ReferenceWindow {
   private static @Nullable Object reduceValues(String function, List<Object> values) {
     if (function.equals("count")) {
       return (long) values.size();
+    }
+    if (function.equals("countDistinct")) {
+      return values.stream().distinct().count();
     }
     Object result =
         values.stream()

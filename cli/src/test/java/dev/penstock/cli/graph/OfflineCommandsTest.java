@@ -147,7 +147,7 @@ final class OfflineCommandsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"feeder-totals", "feeder-loss", "billing"})
+  @ValueSource(strings = {"feeder-totals", "feeder-loss", "billing", "outages"})
   void passesTheCasesOfAnExample(String name) {
     assertThat(runCommand("test", "-f", "../examples/" + name + "/graph.yaml"))
         .as(output::toString)

@@ -39,11 +39,9 @@ final class InputWatermark {
   /** An earlier value remains a lower bound, so most batches need no scan of the partitions. */
   private static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int HEARTBEATS_PER_TIMEOUT = 8;
   private static final int MAX_IDLE_ROUND_COUNT = 4;
   private static final int OVERDUE_DIVISOR = 8;
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
@@ -488,8 +486,7 @@ final class InputWatermark {
   }
 
   private static long getIntervalNanos(Junction current) {
-    return Math.clamp(
-        current.getTimeoutNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    return Junction.getHeartbeatIntervalNanos(current.getTimeoutNanos());
   }
 
   private void scheduleRequests(Junction current) {

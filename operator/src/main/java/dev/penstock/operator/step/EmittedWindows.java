@@ -33,6 +33,8 @@ final class EmittedWindows {
   static final int RECORD_COUNT = 2;
   static final int PARTIAL = 3;
   static final int VERSION = 4;
+
+  /** Also the index of the route that the step selects, or 0. */
   static final int LATE = 5;
 
   /** The stream revision under which the row leaves. */
@@ -78,7 +80,12 @@ final class EmittedWindows {
             : Math.max(
                 entry.incompleteUntilNanos,
                 step.timing().getEventTimeLimitNanos(history.getGapNanos()));
-    window.partial |= isLate || window.startNanos < incompleteUntilNanos;
+    if (step.timing().isSilence()) {
+      incompleteUntilNanos = Long.MIN_VALUE;
+    }
+    // A missing record up to one gap before a session would belong to it.
+    long marginNanos = window.isSession ? step.timing().sizeNanos() : 0;
+    window.partial |= isLate || window.startNanos - marginNanos < incompleteUntilNanos;
     if (!isLate) {
       window.version++;
       if (entry.retained != null) {
@@ -120,12 +127,13 @@ final class EmittedWindows {
       OpenWindow window = row.window;
       long revision = getEmissionRevision(window);
       numbers[START][index] = window.startNanos;
-      numbers[END][index] = window.endNanos;
+      numbers[END][index] = window.endNanos - (window.isSession ? 1 : 0);
       numbers[RECORD_COUNT][index] = window.recordCount;
       boolean isPartial = window.partial || window.isEarly;
       numbers[PARTIAL][index] = isPartial ? 1 : 0;
       numbers[VERSION][index] = window.version;
-      numbers[LATE][index] = row.isLate ? 1 : 0;
+      numbers[LATE][index] =
+          step.timing().isSilence() ? SilenceBatch.selectRoute(window) : row.isLate ? 1 : 0;
       numbers[REVISION][index] = revision;
       byte[] encodedFields = largeFields.loadFields(window, row.key);
       fields.appendBytes(encodedFields, 0, encodedFields.length);
@@ -138,7 +146,7 @@ final class EmittedWindows {
               window.recordRevision == 0 ? revision : window.recordRevision,
               window.laggingInputNanos,
               row.incompleteUntilNanos,
-              step.timing().isSort() ? window.isPartialRecord : isPartial,
+              step.timing().boundaries() == null ? window.isPartialRecord : isPartial,
               nowNanos));
     }
     List<Column> columns = new ArrayList<>(SCHEMA.size());
@@ -182,7 +190,11 @@ final class EmittedWindows {
     ColumnBuilder suffixes = new ColumnBuilder(FieldType.STRING, rows.size());
     for (Row row : rows) {
       byte[] suffix = row.window.idSuffix;
-      if (!step.timing().isSort()) {
+      if (step.timing().isSilence()) {
+        String segment =
+            "/" + SilenceBatch.ROUTE_NAMES.get(SilenceBatch.selectRoute(row.window)) + junctionName;
+        suffix = Bytes.concat(suffix, segment.getBytes(StandardCharsets.UTF_8));
+      } else if (!step.timing().isSort()) {
         String index = row.window.slideIndex == 0 ? "" : Integer.toString(row.window.slideIndex);
         String version = row.window.version > 1 ? "." + row.window.version : "";
         String segment = row.isLate ? "/late" + index : "/w" + index + junctionName + version;

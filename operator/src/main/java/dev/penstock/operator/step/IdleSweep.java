@@ -77,12 +77,13 @@ final class IdleSweep {
   private void visitEntry(int address, boolean isDeferred) {
     long nowNanos = origin.ingestTimeNanos();
     long lastNanos = table.getTimeNanos(address);
-    long idleNanos = step.timing().idleNanos();
-    boolean isSilent = nowNanos - lastNanos >= idleNanos;
+    long idleFromNanos = closer.getIdleFromNanos(lastNanos);
+    boolean isSilent = nowNanos >= idleFromNanos;
     if (!isSilent
         && !isDeferred
-        && !KeyWindowsCodec.mayHaveDueWindow(
-            table, address, nowNanos - step.timing().maxHoldNanos())) {
+        && (step.timing().isSilence()
+            || !KeyWindowsCodec.mayHaveDueWindow(
+                table, address, nowNanos - step.timing().maxHoldNanos()))) {
       return;
     }
     KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
@@ -95,7 +96,7 @@ final class IdleSweep {
       return;
     }
     if (isSilent && entry.windows.stream().anyMatch(closer::isEmittable)) {
-      table.getDeferredKeys().addKey(entry.partitionId, key, lastNanos + idleNanos);
+      table.getDeferredKeys().addKey(entry.partitionId, key, idleFromNanos);
     } else {
       closer.deferCompletion(entry, table.getDeferredKeys(), () -> key);
     }

@@ -21,7 +21,7 @@ record IntervalReportStep(
     List<Step> result = new ArrayList<>();
     for (Step step : steps) {
       result.add(step);
-      if (step instanceof WindowStep window && !window.timing().isSort()) {
+      if (step instanceof WindowStep window && window.timing().kind() == WindowTiming.Kind.FIXED) {
         Schema schema = window.layout().outputSchema();
         result.add(
             new IntervalReportStep(

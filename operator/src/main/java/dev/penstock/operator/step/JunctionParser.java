@@ -22,7 +22,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class JunctionParser {
   private static final int MAX_STEP_COUNT = 100;
   private static final String STEP_NAMES =
-      "filter, set, drop, state, deduplicate, window, sort, resample, explode and lookup";
+      "filter, set, drop, state, deduplicate, window, sort, silence, resample, explode and lookup";
+
+  private static final List<String> HOLDING_TYPES = List.of("window", "sort", "silence");
 
   private final ExpressionCompiler expressions = new ExpressionCompiler();
 
@@ -65,14 +67,15 @@ public final class JunctionParser {
     List<Step> steps = new ArrayList<>();
     Set<String> stateNames = new HashSet<>();
     boolean hasWindow = false;
+    boolean hasSilence = false;
     int holdingStepCount = 0;
     List<Property> properties =
         compilation.<List<Property>>collectProblems(() -> listSteps(root.getChild("steps")));
     for (Property property : properties == null ? List.<Property>of() : properties) {
       boolean holdsRecords =
-          property.getChild("window").isPresent() || property.getChild("sort").isPresent();
+          HOLDING_TYPES.stream().anyMatch(type -> property.getChild(type).isPresent());
       if (holdsRecords && ++holdingStepCount > 1) {
-        compilation.addProblem(property, "A junction has at most one window or sort");
+        compilation.addProblem(property, "A junction has at most one window, sort or silence");
       }
       if (startsAtWindow && holdingStepCount == 0) {
         continue;
@@ -82,6 +85,12 @@ public final class JunctionParser {
       Step step =
           compilation.<Step>collectProblems(
               () -> parseStep(property, compilation, definition, isPlanned));
+      if (hasSilence && step != null && !step.getStateDeclarations().isEmpty() && !holdsRecords) {
+        compilation.addProblem(
+            property,
+            "A stateful step cannot follow silence in its junction; move it to the next junction");
+      }
+      hasSilence |= property.getChild("silence").isPresent();
       if (step != null) {
         steps.add(step);
         for (StateDeclaration declaration : step.getStateDeclarations()) {
@@ -95,11 +104,19 @@ public final class JunctionParser {
         }
       }
     }
-    boolean hasLateRoute = hasWindow;
+    if (hasSilence && root.getChild("routes").isPresent()) {
+      compilation.addProblem(
+          root.getChild("routes"),
+          "A junction with silence has only the routes silent and restored; route in the next junction");
+    }
+    List<String> stepRoutes =
+        hasSilence
+            ? SilenceBatch.ROUTE_NAMES
+            : hasWindow ? List.of("default", "late") : List.of("default");
     Schema stepsSchema = compilation.getSchema();
     RouteStep routes =
         compilation.<RouteStep>collectProblems(
-            () -> RouteStep.parseRoutes(root.getChild("routes"), compilation, hasLateRoute));
+            () -> RouteStep.parseRoutes(root.getChild("routes"), compilation, stepRoutes));
     if (routes == null || !compilation.getProblems().isEmpty()) {
       throw new InvalidDefinitionException(compilation.getProblems());
     }
@@ -121,7 +138,7 @@ public final class JunctionParser {
         .readTree(logicJson)
         .path("steps")
         .valueStream()
-        .filter(step -> step.has("window") || step.has("sort"))
+        .filter(step -> HOLDING_TYPES.stream().anyMatch(step::has))
         .toList();
   }
 
@@ -149,6 +166,7 @@ public final class JunctionParser {
       case "deduplicate" -> DeduplicateStep.parseStep(body, compilation);
       case "window" -> WindowStep.parseWindow(body, compilation, definition);
       case "sort" -> WindowStep.parseSort(body, compilation, definition);
+      case "silence" -> WindowStep.parseSilence(body, compilation, definition);
       case "resample" -> ResampleStep.parseStep(body, compilation);
       case "explode" -> ExplodeStep.parseStep(body, compilation);
       case "lookup" -> LookupStep.parseStep(body, compilation, tables, isPlanned);

@@ -123,6 +123,21 @@ final class KeyWindows {
     return null;
   }
 
+  /** Returns the windows of one logic that overlap {@code [startNanos, endNanos)}, oldest first. */
+  List<OpenWindow> listOverlappingWindows(long logicHash, long startNanos, long endNanos) {
+    List<OpenWindow> overlapping = new ArrayList<>(2);
+    for (int i = countWindowsUntil(endNanos - 1) - 1; i >= 0; i--) {
+      OpenWindow window = windows.get(i);
+      if (window.logicHash == logicHash) {
+        if (window.endNanos <= startNanos) {
+          break;
+        }
+        overlapping.addFirst(window);
+      }
+    }
+    return overlapping;
+  }
+
   /** Inserts a window after those that start no later. */
   void insertWindow(OpenWindow added) {
     windows.add(countWindowsUntil(added.startNanos), added);

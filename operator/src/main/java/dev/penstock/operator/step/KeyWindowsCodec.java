@@ -28,6 +28,9 @@ final class KeyWindowsCodec {
   private static final int PARTIAL_RECORD_FLAG = 4;
   private static final int VERSION_WINDOW_FLAG = 8;
 
+  /** The window's size is stored in nanoseconds. */
+  private static final int SESSION_WINDOW_FLAG = 16;
+
   private KeyWindowsCodec() {}
 
   /** {@code step} may be null unless it is a sort. */
@@ -85,6 +88,11 @@ final class KeyWindowsCodec {
     int flags = input.readByte();
     return (flags & DUE_FLAG) != 0
         || ((flags & SORT_FLAG) != 0 && input.readLong() <= arrivalNanos);
+  }
+
+  /** Decodes only the header. */
+  static boolean hasWindows(StateTable table, int address) {
+    return table.readValue(address)[1] != 0;
   }
 
   /** Overwrites the stored entry, and keeps its time. Returns the size of its value. */
@@ -157,6 +165,10 @@ final class KeyWindowsCodec {
     return readWindow(new ByteReader(page, 0), false);
   }
 
+  private static long getSizeUnitNanos(boolean isSession) {
+    return isSession ? 1 : SIZE_UNIT_NANOS;
+  }
+
   private static int readWindowCount(ByteReader input) {
     int windowCount = input.readLength();
     for (int remaining = windowCount; remaining > 0; remaining -= input.readLength()) {
@@ -180,6 +192,7 @@ final class KeyWindowsCodec {
 
   private static OpenWindow readWindow(ByteReader input, boolean isSort) {
     int flags = input.readByte();
+    boolean isSession = (flags & SESSION_WINDOW_FLAG) != 0;
     long logicHash = input.readLong();
     long streamRevision = input.readVarint();
     long startNanos = input.readLong();
@@ -188,7 +201,8 @@ final class KeyWindowsCodec {
             logicHash,
             streamRevision,
             startNanos,
-            startNanos + (isSort ? 1 : input.readVarint() * SIZE_UNIT_NANOS));
+            startNanos + (isSort ? 1 : input.readVarint() * getSizeUnitNanos(isSession)));
+    window.isSession = isSession;
     window.partial = (flags & PARTIAL_WINDOW_FLAG) != 0;
     window.isPartialRecord = (flags & PARTIAL_RECORD_FLAG) != 0;
     window.version = (flags & VERSION_WINDOW_FLAG) == 0 ? 0 : input.readVarint();
@@ -221,13 +235,15 @@ final class KeyWindowsCodec {
     output.writeByte(
         (window.partial ? PARTIAL_WINDOW_FLAG : 0)
             | (reference != null ? REFERENCE_WINDOW_FLAG : 0)
+            | (window.isSession ? SESSION_WINDOW_FLAG : 0)
             | (window.version != 0 ? VERSION_WINDOW_FLAG : 0)
             | (window.isPartialRecord ? PARTIAL_RECORD_FLAG : 0));
     output.writeLong(window.logicHash);
     output.writeVarint(window.streamRevision);
     output.writeLong(window.startNanos);
     if (!isSort) {
-      output.writeVarint((window.endNanos - window.startNanos) / SIZE_UNIT_NANOS);
+      output.writeVarint(
+          (window.endNanos - window.startNanos) / getSizeUnitNanos(window.isSession));
     }
     if (window.version != 0) {
       output.writeVarint(window.version);

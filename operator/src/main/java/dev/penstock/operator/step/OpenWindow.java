@@ -1,9 +1,12 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Provenance;
+import dev.penstock.core.data.Records;
+import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.StreamHistory;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +20,13 @@ final class OpenWindow {
   /** The revision of the junction's stream when the first record arrived. */
   long streamRevision;
 
-  final long startNanos;
-  final long endNanos;
+  // Only the bounds of a session change.
+  long startNanos;
+  long endNanos;
+
+  /** Whether {@link #endNanos} is one nanosecond after the {@code windowEnd} of the output. */
+  boolean isSession;
+
   boolean partial;
   long recordCount;
 
@@ -70,6 +78,15 @@ final class OpenWindow {
     this.streamRevision = streamRevision;
     this.startNanos = startNanos;
     this.endNanos = endNanos;
+  }
+
+  /** Takes the id of {@code row}. */
+  void setId(Records input, int row, Attempt attempt) {
+    partitionId = input.getPartitionId(row);
+    recordNumber = attempt.getRecordNumber(input, row);
+    idSuffix =
+        input.suffixes() == null ? NO_BYTES : input.getSuffix(row).getBytes(StandardCharsets.UTF_8);
+    AllocationBudget.chargeBytes(idSuffix.length);
   }
 
   /** Returns the range whose logic emits this window, or null if that is the current logic. */

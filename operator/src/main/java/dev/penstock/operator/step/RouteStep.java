@@ -15,7 +15,8 @@ import java.util.List;
  * Appends a column with each row's route index. It is a step so that a failed condition discards
  * the row's state updates.
  *
- * @param lateIndex the index of the column that marks a window's late rows, or -1
+ * @param lateIndex the index of the column with the route that a window or silence has selected, or
+ *     -1
  */
 record RouteStep(
     Schema outputSchema,
@@ -26,9 +27,10 @@ record RouteStep(
     implements Step {
   private static final int MAX_ROUTE_COUNT = 100;
 
-  static RouteStep parseRoutes(Property property, Compilation compilation, boolean hasWindow) {
-    List<String> names =
-        new ArrayList<>(hasWindow ? List.of("default", "late") : List.of("default"));
+  /** {@code stepRoutes} are {@code default} and the routes that a step selects. */
+  static RouteStep parseRoutes(
+      Property property, Compilation compilation, List<String> stepRoutes) {
+    List<String> names = new ArrayList<>(stepRoutes);
     List<String> properties = new ArrayList<>();
     List<Expression> conditions = new ArrayList<>();
     List<Property> routes = property.isPresent() ? property.getElements() : List.of();
@@ -57,7 +59,7 @@ record RouteStep(
         List.copyOf(names),
         properties,
         conditions,
-        hasWindow ? schema.indexOf(WindowLayout.LATE_FIELD) : -1);
+        stepRoutes.size() > 1 ? schema.indexOf(WindowLayout.LATE_FIELD) : -1);
   }
 
   private static String parseName(Property property, List<String> usedNames) {

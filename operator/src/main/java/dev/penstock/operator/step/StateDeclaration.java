@@ -48,6 +48,11 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     return getStore(state).openTable(getTableName(state.stateId()) + StateTable.HISTORY_SUFFIX);
   }
 
+  /** Returns the table of the entries that belong to no key. */
+  StateTable openHorizonTable(Junction.StateContext state) {
+    return getStore(state).openTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
+  }
+
   /** Returns the table of {@link LargeFields}. */
   StateTable openFieldsTable(Junction.StateContext state) {
     return getStore(state).openTable(getTableName(state.stateId()) + StateTable.FIELDS_SUFFIX);
@@ -104,8 +109,7 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     if (expiryNanos == Long.MAX_VALUE) {
       return;
     }
-    StateTable table =
-        getStore(state).openTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
+    StateTable table = openHorizonTable(state);
     int address = table.findAddress(HORIZON_KEY);
     if (address == StateTable.ABSENT || table.getTimeNanos(address) < nowNanos - expiryNanos) {
       ByteWriter horizon = new ByteWriter(2 * Long.BYTES);

@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class StatefulSteps {
   private static final List<String> TYPES =
-      List.of("state", "deduplicate", "resample", "window", "sort");
+      List.of("state", "deduplicate", "resample", "window", "sort", "silence");
 
   private StatefulSteps() {}
 

@@ -58,6 +58,7 @@ final class StepHolder implements Holder {
   public Emission processRecords(Records input, StateContext state) {
     long evictionTimeNanos = StateDeclaration.advanceEvictionTime(input.origin(), state);
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
+    window.observeEntry(input.origin(), state);
     Records emitted = windowStage.runSteps(input, state, evictionTimeNanos, failures);
     window.finishBatch(state);
     return createEmission(emitted, state, evictionTimeNanos, failures);
@@ -66,6 +67,7 @@ final class StepHolder implements Holder {
   @Override
   public Emission emitDue(SweepRequest request, StateContext state, int maxKeyCount) {
     long evictionTimeNanos = StateDeclaration.advanceEvictionTime(request.inputOrigin(), state);
+    window.observeEntry(request.inputOrigin(), state);
     Records emitted = window.emitDueWindows(request, maxKeyCount, state, evictionTimeNanos);
     return createEmission(emitted, state, evictionTimeNanos, new ArrayList<>(0));
   }

@@ -10,7 +10,6 @@ import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.state.StreamHistory;
 import dev.penstock.operator.state.TableLookup;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +143,9 @@ final class WindowBatch {
     }
     boolean isSkewed = timeNanos >= timing.getEventTimeLimitNanos(nowNanos);
     WindowBoundaries rule = timing.boundaries();
-    if (rule != null) {
+    if (timing.kind() == WindowTiming.Kind.SESSION) {
+      addToSession(entry, row, isSkewed);
+    } else if (rule != null) {
       addToWindows(entry, row, rule, isSkewed);
     } else if (isSkewed) {
       failRow(row, "more than maxClockSkew after the ingest time");
@@ -225,7 +226,7 @@ final class WindowBatch {
                     ? Objects.requireNonNull(entry.retained).getPartialUntilNanos()
                     : entry.splitUntilNanos);
       } else if (precedesIdRecord(window, row)) {
-        setId(window, row);
+        window.setId(input, row, attempt);
         window.slideIndex = i;
       }
       addValues(window, row);
@@ -235,6 +236,65 @@ final class WindowBatch {
         entry.insertWindow(window);
       }
     }
+  }
+
+  /**
+   * Adds the row to the session that it touches, and merges two that it connects. A row before the
+   * watermark can belong to an emitted session, so it is late unless an open one contains it.
+   */
+  private void addToSession(KeyWindows entry, int row, boolean isSkewed) {
+    long timeNanos = times.getLong(row);
+    // A record exactly one gap later still belongs to the session.
+    long endNanos = timeNanos + timing.sizeNanos() + 1;
+    List<OpenWindow> touched = entry.listOverlappingWindows(step.logicHash(), timeNanos, endNanos);
+    boolean isContained = !touched.isEmpty() && touched.getFirst().startNanos <= timeNanos;
+    boolean isLate = isSkewed || (timeNanos < entry.watermarkNanos && !isContained);
+    if (step.followsFormerWindow() && !isSkewed && !entry.mayHaveEmitted()) {
+      entry.splitUntilNanos = endNanos + timing.latenessNanos();
+    }
+    OpenWindow session;
+    if (isLate || touched.isEmpty()) {
+      session = createWindow(entry, row, timeNanos, endNanos, encodeFields(row));
+    } else {
+      session = touched.getFirst();
+      entry.windows.removeAll(touched);
+      touched.subList(1, touched.size()).forEach(later -> mergeSessions(session, later, row));
+      session.startNanos = Math.min(session.startNanos, timeNanos);
+      session.endNanos = Math.max(session.endNanos, endNanos);
+      if (touched.size() > 1 || session.endNanos == endNanos) {
+        session.dueNanos = 0;
+        if (entry.progress != null) {
+          closer.markIfDue(session, entry.progress);
+        }
+      }
+    }
+    session.partial |= session.startNanos < entry.splitUntilNanos;
+    addValues(session, row);
+    if (isLate) {
+      emitWindow(entry, session, row, true);
+    } else {
+      entry.insertWindow(session);
+    }
+  }
+
+  private void mergeSessions(OpenWindow session, OpenWindow later, int row) {
+    session.endNanos = later.endNanos;
+    session.recordCount += later.recordCount;
+    session.partial |= later.partial;
+    session.streamRevision = Math.min(session.streamRevision, later.streamRevision);
+    for (int i = 0; i < aggregates.size(); i++) {
+      reportError(
+          row,
+          i,
+          aggregates
+              .get(i)
+              .addAccumulator(
+                  session.decodeAccumulators(aggregates)[i],
+                  later.decodeAccumulators(aggregates)[i]));
+    }
+    byte[] key = keys.copyKey(keys.getGroup(row));
+    attempt.deferWrite(
+        () -> new LargeFields(step.declaration(), attempt.getState()).deleteFields(later, key));
   }
 
   /**
@@ -273,9 +333,16 @@ final class WindowBatch {
     window.recordCount++;
     Aggregate.Accumulator[] accumulators = window.decodeAccumulators(aggregates);
     for (int i = 0; i < arguments.length; i++) {
-      if (!aggregates.get(i).addValue(accumulators[i], arguments[i], row, times.getLong(row))) {
-        attempt.failRow(input, row, aggregates.get(i).property(), "integer overflow");
-      }
+      reportError(
+          row,
+          i,
+          aggregates.get(i).addValue(accumulators[i], arguments[i], row, times.getLong(row)));
+    }
+  }
+
+  private void reportError(int row, int aggregateIndex, @Nullable String error) {
+    if (error != null) {
+      attempt.failRow(input, row, aggregates.get(aggregateIndex).property(), error);
     }
   }
 
@@ -320,21 +387,13 @@ final class WindowBatch {
       KeyWindows entry, int row, long startNanos, long endNanos, byte[] fields) {
     OpenWindow window =
         new OpenWindow(step.logicHash(), attempt.getState().streamRevision(), startNanos, endNanos);
+    window.isSession = timing.kind() == WindowTiming.Kind.SESSION;
     window.encodedFields = fields;
-    setId(window, row);
+    window.setId(input, row, attempt);
     if (entry.progress != null) {
       closer.markIfDue(window, entry.progress);
     }
     return window;
-  }
-
-  private void setId(OpenWindow window, int row) {
-    window.partitionId = input.getPartitionId(row);
-    window.recordNumber = attempt.getRecordNumber(input, row);
-    if (input.suffixes() != null || window.idSuffix.length > 0) {
-      window.idSuffix = input.getSuffix(row).getBytes(StandardCharsets.UTF_8);
-      AllocationBudget.chargeBytes(window.idSuffix.length);
-    }
   }
 
   private byte[] encodeFields(int row) {

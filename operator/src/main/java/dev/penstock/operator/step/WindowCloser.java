@@ -36,6 +36,7 @@ final class WindowCloser {
   private final long partitionId;
   private final long nowNanos;
   private final boolean isRekeyed;
+  private final InputOutage outage;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
@@ -56,6 +57,7 @@ final class WindowCloser {
     this.state = state;
     this.history = history;
     this.isRekeyed = isRekeyed;
+    outage = step.timing().isSilence() ? InputOutage.read(step, state) : InputOutage.NONE;
     partitionId = origin.partitionId();
     this.nowNanos = nowNanos;
     progressNanos =
@@ -164,7 +166,7 @@ final class WindowCloser {
    */
   List<OpenWindow> removeDueWindows(KeyWindows entry, long lastNanos, long untilNanos) {
     WindowTiming timing = step.timing();
-    long idleFromNanos = lastNanos + timing.idleNanos();
+    long idleFromNanos = getIdleFromNanos(lastNanos);
     if (entry.progress == null && untilNanos < idleFromNanos) {
       return List.of();
     }
@@ -178,6 +180,13 @@ final class WindowCloser {
       removed.addAll(setLaggingInputs(entry, entry.splitWindows(this::isEmittable, timing)));
     }
     return removed;
+  }
+
+  /**
+   * Returns the ingest time from which a key is idle whose latest record came at {@code lastNanos}.
+   */
+  long getIdleFromNanos(long lastNanos) {
+    return outage.getSilenceStartNanos(lastNanos) + step.timing().idleNanos();
   }
 
   /** Removes the held records that arrived until {@code arrivalNanos}, and all that precede one. */
@@ -206,6 +215,11 @@ final class WindowCloser {
   List<OpenWindow> removeAtBarrier(KeyWindows entry, Predicate<OpenWindow> predicate) {
     if (step.timing().isSort()) {
       return entry.drainRecords(predicate);
+    }
+    if (step.timing().isSilence()) {
+      // A change proves no silence, so the key is forgotten until its next record.
+      entry.removeWindows(predicate);
+      return List.of();
     }
     List<OpenWindow> removed = entry.splitWindows(predicate, step.timing());
     for (OpenWindow window : removed) {

@@ -34,6 +34,8 @@ record WindowLayout(
     int[] aggregateIndexes) {
   static final String LATE_FIELD = "@late";
 
+  private static final Field SILENT_FIELD = new Field("silent", FieldType.BOOL, false);
+
   private static final List<Field> WINDOW_FIELDS =
       List.of(
           new Field("windowStart", FieldType.TIMESTAMP, false),
@@ -43,11 +45,14 @@ record WindowLayout(
           new Field("version", FieldType.INT, false));
 
   /** Parses {@code aggregates}, and changes the schema of {@code compilation} to the output's. */
-  static WindowLayout parseLayout(Property step, Compilation compilation, boolean isSort) {
+  static WindowLayout parseLayout(Property step, Compilation compilation, WindowTiming timing) {
     Property property = step.getChild("aggregates");
     int fieldCount =
         step.getChild("correctFor").isPresent() ? WINDOW_FIELDS.size() : EmittedWindows.VERSION;
-    List<Field> windowFields = WINDOW_FIELDS.subList(0, isSort ? 0 : fieldCount);
+    List<Field> windowFields =
+        timing.isSilence()
+            ? List.of(SILENT_FIELD)
+            : WINDOW_FIELDS.subList(0, timing.isSort() ? 0 : fieldCount);
     List<Aggregate> aggregates = new ArrayList<>();
     for (String name : property.isPresent() ? property.getNames() : List.<String>of()) {
       Aggregate aggregate =
@@ -118,7 +123,9 @@ record WindowLayout(
     Column[] columns = new Column[outputSchema.size()];
     decodeFields((BytesColumn) encoded.get(EmittedWindows.FIELDS), rowCount, columns);
     for (int i = 0; i < windowFields.size(); i++) {
-      columns[outputSchema.indexOf(windowFields.get(i).name())] = encoded.get(i);
+      Field field = windowFields.get(i);
+      columns[outputSchema.indexOf(field.name())] =
+          encoded.get(field.equals(SILENT_FIELD) ? EmittedWindows.PARTIAL : i);
     }
     columns[outputSchema.indexOf(LATE_FIELD)] = encoded.get(EmittedWindows.LATE);
     decodeAggregates((BytesColumn) encoded.get(EmittedWindows.AGGREGATES), rowCount, columns);

@@ -2,6 +2,7 @@ package dev.penstock.operator.step;
 
 import com.google.common.hash.Hashing;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.Holder;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Event-time windows per key, or a sort, which keeps each record in a window of its own. An entry's
- * time is the ingest time of its latest record.
+ * Event-time windows per key, a sort, which keeps each record in a window of its own, or a {@code
+ * silence}. An entry's time is the ingest time of its latest record.
  *
  * @param logicHash identifies the junction's definition and the encoding of its windows
  * @param inheritsTable see {@link StateLineage#inheritsWindowTable}
@@ -47,6 +48,7 @@ record WindowStep(
         property,
         "time",
         "size",
+        "gap",
         "slide",
         "timeZone",
         "lateness",
@@ -65,6 +67,21 @@ record WindowStep(
     return parseStep(property, compilation, definition, true);
   }
 
+  static Step parseSilence(Property property, Compilation compilation, JsonNode definition) {
+    compilation.checkNames(property, "after", "expireAfter");
+    Schema inputSchema = compilation.getSchema();
+    HolderLogic logic = new HolderLogic(definition, inputSchema, compilation.getVisibleSchema());
+    WindowTiming timing = WindowTiming.parseSilence(property, compilation);
+    return createStep(
+        property,
+        compilation,
+        logic,
+        "silence",
+        -1,
+        timing,
+        WindowLayout.parseLayout(property, compilation, timing));
+  }
+
   private static @Nullable Step parseStep(
       Property property, Compilation compilation, JsonNode definition, boolean isSort) {
     Schema inputSchema = compilation.getSchema();
@@ -80,10 +97,22 @@ record WindowStep(
         isSort
             ? WindowTiming.parseSort(property, compilation)
             : WindowTiming.parseWindow(property, compilation);
-    WindowLayout layout = WindowLayout.parseLayout(property, compilation, isSort);
+    WindowLayout layout = WindowLayout.parseLayout(property, compilation, timing);
     if (timeIndex < 0) {
       return null;
     }
+    String stateName = (isSort ? "sort." : "window.") + inputSchema.getField(timeIndex).name();
+    return createStep(property, compilation, logic, stateName, timeIndex, timing, layout);
+  }
+
+  private static Step createStep(
+      Property property,
+      Compilation compilation,
+      HolderLogic logic,
+      String stateName,
+      int timeIndex,
+      WindowTiming timing,
+      WindowLayout layout) {
     String fields =
         Stream.concat(
                 layout.recordSchema().fields().stream(),
@@ -93,26 +122,27 @@ record WindowStep(
     StateLineage.WindowEncoding inherited = compilation.getLineage().windowEncoding();
     return new WindowStep(
         property.path(),
-        compilation.declareState(
-            (isSort ? "sort." : "window.") + inputSchema.getField(timeIndex).name(),
-            StateTable.WINDOW_LAYOUT,
-            timing.expiryNanos()),
+        compilation.declareState(stateName, StateTable.WINDOW_LAYOUT, timing.expiryNanos()),
         inherited != null
             ? inherited.logicHash()
             : Hashing.sha256()
-                .hashString(JunctionParser.formatLogic(definition) + fields, StandardCharsets.UTF_8)
+                .hashString(
+                    JunctionParser.formatLogic(logic.definition()) + fields, StandardCharsets.UTF_8)
                 .asLong(),
         timeIndex,
-        DropStep.createProjection(inputSchema, layout.recordSchema()),
+        DropStep.createProjection(logic.inputSchema(), layout.recordSchema()),
         timing,
         layout,
-        !isSort && compilation.getLineage().inheritsWindowTable(),
+        !timing.isSort() && compilation.getLineage().inheritsWindowTable(),
         compilation.getLineage().followsFormerWindow(),
         parseOnChange(property.getChild("onChange"), timing, compilation),
         logic);
   }
 
-  /** Returns whether the value is {@code keep}, which {@code correctFor} implies. */
+  /**
+   * Returns whether the value is {@code keep}, which is the default with {@code correctFor}, {@code
+   * gap} and {@code silence}.
+   */
   private static boolean parseOnChange(
       Property property, WindowTiming timing, Compilation compilation) {
     String value =
@@ -124,7 +154,11 @@ record WindowStep(
       compilation.addProblem(
           property, "A window with correctFor is emitted whole, so it cannot have onChange: split");
     }
-    return "keep".equals(value) || timing.hasCorrections();
+    return value == null
+        ? timing.hasCorrections()
+            || timing.isSilence()
+            || timing.kind() == WindowTiming.Kind.SESSION
+        : value.equals("keep");
   }
 
   Junction.WindowFormat getFormat(boolean hasLaterState) {
@@ -144,12 +178,21 @@ record WindowStep(
   /** Returns rows of {@link EmittedWindows}. */
   @Override
   public Records applyStep(Records input, Attempt attempt) {
-    return new WindowBatch(this, input, attempt).processRows();
+    return timing.isSilence()
+        ? new SilenceBatch(this, input, attempt).processRows()
+        : new WindowBatch(this, input, attempt).processRows();
   }
 
   @Override
   public long getTimeoutNanos() {
     return Math.min(timing.idleNanos(), timing.maxHoldNanos());
+  }
+
+  /** Notes the time of an entry, before the step processes it. */
+  void observeEntry(Origin origin, Junction.StateContext state) {
+    if (timing.isSilence()) {
+      InputOutage.observeEntry(this, state, origin);
+    }
   }
 
   /** Evicts expired keys, and emits the due and idle windows of up to {@code maxKeyCount} keys. */
@@ -161,7 +204,12 @@ record WindowStep(
     if (timing.expiryNanos() != Long.MAX_VALUE) {
       declaration.evictEntries(state, request.rowCount(), evictionTimeNanos - timing.expiryNanos());
     }
-    return new IdleSweep(this, request, maxKeyCount, state, StreamHistory.read(state.store()))
+    return new IdleSweep(
+            this,
+            timing.isSilence() ? SilenceBatch.widenSweep(this, state, request) : request,
+            maxKeyCount,
+            state,
+            StreamHistory.read(state.store()))
         .emitWindows();
   }
 

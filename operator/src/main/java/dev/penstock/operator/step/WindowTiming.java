@@ -5,18 +5,21 @@ import com.google.common.primitives.Longs;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durations of a {@code window} or {@code sort} step.
+ * The durations of a {@code window}, {@code sort} or {@code silence} step.
  *
  * @param boundaries null for {@code sort}, which holds each record in a window of one nanosecond
+ * @param sizeNanos the {@code gap} of a session
  * @param maxHoldNanos {@link Long#MAX_VALUE} for {@code window}
  * @param correctionNanos {@code correctFor}, or 0
  */
 record WindowTiming(
+    Kind kind,
     @Nullable WindowBoundaries boundaries,
     long sizeNanos,
     long latenessNanos,
@@ -25,13 +28,29 @@ record WindowTiming(
     long expiryNanos,
     long maxHoldNanos,
     long correctionNanos) {
+  enum Kind {
+    FIXED,
+    SESSION,
+    SORT,
+    /** A key's last record is a window that only the idle timeout emits. */
+    SILENCE
+  }
+
   /** Bounds the windows that one key has open. */
   private static final int MAX_STEP_COUNT = 1000;
 
   private static final long DAY_NANOS = TimeUnit.DAYS.toNanos(1);
 
   static WindowTiming parseWindow(Property step, Compilation compilation) {
-    long size = compilation.parseDuration(step.getChild("size")::getDurationNanos);
+    boolean isSession = step.getChild("gap").isPresent();
+    for (String name : List.of("size", "slide", "timeZone", "correctFor")) {
+      if (isSession && step.getChild(name).isPresent()) {
+        compilation.addProblem(
+            step.getChild(name), "A window with 'gap' cannot have '" + name + "'");
+      }
+    }
+    String sizeName = isSession ? "gap" : "size";
+    long size = compilation.parseDuration(step.getChild(sizeName)::getDurationNanos);
     Property slideProperty = step.getChild("slide");
     long slide = compilation.parseDuration(() -> slideProperty.getDurationNanos(size));
     Property latenessProperty = step.getChild("lateness");
@@ -41,7 +60,7 @@ record WindowTiming(
             : 0;
     // An invalid duration is 1, and has its own problem.
     boolean isValid = size > 1 && slide > 1;
-    String stepName = slideProperty.isPresent() ? "slide" : "size";
+    String stepName = slideProperty.isPresent() ? "slide" : sizeName;
     if (isValid && (size % slide != 0 || size / slide > MAX_STEP_COUNT)) {
       compilation.addProblem(
           slideProperty, "Expected 'size' divided by an integer from 1 to " + MAX_STEP_COUNT);
@@ -57,6 +76,7 @@ record WindowTiming(
           step.getChild(stepName), "With 'timeZone', expected whole days or a divisor of 24h");
     }
     return parseTimeouts(
+        isSession ? Kind.SESSION : Kind.FIXED,
         step,
         compilation,
         new WindowBoundaries(slide, Math.clamp(size / slide, 1, MAX_STEP_COUNT), zone),
@@ -67,7 +87,12 @@ record WindowTiming(
 
   static WindowTiming parseSort(Property step, Compilation compilation) {
     long lateness = compilation.parseDuration(step.getChild("lateness")::getDurationNanos);
-    return parseTimeouts(step, compilation, null, 1, lateness, lateness);
+    return parseTimeouts(Kind.SORT, step, compilation, null, 1, lateness, lateness);
+  }
+
+  static WindowTiming parseSilence(Property step, Compilation compilation) {
+    long after = compilation.parseDuration(step.getChild("after")::getDurationNanos);
+    return parseTimeouts(Kind.SILENCE, step, compilation, null, 1, 0, after);
   }
 
   boolean hasCorrections() {
@@ -96,7 +121,11 @@ record WindowTiming(
   }
 
   boolean isSort() {
-    return boundaries == null;
+    return kind == Kind.SORT;
+  }
+
+  boolean isSilence() {
+    return kind == Kind.SILENCE;
   }
 
   /** Returns the first event time that is too far ahead of {@code ingestTimeNanos}. */
@@ -110,7 +139,8 @@ record WindowTiming(
     if (boundaries != null && boundaries.zone() != null) {
       marginNanos += boundaries.stepNanos() + 2 * DAY_NANOS;
     }
-    return timeNanos > Long.MIN_VALUE + marginNanos && timeNanos <= Long.MAX_VALUE - marginNanos;
+    return timeNanos > Long.MIN_VALUE + marginNanos
+        && timeNanos <= Long.MAX_VALUE - marginNanos - (kind == Kind.SESSION ? 1 : 0);
   }
 
   /** A window that starts before the result may lack records that a split {@code window} had. */
@@ -121,6 +151,7 @@ record WindowTiming(
   }
 
   private static WindowTiming parseTimeouts(
+      Kind kind,
       Property step,
       Compilation compilation,
       @Nullable WindowBoundaries boundaries,
@@ -143,11 +174,12 @@ record WindowTiming(
             () -> step.getChild("expireAfter").getDurationNanos(defaultExpiry));
     // No record of a key whose event time follows ingest time needs longer than the default.
     long maxHold =
-        boundaries != null
+        kind != Kind.SORT
             ? Long.MAX_VALUE
             : compilation.parseDuration(
                 () -> step.getChild("maxHoldTime").getDurationNanos(lateness + idle + skew));
     return new WindowTiming(
+        kind,
         boundaries,
         size,
         lateness,

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeLogic;
 import dev.penstock.graph.StreamChange;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,6 +66,12 @@ final class ExactnessCheck {
       }
       for (String type : node.getLogic().stepTypes()) {
         order = checkStep(node, type, order);
+      }
+      NodeLogic.HoldingStep holding = node.getLogic().holdingStep();
+      if (holding != null && holding.properties().has("gap")) {
+        context.reportGap(
+            "The sessions of %s have no fixed start, so a corrected one can get a second id"
+                .formatted(node.nodeId()));
       }
       if (ReplayContext.hasCorrections(node)) {
         context.reportGap(

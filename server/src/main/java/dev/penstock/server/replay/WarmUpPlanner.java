@@ -79,11 +79,13 @@ final class WarmUpPlanner {
     return switch (type) {
       case "deduplicate" -> readNanos(step, "within", UNBOUNDED);
       case "window", "sort" ->
-          heldNanos
-              + readNanos(step, "idleTimeout", heldNanos)
-              + readNanos(step, "correctFor", 0)
-              + readNanos(step, "maxClockSkew", TimeUnit.MINUTES.toNanos(10))
-              + readNanos(step, "maxHoldTime", 0);
+          step.has("gap")
+              ? UNBOUNDED
+              : heldNanos
+                  + readNanos(step, "idleTimeout", heldNanos)
+                  + readNanos(step, "correctFor", 0)
+                  + readNanos(step, "maxClockSkew", TimeUnit.MINUTES.toNanos(10))
+                  + readNanos(step, "maxHoldTime", 0);
       default -> UNBOUNDED;
     };
   }

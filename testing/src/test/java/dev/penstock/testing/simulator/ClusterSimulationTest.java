@@ -44,6 +44,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void raisesNoFalseAlertThroughEditsAndFaults() throws InterruptedException {
+    checkSeeds(RepartitionRun::runSeedWithOutages, 2);
+  }
+
+  @Test
   void keepsEveryGuaranteeWhileRandomGraphsAreRepartitioned() throws InterruptedException {
     checkSeeds(ClusterRun::runSeedWithRepartitioning, 20);
   }

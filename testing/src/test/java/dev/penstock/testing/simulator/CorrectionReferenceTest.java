@@ -40,7 +40,7 @@ class CorrectionReferenceTest {
         "{'resample': {'time': 'time', 'every': '1s', 'counter': 'value', 'as': 'wh', 'correctFor': '1d'}}",
         "{'resample': {'time': 'time', 'every': '4s', 'counter': 'value', 'as': 'wh', 'rollover': 1000000000000, 'correctFor': '150s'}}",
         "{'resample': {'time': 'time', 'every': '9s', 'counter': 'value', 'as': 'wh', 'rollover': 999000000000, 'correctFor': '150s'}}, {'set': {'failure': '1 / (wh % 50)'}}",
-        "{'window': {'time': 'time', 'size': '10s', 'correctFor': '95s', 'aggregates': {'total': {'sum': 'value'}, 'peak': {'max': 'value'}}}}"
+        "{'window': {'time': 'time', 'size': '10s', 'correctFor': '95s', 'aggregates': {'total': {'sum': 'value'}, 'peak': {'max': 'value'}, 'kinds': {'countDistinct': 'value % 7'}}}}"
       })
   void givesTheOutputsOfTheReferenceEvaluator(String steps) {
     JsonNode definition =

@@ -24,7 +24,7 @@ final class RepartitionGraph {
   private final int[] partitionCounts;
   private int version;
 
-  RepartitionGraph(RandomGenerator random, boolean hasLateRecords) {
+  RepartitionGraph(RandomGenerator random, boolean hasOwnEventTimes) {
     this.random = random;
     schema =
         Schema.of(
@@ -32,7 +32,7 @@ final class RepartitionGraph {
             new Field("index", FieldType.INT, false),
             new Field("code", FieldType.STRING, false),
             new Field("time", FieldType.TIMESTAMP, false));
-    hasWindow = random.nextBoolean() && !hasLateRecords;
+    hasWindow = random.nextBoolean() && !hasOwnEventTimes;
     partitionCounts = new int[random.nextInt(1, 3)];
   }
 

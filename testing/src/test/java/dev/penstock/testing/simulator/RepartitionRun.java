@@ -37,12 +37,19 @@ final class RepartitionRun {
   private static final int LOAD_MILLIS = 6000;
   private static final long FINAL_TIME_NANOS = TimeUnit.DAYS.toNanos(1);
 
+  private enum Job {
+    COUNTERS,
+    CORRECTIONS,
+    OUTAGES
+  }
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
   private final FaultSchedule faults;
   private final RepartitionGraph graph;
   private final @Nullable CorrectionScenario corrections;
+  private final @Nullable OutageScenario outages;
   private final int keyCount;
   private final List<RepartitionSource> sources = new ArrayList<>();
   private final Map<Object, Long> rowCountsByKey = new LinkedHashMap<>();
@@ -52,23 +59,28 @@ final class RepartitionRun {
   private boolean isKilling;
   private boolean isStopped;
 
-  private RepartitionRun(long seed, boolean hasCorrections) {
+  private RepartitionRun(long seed, Job job) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
     faults = new FaultSchedule(cluster);
-    graph = new RepartitionGraph(random, hasCorrections);
-    corrections = hasCorrections ? new CorrectionScenario(random) : null;
+    graph = new RepartitionGraph(random, job != Job.COUNTERS);
+    corrections = job == Job.CORRECTIONS ? new CorrectionScenario(random) : null;
+    outages = job == Job.OUTAGES ? new OutageScenario(random) : null;
     keyCount = random.nextBoolean() ? 8 : 200;
   }
 
   /** Runs a seed, and throws an error that describes the run on any violation. */
   static ClusterRun.Summary runSeed(long seed) {
-    return executeRun(new RepartitionRun(seed, false));
+    return executeRun(new RepartitionRun(seed, Job.COUNTERS));
   }
 
   static ClusterRun.Summary runSeedWithCorrections(long seed) {
-    return executeRun(new RepartitionRun(seed, true));
+    return executeRun(new RepartitionRun(seed, Job.CORRECTIONS));
+  }
+
+  static ClusterRun.Summary runSeedWithOutages(long seed) {
+    return executeRun(new RepartitionRun(seed, Job.OUTAGES));
   }
 
   private static ClusterRun.Summary executeRun(RepartitionRun run) {
@@ -88,6 +100,9 @@ final class RepartitionRun {
     List<Operation> nodes = graph.createNodes();
     if (corrections != null) {
       nodes.addAll(corrections.createNodes());
+    }
+    if (outages != null) {
+      nodes.addAll(outages.createNodes());
     }
     submitChange(nodes, () -> runningClientCount--);
     waitForClients();
@@ -114,6 +129,9 @@ final class RepartitionRun {
     checkResults();
     if (corrections != null) {
       checkCorrections(corrections.computeIntervals(sources));
+    }
+    if (outages != null) {
+      checkOutages(outages);
     }
     return new ClusterRun.Summary(
         simulation.getTraceHash(),
@@ -144,6 +162,9 @@ final class RepartitionRun {
   }
 
   private Row createRow(Object key, long number) {
+    if (outages != null) {
+      return new Row(key, number, OutageScenario.getTimeNanos(number));
+    }
     return new Row(
         key, number, corrections == null ? 0 : CorrectionScenario.getTimeNanos(key, number));
   }
@@ -173,7 +194,9 @@ final class RepartitionRun {
             submitChange(
                 corrections != null && random.nextInt(3) == 0
                     ? corrections.createEdit()
-                    : graph.createEdit(),
+                    : outages != null && random.nextInt(3) == 0
+                        ? outages.createEdit()
+                        : graph.createEdit(),
                 this::scheduleChange));
   }
 
@@ -296,6 +319,28 @@ final class RepartitionRun {
         intervalsByKey,
         output -> new TreeMap<>(Maps.filterValues(output.fields(), Objects::nonNull)));
     RunChecker.requireEqual("Windows without a final version", List.of(), unfinishedWindows.get());
+  }
+
+  private void checkOutages(OutageScenario scenario) {
+    Map<Object, List<List<Object>>> alerts = scenario.computeAlerts(sources);
+    Map<Object, List<List<Object>>> sessions = scenario.computeSessions(sources);
+    int sessionCount = sessions.values().stream().mapToInt(List::size).sum();
+    // A fault can have set a clock back, or caused an outage that does not count as silence.
+    for (int i = 0;
+        i < 40
+            && (listFirstDeliveries(OutageScenario.SILENCE_SINK).size() < alerts.size()
+                || listFirstDeliveries(OutageScenario.SESSION_SINK).size() < sessionCount);
+        i++) {
+      simulation.runFor(OutageScenario.TIMEOUT.dividedBy(6));
+    }
+    checkSink(
+        OutageScenario.SILENCE_SINK,
+        alerts,
+        output -> OutageScenario.describeAlert(output.fields()));
+    checkSink(
+        OutageScenario.SESSION_SINK,
+        sessions,
+        output -> OutageScenario.describeSession(output.fields()));
   }
 
   private <T> void checkSink(

@@ -43,6 +43,7 @@ final class SeedRunner {
           case "shuffledStreams" -> StreamRun::runSeedWithKeyedRelays;
           case "corrections" -> RepartitionRun::runSeedWithCorrections;
           case "rollingStreams" -> StreamRun::runSeedWithRollingSinks;
+          case "outages" -> RepartitionRun::runSeedWithOutages;
           case "rekey" -> RekeyRun::runSeed;
           case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);
         };

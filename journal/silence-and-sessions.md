@@ -1,0 +1,20 @@
+# Silence, sessions and countDistinct
+
+## Problem
+
+The only timer was a window of ten years with `idleTimeout`. An edit upstream split it, which raised 1,000 false alerts for 1,000 healthy meters. A fixed window missed an outage across its boundary.
+
+## Decisions
+
+| Question | Chosen | Rejected without being built |
+| --- | --- | --- |
+| Where timers live | A `silence` is a window that holds the key's last record, so streams, barriers, transfers and lagging inputs need nothing new | A timer queue, which would be a second kind of replicated state |
+| What a drain does | It forgets the keys. Only the idle timeout alerts | Emitting them as for a window, which is the false alert |
+| A cluster that was down | A gap between a partition's entries of more than three heartbeat intervals is added to the timeout | Plain ingest time, by which every key is silent after a restart |
+| How due keys are found | The sweep visits all keys once in a heartbeat interval | The window's rate of one key for eight records, which is eight reporting periods late |
+| Healthy records | No output | Passing them on, which writes every heartbeat to a second log |
+| A session at a change | Kept by default | Split, after which neither part may reach the alert's threshold |
+| A record before the watermark | Late, unless an open session contains it | Flink's rule, which accepts one that belongs to an emitted session, against S7 |
+| `countDistinct` | Exact, in the window's entry, at most 1 MiB | A sketch, since the threshold is 3; a table entry for each value, which a transfer and a split would have to follow |
+
+Each batch rewrites the values of its keys' windows, so `countDistinct` suits sets of up to some thousands.
