@@ -685,6 +685,40 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    post:
+      operationId: createBackup
+      summary: Take a backup, and stream its archive
+      x-permission: administer
+      parameters:
+        - {name: maxPause, in: query, schema: {type: string, default: 80ms}}
+      responses:
+        "200":
+          description: The archive. If the backup fails later, its last frame has the cause
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restore:
+    post:
+      operationId: restoreBackup
+      summary: Load an archive into a cluster without revisions
+      x-permission: administer
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The backup's revision and time, and the records that each ingestor had accepted
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  revision: {type: integer}
+                  time: {type: string, format: date-time}
+                  ingestors:
+                    type: array
+                    items: {type: object, properties: {id: {type: string}, records: {type: integer}, nextIds: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
       operationId: listAuditRecords

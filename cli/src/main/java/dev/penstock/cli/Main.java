@@ -2,6 +2,8 @@ package dev.penstock.cli;
 
 import dev.penstock.cli.admin.AdministrationCommand;
 import dev.penstock.cli.admin.TokenCommand;
+import dev.penstock.cli.backup.BackupCommand;
+import dev.penstock.cli.backup.RestoreCommand;
 import dev.penstock.cli.bench.BenchCommand;
 import dev.penstock.cli.bench.DemoCommand;
 import dev.penstock.cli.bench.VerifyCommand;
@@ -66,6 +68,8 @@ public final class Main {
     subcommands.put("table", () -> new TableCommand());
     subcommands.put("token", () -> new TokenCommand());
     subcommands.put("admin", () -> new AdministrationCommand());
+    subcommands.put("backup", () -> new BackupCommand());
+    subcommands.put("restore", () -> new RestoreCommand());
 
     // Repair.
     subcommands.put("tap", () -> new TapCommand());

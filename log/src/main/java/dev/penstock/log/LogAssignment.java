@@ -28,4 +28,7 @@ public record LogAssignment(
     List<String> nextReplicas,
     List<String> learners,
     Map<String, Long> founders,
-    List<String> lostServers) {}
+    List<String> lostServers) {
+  /** A restore raises each generation to the next multiple of this. */
+  public static final long GENERATIONS_PER_RESTORE = 1 << 20;
+}

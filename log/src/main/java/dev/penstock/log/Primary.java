@@ -56,6 +56,7 @@ final class Primary {
   private boolean isQuorumOutOfSpace;
   private long firstOwnOffset;
   private long syncedOffset;
+  private long commitLimit = Long.MAX_VALUE;
   private long uncommittedBytes;
 
   Primary(ServerContext context, Replica replica, StoredLog log, LogAssignment assignment) {
@@ -211,6 +212,7 @@ final class Primary {
       isQuorumOutOfSpace =
           links.values().stream().anyMatch(FollowerLink::isOutOfSpace)
               && !hasQuorumOf(link -> link.isReplicating() && !link.isOutOfSpace());
+      replica.unpinIfOutOfSpace();
       announceOffsets();
     }
     replica.markStatusChanged();
@@ -218,6 +220,12 @@ final class Primary {
 
   void markStatusChanged() {
     replica.markStatusChanged();
+  }
+
+  /** Commits no entry from {@code offset} on, until a later call raises it. */
+  void setCommitLimit(long offset) {
+    commitLimit = offset;
+    replica.scheduleUpdate();
   }
 
   void advanceCommit() {
@@ -230,6 +238,7 @@ final class Primary {
             this::getSyncedOffset,
             server ->
                 testServer(server, log.hasDeferredEntries(), FollowerLink::hasDeferredEntries));
+    offset = Math.min(offset, commitLimit);
     // A quorum of an older generation's entry does not commit it: another log could still win.
     if (offset > Math.max(firstOwnOffset, log.getCommitOffset())) {
       commitUpTo(offset);

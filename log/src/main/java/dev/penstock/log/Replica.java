@@ -40,6 +40,7 @@ final class Replica implements ReplicatedLog {
   private final StoredLog log;
   private final Repairer repairer;
   private final ReplicaRetention retention;
+  private final ReleasePin pin;
 
   /**
    * Entries of this generation may exist that this replica has lost, so it must not append more.
@@ -67,6 +68,7 @@ final class Replica implements ReplicatedLog {
     this.isTrusted = isTrusted;
     this.repairer = new Repairer(context, log, this::handleRepair);
     this.retention = new ReplicaRetention(context, this, log);
+    this.pin = new ReleasePin(log);
     this.spentGeneration = log.getSealedGeneration();
   }
 
@@ -210,8 +212,8 @@ final class Replica implements ReplicatedLog {
           "Cannot release uncommitted entries: logId=%d, offset=%d, commitOffset=%d"
               .formatted(getLogId(), offset, getCommitOffset()));
     }
-    if (offset > getReleaseOffset()) {
-      log.advanceRelease(offset);
+    unpinIfOutOfSpace();
+    if (pin.releaseBefore(offset)) {
       serving.announceOffsets();
     }
   }
@@ -219,8 +221,35 @@ final class Replica implements ReplicatedLog {
   @Override
   public void releaseRanges(OffsetRanges ranges) {
     Primary serving = getServingPrimary();
-    log.releaseRanges(ranges);
+    unpinIfOutOfSpace();
+    pin.releaseRanges(ranges);
     serving.announceOffsets();
+  }
+
+  @Nullable Primary findServingPrimary() {
+    return primary != null && primary.isServing() ? primary : null;
+  }
+
+  /** Returns the unreleased entries, and keeps them until {@link #unpinEntries}. */
+  LogCut pinEntries() {
+    pin.pinEntries();
+    return new LogCut(
+        getLogId(), getGeneration(), getReleaseOffset(), getEndOffset(), log.getReleasedRanges());
+  }
+
+  void unpinEntries() {
+    Primary serving = pin.isPinned() ? findServingPrimary() : null;
+    pin.unpinEntries(serving != null);
+    if (serving != null) {
+      serving.announceOffsets();
+    }
+  }
+
+  /** A backup fails rather than fill the log. */
+  void unpinIfOutOfSpace() {
+    if (pin.isPinned() && isOutOfSpace()) {
+      unpinEntries();
+    }
   }
 
   boolean isAssigned() {
@@ -326,6 +355,7 @@ final class Replica implements ReplicatedLog {
   }
 
   void handleSpaceChange() {
+    unpinIfOutOfSpace();
     repairer.repairIfNeeded();
     reportToPrimary();
   }
@@ -509,6 +539,7 @@ final class Replica implements ReplicatedLog {
       boolean wasServing = primary.isServing();
       primary.close();
       primary = null;
+      unpinEntries();
       if (wasServing) {
         context.listener().onDeposed(this);
       }

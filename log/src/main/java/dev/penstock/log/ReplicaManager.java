@@ -20,6 +20,9 @@ public final class ReplicaManager implements LogService {
   private final ServerContext context;
   private final Map<Long, Replica> replicas = new LinkedHashMap<>();
 
+  private final LogExporter exporter;
+  private final LogImporter importer;
+
   /** This process has forgotten these logs, so it no longer counts as their founder. */
   private final LongHashSet removedLogIds = new LongHashSet();
 
@@ -58,6 +61,16 @@ public final class ReplicaManager implements LogService {
     for (StoredLog log : store.getLogs()) {
       replicas.put(log.getLogId(), new Replica(context, log, false));
     }
+    exporter = new LogExporter(loop, replicas);
+    importer = new LogImporter(store, replicas.keySet());
+  }
+
+  public LogExporter getExporter() {
+    return exporter;
+  }
+
+  public LogImporter getImporter() {
+    return importer;
   }
 
   /** Returns how long the unfinished write and its sync have taken, or 0. Thread-safe. */
@@ -82,7 +95,11 @@ public final class ReplicaManager implements LogService {
       boolean isFounder =
           Objects.equals(assignment.founders().get(context.name()), context.incarnation())
               && !removedLogIds.contains(logId);
-      replica = new Replica(context, context.store().createLog(logId), isFounder);
+      StoredLog imported = importer.takeLog(assignment);
+      replica =
+          imported == null
+              ? new Replica(context, context.store().createLog(logId), isFounder)
+              : new Replica(context, imported, true);
       replicas.put(logId, replica);
     }
     replica.applyAssignment(assignment);

@@ -30,7 +30,9 @@ import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.system.SystemProbe;
 import dev.penstock.runtime.tls.TlsIdentity;
 import dev.penstock.server.api.ApiServer;
+import dev.penstock.server.api.BackupEndpoints;
 import dev.penstock.server.api.CredentialEndpoints;
+import dev.penstock.server.backup.BackupPeers;
 import dev.penstock.server.config.CertificateStore;
 import dev.penstock.server.config.Credentials;
 import dev.penstock.server.config.DataDirectory;
@@ -91,6 +93,8 @@ public final class Server {
   private @Nullable DataPlane plane;
 
   private @Nullable IngestService ingest;
+  private @Nullable ReplicaManager replicas;
+  private @Nullable BackupPeers backupPeers;
   private @Nullable RatisConsensus consensus;
 
   private Server(ServerConfig config, Path configDirectory) throws IOException {
@@ -269,6 +273,7 @@ public final class Server {
             List.copyOf(config.controlServers().keySet()),
             dataDirectory.getTableDirectory());
     plane = config.hasRole(ServerConfig.DATA_ROLE) ? createDataPlane(incarnation) : null;
+    backupPeers = new BackupPeers(loop, network, replicas);
     ingest =
         new IngestService(
             credentials.identity().getClusterId(),
@@ -325,6 +330,7 @@ public final class Server {
               new ReplicaManager(loop, network, disk, incarnation, logConfig, listener);
           logs.chargeExternalFiles(spilledState::getSizeBytes);
           loops.supervisor.execute(() -> monitorHealth(disk, logs));
+          replicas = logs;
           return logs;
         },
         connectors,
@@ -419,7 +425,8 @@ public final class Server {
             compiler,
             connectors);
     api.addEndpoints(
-        new CredentialEndpoints(getControl(), certificates::getIdentity, certificates::getError));
+        new CredentialEndpoints(getControl(), certificates::getIdentity, certificates::getError),
+        new BackupEndpoints(getControl(), Objects.requireNonNull(backupPeers), getTables()));
     api.start(
         bindAddress.getHostAddress(),
         config.ports().http(),

@@ -182,6 +182,31 @@ public final class ApiClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Posts {@code body} once and without a timeout, and returns the body of the 200 response. The
+   * next call goes to the next server.
+   */
+  public InputStream postStream(String path, HttpRequest.BodyPublisher body)
+      throws IOException, InterruptedException {
+    int index = serverIndex;
+    serverIndex = (index + 1) % cluster.servers().size();
+    HttpResponse<InputStream> response =
+        http.send(
+            createRequest(
+                    cluster.servers().get(index),
+                    path,
+                    Map.of("Content-Type", "application/octet-stream"))
+                .POST(body)
+                .build(),
+            HttpResponse.BodyHandlers.ofInputStream());
+    if (response.statusCode() != 200) {
+      try (InputStream problem = response.body()) {
+        throw new ApiException(response.statusCode(), parseBody(response, problem.readAllBytes()));
+      }
+    }
+    return response.body();
+  }
+
   /** Returns the text that one server answers to a GET, without retrying. */
   public String getText(ClusterFile.Server server, String path) throws IOException {
     try {
@@ -228,9 +253,16 @@ public final class ApiClient implements AutoCloseable {
     HttpRequest request = builder.method(method, content.createPublisher()).build();
     HttpResponse<byte[]> response =
         content.waitForResponse(http.sendAsync(request, content.createResponseHandler()), timeout);
-    JsonNode body;
+    JsonNode body = parseBody(response, response.body());
+    if (response.statusCode() / 100 != 2) {
+      throw new ApiException(response.statusCode(), body);
+    }
+    return body;
+  }
+
+  private static JsonNode parseBody(HttpResponse<?> response, byte[] bytes) throws ApiException {
     try {
-      body = JsonMapper.shared().readTree(response.body());
+      return JsonMapper.shared().readTree(bytes);
     } catch (JacksonException e) {
       throw new ApiException(
           response.statusCode(),
@@ -241,12 +273,8 @@ public final class ApiClient implements AutoCloseable {
                   "The response with status "
                       + response.statusCode()
                       + " is not JSON: "
-                      + request.uri()));
+                      + response.request().uri()));
     }
-    if (response.statusCode() / 100 != 2) {
-      throw new ApiException(response.statusCode(), body);
-    }
-    return body;
   }
 
   private static IOException restoreInterrupt() {

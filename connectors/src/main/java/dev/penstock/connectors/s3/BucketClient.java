@@ -5,6 +5,7 @@ import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.delivery.StreamSink;
 import dev.penstock.connectors.tls.TlsCredentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -12,6 +13,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.UnresolvedAddressException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +47,9 @@ final class BucketClient implements AutoCloseable {
           "PermanentRedirect",
           "RequestTimeTooSkewed");
 
+  private static final HttpResponse.BodyHandler<String> TEXT_HANDLER =
+      BodyHandlers.limiting(BodyHandlers.ofString(), MAX_RESPONSE_BYTES);
+
   private final S3Settings settings;
   private final SecretResolver secrets;
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
@@ -70,9 +76,10 @@ final class BucketClient implements AutoCloseable {
         sendRequest(
             createRequest(SdkHttpMethod.GET, "?list-type=2&max-keys=1"),
             new ObjectBody(),
-            secretValues);
-    if (CONFIGURATION_ERROR_CODES.contains(findElement(response, "Code"))) {
-      throw createFailure(describeResponse(response), secretValues);
+            secretValues,
+            TEXT_HANDLER);
+    if (CONFIGURATION_ERROR_CODES.contains(findElement(response.body(), "Code"))) {
+      throw createFailure(describeResponse(response, response.body()), secretValues);
     }
   }
 
@@ -86,14 +93,49 @@ final class BucketClient implements AutoCloseable {
                 .putHeader("Content-Type", contentType)
                 .putHeader("Content-MD5", body.getMd5()),
             body,
-            secretValues);
+            secretValues,
+            TEXT_HANDLER);
     if (response.statusCode() != 200) {
-      throw createFailure(describeResponse(response) + ", key=" + key, secretValues);
+      throw createFailure(
+          describeResponse(response, response.body()) + ", key=" + key, secretValues);
     }
     if (response.headers().firstValue("ETag").isEmpty() || !response.body().isBlank()) {
       throw new IOException(
           "Expected an S3 response with an ETag and no body to an upload: endpoint="
               + settings.endpoint());
+    }
+  }
+
+  /**
+   * Sends a request for the object {@code key}, and returns its 2xx response.
+   *
+   * @throws FileSystemException for a 4xx response, which a retry cannot resolve
+   */
+  HttpResponse<InputStream> callObject(
+      SdkHttpMethod method, String key, String query, ObjectBody body)
+      throws IOException, InterruptedException {
+    Map<String, String> secretValues = resolveSecrets();
+    SdkHttpRequest.Builder request =
+        createRequest(method, "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(key) + query);
+    if (method == SdkHttpMethod.PUT) {
+      request.putHeader("Content-MD5", body.getMd5());
+    }
+    HttpResponse<InputStream> response =
+        sendRequest(request, body, secretValues, BodyHandlers.ofInputStream());
+    if (response.statusCode() / 100 == 2) {
+      return response;
+    }
+    IOException failure =
+        createFailure(
+            describeResponse(response, readText(response)) + ", key=" + key, secretValues);
+    throw response.statusCode() / 100 == 4
+        ? new FileSystemException(null, null, failure.getMessage())
+        : failure;
+  }
+
+  static String readText(HttpResponse<InputStream> response) throws IOException {
+    try (InputStream body = response.body()) {
+      return new String(body.readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.UTF_8);
     }
   }
 
@@ -108,8 +150,11 @@ final class BucketClient implements AutoCloseable {
         .uri(URI.create(settings.endpoint() + "/" + settings.bucket() + suffix));
   }
 
-  private HttpResponse<String> sendRequest(
-      SdkHttpRequest.Builder unsigned, ObjectBody body, Map<String, String> secretValues)
+  private <T> HttpResponse<T> sendRequest(
+      SdkHttpRequest.Builder unsigned,
+      ObjectBody body,
+      Map<String, String> secretValues,
+      HttpResponse.BodyHandler<T> handler)
       throws IOException, InterruptedException {
     try {
       SdkHttpRequest signed =
@@ -124,8 +169,7 @@ final class BucketClient implements AutoCloseable {
           values.forEach(value -> request.header(name, value));
         }
       });
-      return http.send(
-          request.build(), BodyHandlers.limiting(BodyHandlers.ofString(), MAX_RESPONSE_BYTES));
+      return http.send(request.build(), handler);
     } catch (ConnectException e) {
       throw new IOException(
           "Cannot connect to %s: %s".formatted(settings.endpoint(), describeConnectFailure(e)));
@@ -168,12 +212,12 @@ final class BucketClient implements AutoCloseable {
     return values;
   }
 
-  private String describeResponse(HttpResponse<String> response) {
-    String code = findElement(response, "Code");
+  private String describeResponse(HttpResponse<?> response, String body) {
+    String code = findElement(body, "Code");
     return "S3 answered %d %s: bucket=%s%s"
         .formatted(
             response.statusCode(),
-            code.isEmpty() ? response.body() : code + " (" + findElement(response, "Message") + ")",
+            code.isEmpty() ? body : code + " (" + findElement(body, "Message") + ")",
             settings.bucket(),
             response
                 .headers()
@@ -195,9 +239,9 @@ final class BucketClient implements AutoCloseable {
     return "the connection is refused, or the host is unreachable";
   }
 
-  /** Returns the text of an element of an error document, or an empty string. */
-  private static String findElement(HttpResponse<String> response, String name) {
-    Matcher element = Pattern.compile("<" + name + ">([^<]*)<").matcher(response.body());
+  /** Returns the text of an element of an XML document, or an empty string. */
+  static String findElement(String document, String name) {
+    Matcher element = Pattern.compile("<" + name + ">([^<]*)<").matcher(document);
     return element.find() ? element.group(1) : "";
   }
 

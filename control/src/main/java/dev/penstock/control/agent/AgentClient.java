@@ -2,6 +2,7 @@ package dev.penstock.control.agent;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.BackupClient;
 import dev.penstock.control.api.CandidateFlows;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
@@ -248,6 +249,11 @@ public final class AgentClient implements ControlClient {
   @Override
   public JobClient getJobs() {
     return new AgentJobClient(this);
+  }
+
+  @Override
+  public BackupClient getBackups() {
+    return new AgentBackupClient(this);
   }
 
   @Override

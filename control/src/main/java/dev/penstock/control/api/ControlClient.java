@@ -99,6 +99,8 @@ public interface ControlClient {
 
   JobClient getJobs();
 
+  BackupClient getBackups();
+
   /** Returns the token that has {@code secret}, or null. Local, so it needs no control majority. */
   @Nullable Token authenticate(String secret);
 

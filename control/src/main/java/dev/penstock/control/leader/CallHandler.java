@@ -42,6 +42,7 @@ final class CallHandler {
   private final Reconciler reconciler;
   private final GuardMonitor guards;
   private final ReplayScheduler replays;
+  private final BackupCalls backups;
   private final Set<OpenCall> openCalls = new LinkedHashSet<>();
 
   CallHandler(
@@ -59,6 +60,7 @@ final class CallHandler {
     this.state = context.state;
     this.queries = queries;
     this.flowQueries = new FlowQueries(context);
+    this.backups = new BackupCalls(context, health);
     this.changes = changes;
     this.holds = holds;
     this.health = health;
@@ -98,6 +100,12 @@ final class CallHandler {
 
   private void runCall(String sender, Call call, Consumer<Result> callback) {
     switch (call) {
+      case Call.SubmitChange _ when state.getRestoreId() != 0 ->
+          callback.accept(
+              new Result.Failure(
+                  ControlException.Code.CONFLICT,
+                  "A restore is running; if it was interrupted, run 'penstock restore' again"));
+      case Call.BackupCall backup -> backups.runCall(backup, callback);
       case Call.SubmitChange(ChangeRequest request) -> changes.submitChange(request, callback);
       case Call.GetChange(String changeId) -> callback.accept(getChange(changeId));
       case Call.GetHistory(long beforeRevision, int limit) ->

@@ -7,6 +7,7 @@ import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.Decision;
 import dev.penstock.control.state.DecisionApplier;
+import dev.penstock.control.state.RestoreEntry;
 import dev.penstock.control.state.StoredSnapshot;
 import dev.penstock.control.state.TableUpdate;
 import dev.penstock.control.upgrade.CommandReplay;
@@ -73,6 +74,7 @@ public final class Controller implements Consensus.StateMachine {
     switch (command[0]) {
       case Decision.VERSION -> applyDecision(command);
       case StoredSnapshot.VERSION -> applyConversion(command);
+      case RestoreEntry.VERSION -> applyRestore(RestoreEntry.decode(command));
       default -> state = replay.applyEntry(state, command);
     }
   }
@@ -84,6 +86,18 @@ public final class Controller implements Consensus.StateMachine {
       if (leaderTerm != 0) {
         onLeaderChanged(environment.localName(), leaderTerm);
       }
+    }
+  }
+
+  private void applyRestore(RestoreEntry entry) {
+    if (entry.isApplicable(state)) {
+      state = entry.buildState(state);
+      holderAges.observeHolders(state);
+      LOG.info("Restored a backup: revision={}", state.getHistory().getRevision());
+    }
+    // The caller repeats its call to the next leader, which reads the outcome from the state.
+    if (leaderTerm != 0) {
+      onLeaderChanged(environment.localName(), leaderTerm);
     }
   }
 

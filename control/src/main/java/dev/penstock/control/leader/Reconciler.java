@@ -184,7 +184,7 @@ final class Reconciler {
 
   private void createDeadLetterLogs(Draft draft) {
     for (long id = 1; id <= SliceItem.DEAD_LETTER_LOG_COUNT; id++) {
-      if (draft.find(id) == null) {
+      if (draft.find(id) == null && state.getRestoreId() == 0) {
         placer.placeInstance(draft, id, true, null, 0);
       }
     }

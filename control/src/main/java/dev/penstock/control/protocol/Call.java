@@ -1,6 +1,7 @@
 package dev.penstock.control.protocol;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.BackupClient;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.GuardSample;
@@ -8,6 +9,7 @@ import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
+import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;
 import java.util.List;
@@ -60,6 +62,23 @@ public sealed interface Call {
   record ListTokens() implements Call {}
 
   record ListUsedTables() implements Call {}
+
+  /** A call of {@link BackupClient}. */
+  sealed interface BackupCall extends Call {}
+
+  record CaptureState(long backupId) implements BackupCall {}
+
+  record ReadCapturedState(long backupId) implements BackupCall {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record StartRestore(long restoreId, byte[] snapshot) implements BackupCall {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record FinishRestore(
+      long restoreId, String author, byte[] snapshot, List<RestoredInstance> instances)
+      implements BackupCall {}
+
+  record AbandonRestore(long restoreId) implements BackupCall {}
 
   /** Asks the leader to move the sender's primaries elsewhere. */
   record HandOver() implements Call {}

@@ -1,7 +1,9 @@
 package dev.penstock.control.protocol;
 
+import dev.penstock.control.api.ArchivedState;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CandidateFlows;
+import dev.penstock.control.api.CapturedState;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlException;
@@ -11,6 +13,7 @@ import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
@@ -49,6 +52,12 @@ public sealed interface Result {
   record AuditRecords(List<AuditRecord> records) implements Result {}
 
   record Tokens(List<Token> tokens) implements Result {}
+
+  record Captured(CapturedState state) implements Result {}
+
+  record Archived(ArchivedState state) implements Result {}
+
+  record RestorePlan(List<RestoredInstance> instances) implements Result {}
 
   record UsedTables(List<String> hashes) implements Result {}
 

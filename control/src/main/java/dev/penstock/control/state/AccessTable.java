@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AuditRecord;
+import dev.penstock.control.api.Token;
 import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.TokenEdit;
 import dev.penstock.control.protocol.TokenSet;
@@ -102,6 +103,17 @@ public final class AccessTable {
   void extendTrust(TrustPolicy addition) {
     recorder.recordUpdate(() -> new TableUpdate.AddTrust(addition));
     trust = trust.merge(addition);
+  }
+
+  /** Takes the trust policy of {@code own}, and its tokens instead of those with their names. */
+  void adoptCredentials(AccessTable own) {
+    List<String> names = new ArrayList<>(List.of(Token.BOOTSTRAP.name()));
+    own.tokens.listTokens().forEach(token -> names.add(token.name()));
+    List<TokenEdit> edits = new ArrayList<>();
+    tokens.findByNames(names).keySet().forEach(hash -> edits.add(new TokenEdit(hash, null)));
+    own.tokens.findByNames(names).forEach((hash, token) -> edits.add(new TokenEdit(hash, token)));
+    tokens = tokens.applyEdits(edits);
+    trust = own.trust;
   }
 
   void restoreTokens(TokenSet restored) {

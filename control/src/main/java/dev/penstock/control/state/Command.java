@@ -94,6 +94,12 @@ public sealed interface Command {
       long commandId, String author, long epochNanos, AdminCommand command, boolean keepsReceipts)
       implements Command {}
 
+  /** Reserves a cluster without revisions for a restore, and removes its dead-letter logs. */
+  record ReserveCluster(long restoreId) implements Command {}
+
+  /** Ends the reservation, if {@code restoreId} has it. */
+  record CancelReservation(long restoreId) implements Command {}
+
   /** Replaces the guard of a change, unless it has ended. */
   record UpdateGuard(long revision, Guard guard) implements Command {}
 

@@ -47,6 +47,12 @@ public final class CommandApplier {
       case Command.ReleaseState(List<Long> keys) -> keys.forEach(applier.revisions::releaseState);
       case Command.ReleaseReceipts(List<Long> keys) ->
           keys.forEach(applier.revisions::releaseReceipts);
+      case Command.ReserveCluster(long restoreId) -> applier.reserveCluster(restoreId);
+      case Command.CancelReservation(long restoreId) -> {
+        if (state.getRestoreId() == restoreId) {
+          state.setRestoreId(0);
+        }
+      }
       case Command.UpdateGuard(long revision, var guard) ->
           Guards.updateGuard(state.history, revision, guard);
       case Command.AddReplay addition -> state.replays.addReplay(addition);
@@ -57,6 +63,18 @@ public final class CommandApplier {
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
       case Command.Administer administration -> applier.applyAdminCommand(administration);
+    }
+    // A change that was prepared before a restore began makes that restore fail.
+    if (state.getRestoreId() != 0 && state.history.getRevision() > 0) {
+      state.setRestoreId(0);
+    }
+  }
+
+  private void reserveCluster(long restoreId) {
+    if (state.history.getRevision() == 0) {
+      state.setRestoreId(restoreId);
+      List.copyOf(state.assignments.getAll())
+          .forEach(log -> assignments.removeAssignment(log.id()));
     }
   }
 
@@ -97,7 +115,9 @@ public final class CommandApplier {
         continue;
       }
       Assignment current = state.assignments.find(assignment.id());
-      if (current == null && assignment.id() <= SliceItem.DEAD_LETTER_LOG_COUNT) {
+      if (current == null
+          && assignment.id() <= SliceItem.DEAD_LETTER_LOG_COUNT
+          && state.getRestoreId() == 0) {
         assignments.addAssignment(assignment);
       } else if (current != null && current.version() == assignment.version()) {
         assignments.updateAssignment(assignment);

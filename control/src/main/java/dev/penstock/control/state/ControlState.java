@@ -70,6 +70,18 @@ public final class ControlState {
 
   private @Nullable PendingRecord queuedChange;
 
+  private long restoreId;
+
+  /** Returns the restore for which the cluster is reserved, or 0. */
+  public long getRestoreId() {
+    return restoreId;
+  }
+
+  void setRestoreId(long id) {
+    recorder.recordUpdate(() -> new TableUpdate.SetRestoreId(id));
+    restoreId = id;
+  }
+
   public int getFeatureLevel() {
     return featureLevel;
   }

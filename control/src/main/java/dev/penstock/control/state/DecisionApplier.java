@@ -41,6 +41,7 @@ public final class DecisionApplier {
     switch (update) {
       case TableUpdate.SetIdentity(int level, long historyId) ->
           state.setIdentity(level, historyId);
+      case TableUpdate.SetRestoreId(long restoreId) -> state.setRestoreId(restoreId);
       case TableUpdate.SetServer(String name, var server) -> {
         if (server == null) {
           state.removeServer(name);

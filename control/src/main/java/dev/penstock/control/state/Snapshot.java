@@ -37,6 +37,7 @@ public record Snapshot(
     Map<String, Token> tokensByHash,
     @Nullable TokenSet tokens,
     @Nullable TrustPolicy trust,
+    long restoreId,
     Map<Long, AuditRecord> auditRecords,
     List<PlainIdClaim> plainIdClaims,
     List<SinkUse> sinkUses,
@@ -63,6 +64,7 @@ public record Snapshot(
     List<ChangeRecord> changes = state.history.copyAll();
     List<Report.GatePassed> gateTimes = state.history.copyGateTimes();
     TokenSet tokens = state.access.getTokens();
+    long restoreId = state.getRestoreId();
     TrustPolicy trust = state.access.getTrust();
     Map<Long, AuditRecord> auditRecords = state.access.copyAuditRecords();
 
@@ -85,6 +87,7 @@ public record Snapshot(
             Map.of(),
             tokens,
             trust,
+            restoreId,
             auditRecords,
             plainIdClaims,
             sinkUses,
@@ -109,6 +112,7 @@ public record Snapshot(
     gateTimes.forEach(state.history::addGateTime);
     state.access.restoreTokens(tokens == null ? TokenSet.fromMap(tokensByHash) : tokens);
     state.access.extendTrust(Objects.requireNonNullElse(trust, TrustPolicy.EMPTY));
+    state.setRestoreId(restoreId);
     auditRecords.forEach(state.access::addAuditRecord);
 
     state.getPlainIdClaims().addAll(plainIdClaims);

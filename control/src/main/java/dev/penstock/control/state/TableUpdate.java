@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface TableUpdate {
   record SetIdentity(int featureLevel, long historyId) implements TableUpdate {}
 
+  record SetRestoreId(long restoreId) implements TableUpdate {}
+
   record SetServer(String name, @Nullable ServerRecord server) implements TableUpdate {}
 
   record SetAssignment(long id, @Nullable Assignment assignment) implements TableUpdate {}

@@ -1,5 +1,6 @@
 package dev.penstock.engine.partition;
 
+import dev.penstock.log.LogAssignment;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,12 +11,18 @@ import java.util.random.RandomGenerator;
  * generation, which therefore starts at the wall clock in nanoseconds: a partition accepts less
  * than one record per nanosecond, so every number that the lost history gave is below that. If the
  * clock is behind the numbers, a random distance separates the histories instead.
+ *
+ * <p>The original of a cluster that {@code penstock restore} has filled may still run. So each such
+ * restore moves the numbers to a random point in a further band above the clock's range.
  */
 final class RecordNumbers {
   /** Leaves room for millions of further generations after a clock step into the far future. */
   private static final long MAX_CLOCK_NANOS = 1L << 62;
 
   private static final long MAX_RANDOM_DISTANCE = 1L << 40;
+
+  private static final long BAND_WIDTH = 1L << 56;
+  private static final int MAX_BAND_INDEX = 62;
 
   private RecordNumbers() {}
 
@@ -24,6 +31,11 @@ final class RecordNumbers {
       long generation, long nextNumber, long epochNanos, RandomGenerator random) {
     if (generation <= 1) {
       return nextNumber;
+    }
+    long restoreCount = generation / LogAssignment.GENERATIONS_PER_RESTORE;
+    long bandStart = MAX_CLOCK_NANOS + Math.min(restoreCount, MAX_BAND_INDEX) * BAND_WIDTH;
+    if (restoreCount > 0 && nextNumber < bandStart) {
+      return bandStart + random.nextLong(BAND_WIDTH / 2);
     }
     long clockNumber = Math.min(epochNanos, MAX_CLOCK_NANOS);
     return clockNumber > nextNumber

@@ -101,8 +101,9 @@ public final class ApiServer implements AutoCloseable {
         Endpoint.get("/v1/nodes/{id}/tap", Permission.READ, new TapEndpoint(repair)::getSample));
   }
 
-  /** Adds the calls that need a real server's files. Call it before {@link #start}. */
-  public void addEndpoints(CredentialEndpoints credentials) {
+  /** Adds the calls that need a real server's files and peers. Call it before {@link #start}. */
+  public void addEndpoints(CredentialEndpoints credentials, BackupEndpoints backups) {
+    endpoints.addAll(backups.getEndpoints());
     endpoints.addAll(credentials.getEndpoints());
   }
 

@@ -3,14 +3,11 @@ package dev.penstock.server.table;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.Network.Endpoint;
+import dev.penstock.runtime.system.PendingReplies;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
 /** Requests and replies over the network, for threads that may block. Thread-safe. */
@@ -23,38 +20,23 @@ final class TableRequests {
     byte[] handleRequest(String sender, TableMessage request) throws IOException;
   }
 
-  private record Pending(String server, CompletableFuture<byte[]> reply) {}
-
   private final EventLoop loop;
   private final Handler handler;
   private final Endpoint<TableMessage> endpoint;
-  private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+  private final PendingReplies<byte[]> pending;
   private final Semaphore handlerPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
-  private final AtomicLong nextRequestId;
 
   /** Must be called on the event loop. */
   TableRequests(EventLoop loop, Network network, Handler handler) {
     this.loop = loop;
     this.handler = handler;
-    // A reply to the previous process must not match a request of this one.
-    nextRequestId = new AtomicLong(loop.getRandom().nextLong());
+    pending = new PendingReplies<>(loop, network);
     endpoint = network.openEndpoint(TableMessage.class, this::receiveMessage);
-    network.addPeerListener((server, cause) ->
-        pending.values().stream()
-            .filter(request -> request.server().equals(server))
-            .forEach(request ->
-                request.reply().completeExceptionally(new IOException("connection " + cause))));
   }
 
   CompletableFuture<byte[]> sendRequest(
       String server, Duration timeout, LongFunction<TableMessage> request) {
-    long requestId = nextRequestId.incrementAndGet();
-    CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    pending.put(requestId, new Pending(server, reply));
-    sendMessage(server, request.apply(requestId));
-    return reply
-        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((_, _) -> pending.remove(requestId));
+    return pending.sendRequest(server, timeout, id -> sendMessage(server, request.apply(id)));
   }
 
   private void receiveMessage(String sender, TableMessage message) {
@@ -63,14 +45,8 @@ final class TableRequests {
       case TableMessage.Replicate replicate ->
           startHandler(sender, replicate.requestId(), replicate);
       case TableMessage.ListHashes list -> startHandler(sender, list.requestId(), list);
-      case TableMessage.Reply reply -> {
-        Pending request = pending.get(reply.requestId());
-        if (request != null && reply.error() == null) {
-          request.reply().complete(reply.content());
-        } else if (request != null) {
-          request.reply().completeExceptionally(new IOException(reply.error()));
-        }
-      }
+      case TableMessage.Reply reply ->
+          pending.completeRequest(reply.requestId(), reply.content(), reply.error());
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.penstock.server.table;
 
+import static dev.penstock.runtime.system.PendingReplies.awaitReply;
+import static dev.penstock.runtime.system.PendingReplies.describeError;
+import static dev.penstock.runtime.system.PendingReplies.restoreInterrupt;
+
 import com.google.common.base.Ticker;
 import com.google.common.hash.Hasher;
 import com.google.common.primitives.Bytes;
@@ -8,20 +12,17 @@ import dev.penstock.operator.TableResolver;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -364,25 +365,5 @@ public final class TableService implements TableResolver {
     } catch (InterruptedException e) {
       throw restoreInterrupt();
     }
-  }
-
-  private static byte[] awaitReply(CompletableFuture<byte[]> reply) throws IOException {
-    try {
-      return reply.get();
-    } catch (ExecutionException e) {
-      throw new IOException(describeError(e), e);
-    } catch (InterruptedException e) {
-      throw restoreInterrupt();
-    }
-  }
-
-  private static String describeError(Throwable wrapper) {
-    return Objects.requireNonNullElse(
-        Objects.requireNonNullElse(wrapper.getCause(), wrapper).getMessage(), "timeout");
-  }
-
-  private static IOException restoreInterrupt() {
-    Thread.currentThread().interrupt();
-    return new InterruptedIOException("Interrupted during a table request");
   }
 }

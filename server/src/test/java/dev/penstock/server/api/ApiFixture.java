@@ -93,7 +93,8 @@ final class ApiFixture implements AutoCloseable {
             createProxy(Connectors.class));
     server.addEndpoints(
         new CredentialEndpoints(
-            createProxy(ControlClient.class), ApiFixture::createIdentity, () -> null));
+            createProxy(ControlClient.class), ApiFixture::createIdentity, () -> null),
+        new BackupEndpoints(createProxy(ControlClient.class), null, null));
     port = server.start("127.0.0.1", 0, null);
   }
 

@@ -1,0 +1,50 @@
+# Backup as a consistent cut of the logs
+
+## Problem
+
+A backup must be taken under load, and a restored cluster must continue its totals exactly. Keyed state alone is not
+enough for that: a total is exact only if it agrees with the producers' receipts, the Kafka offsets and the unprocessed backlog.
+
+## Options
+
+None of the rejected options was built. They were rejected by reading the code.
+
+| Option | Why not |
+| --- | --- |
+| Scan each junction's keys, and load them into new nodes | Each key is consistent in itself, but reflects another moment, so no source can know where to resume. Window state also holds partition ids and epochs, which would need rewriting. |
+| A barrier through every flow, with a copy of the state where it passes | A junction with several partitions must align them, which stalls its flows for as long as its slowest input lags. A stalled node would block the backup. |
+| Copy logs downstream first, and rewind the cursors | It needs no pause, but partitions of one ingestor forward shares to each other, so they have no order. Dead letters and source handovers would each need their own rule. |
+| Chandy-Lamport markers on the mesh | They need a connection between all pairs of servers on every lane, and a reset loses a marker. |
+
+## Decision
+
+One log affects another only through committed entries. Every primary records its end offset and commits nothing beyond it. The
+leader then captures the control state, and the primaries resume. No cut can contain an effect of an entry that another cut
+lacks. The hold has a timeout, and a cut counts only if its primary was still holding, had the generation that the captured state
+names, and committed up to the cut. The cost without a backup is one `Math.min` for each commit.
+
+The archive holds each log's entries from its release offset. A failover already relies on their replay giving the state, so
+the backup knows nothing about junctions, partitions or cursors, and new kinds of state are included by themselves. The price is size:
+a log holds its state more than once.
+
+Marks, positions and dead-letter extents contain offsets, so a restore keeps the offsets and the log ids. It writes the logs
+to their replicas before they are assigned, and they start as trusted replicas. Released ranges stay released.
+
+## Ids
+
+The first idea was to rely on the jump to the wall clock that every new generation makes. That separates a cluster from its own past, but
+not two clusters that run side by side: at a million records a second, a range that starts one second lower reaches the other in
+17 minutes. New partition ids would need a rewrite of every entry and of window state, and the backlog would lose its ids. So
+the numbers move to a random point above the clock's range.
+
+The first version appended an entry with the new numbers, which meant rebuilding the partition's stream state outside the engine. Now a restore raises each generation to the next
+multiple of 2^20, and the partition's writer derives the band from that. No entry is written.
+
+## The control state
+
+Table updates for a whole state would need one for every table, present and future. Instead one consensus entry holds the archived snapshot and the placement. Each control server builds the
+state from it, and the leader starts again, as after a conversion. A change that was already in flight when the cluster was reserved ends the reservation, so it needs no check of its own.
+
+## The pause
+
+The first version doubled its limit of 100 ms after every four attempts, so a busy cluster paused for up to 1.6 s. The limit is now fixed, and only `--max-pause` raises it.

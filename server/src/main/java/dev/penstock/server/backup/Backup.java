@@ -1,0 +1,164 @@
+package dev.penstock.server.backup;
+
+import static dev.penstock.runtime.system.PendingReplies.awaitReply;
+
+import dev.penstock.control.api.ArchivedState;
+import dev.penstock.control.api.CapturedState;
+import dev.penstock.control.api.ClusterView;
+import dev.penstock.control.api.ControlClient;
+import dev.penstock.log.LogCut;
+import dev.penstock.log.LogExporter;
+import dev.penstock.protocol.Release;
+import dev.penstock.server.table.TableService;
+import dev.penstock.slice.SliceItem;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+
+/**
+ * One backup: a consistent cut of all logs and of the control state, and its copy to an archive.
+ * Its methods block, and one thread uses it.
+ */
+public final class Backup implements AutoCloseable {
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofNanos(LogExporter.LEASE_NANOS / 4);
+
+  private final ControlClient control;
+  private final BackupPeers peers;
+  private final TableService tables;
+  private final long id = new SecureRandom().nextLong() | 1;
+  private final Map<Long, String> serversByLogId = new HashMap<>();
+  private final Thread renewer =
+      Thread.ofVirtual().name("backup-lease").unstarted(this::renewLease);
+  private volatile List<String> servers = List.of();
+  private List<String> tableHashes = List.of();
+
+  public Backup(ControlClient control, BackupPeers peers, TableService tables) {
+    this.control = control;
+    this.peers = peers;
+    this.tables = tables;
+  }
+
+  /**
+   * Cuts the cluster. An attempt fails if a log has no primary, gets another one meanwhile, or has
+   * held its commits for {@code maxPauseNanos}.
+   */
+  public ArchivePart.Manifest cutCluster(long maxPauseNanos) throws IOException {
+    renewer.start();
+    for (int attempt = 0; ; attempt++) {
+      servers =
+          awaitReply(control.getCluster()).servers().stream()
+              .filter(server -> server.info().data() && server.state() != ClusterView.State.DOWN)
+              .map(server -> server.info().name())
+              .toList();
+      try {
+        return attemptCut(maxPauseNanos);
+      } catch (IOException e) {
+        if (attempt + 1 == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        // The logs must not hold their commits or keep their entries until the next attempt.
+        peers.announceStep(servers, id, new BackupStep.EndBackup());
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  /** Writes the archive. A failure of the cluster ends it with an {@link ArchivePart.Failure}. */
+  public void writeArchive(ArchivePart.Manifest manifest, OutputStream output) throws IOException {
+    ArchiveWriter writer = new ArchiveWriter(output);
+    writer.writePart(manifest);
+    try {
+      for (String hash : tableHashes) {
+        writer.writePart(new ArchivePart.Table(tables.readTable(hash)));
+      }
+      for (LogCut log : manifest.logs()) {
+        copyLog(log, writer);
+      }
+      writer.writePart(new ArchivePart.End());
+    } catch (IOException e) {
+      writer.writePart(new ArchivePart.Failure(String.valueOf(e.getMessage())));
+    }
+  }
+
+  @Override
+  public void close() {
+    renewer.interrupt();
+    if (!servers.isEmpty()) {
+      peers.announceStep(servers, id, new BackupStep.EndBackup());
+    }
+  }
+
+  private ArchivePart.Manifest attemptCut(long maxHoldNanos) throws IOException {
+    // This opens the connections, so that the hold does not wait for handshakes.
+    peers.runStep(servers, id, new BackupStep.RenewBackup());
+    long cutNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+    peers.runStep(servers, id, new BackupStep.CutLogs(maxHoldNanos));
+    CapturedState state = awaitReply(control.getBackups().captureState(id));
+    List<BackupMessage.Reply> replies = peers.runStep(servers, id, new BackupStep.ResumeCommits());
+    List<Map<Long, LogCut>> cutsByServer =
+        replies.stream()
+            .map(
+                reply -> reply.cuts().stream().collect(Collectors.toMap(LogCut::logId, cut -> cut)))
+            .toList();
+    List<LogCut> logs = new ArrayList<>();
+    for (SliceItem.Location location : state.logs()) {
+      int index = servers.indexOf(location.primary());
+      LogCut cut = index < 0 ? null : cutsByServer.get(index).get(location.logId());
+      if (cut == null || cut.generation() != location.generation()) {
+        throw new IOException(
+            "logId=%d has no serving primary on server %s"
+                .formatted(location.logId(), location.primary()));
+      }
+      logs.add(cut);
+      serversByLogId.put(cut.logId(), location.primary());
+    }
+    ArchivedState archived = awaitReply(control.getBackups().readCapturedState(id));
+    tableHashes = archived.tableHashes();
+    return new ArchivePart.Manifest(
+        Release.CURRENT.version(), cutNanos, state.revision(), logs, archived.snapshot());
+  }
+
+  private void copyLog(LogCut log, ArchiveWriter writer) throws IOException {
+    String server = Objects.requireNonNull(serversByLogId.get(log.logId()));
+    for (long offset = log.findHeldOffset(log.startOffset()); offset < log.endOffset(); ) {
+      List<byte[]> payloads =
+          peers
+              .runStep(List.of(server), id, new BackupStep.ReadEntries(log.logId(), offset))
+              .getFirst()
+              .payloads();
+      if (payloads.isEmpty()) {
+        throw new IOException(
+            "Server %s no longer has offset=%d of logId=%d, because the log was deleted, moved or short of disk space"
+                .formatted(server, offset, log.logId()));
+      }
+      long limit = Math.min(log.endOffset(), log.releasedRanges().findNextStart(offset));
+      int entryCount = (int) Math.min(payloads.size(), limit - offset);
+      writer.writePart(
+          new ArchivePart.Entries(log.logId(), offset, payloads.subList(0, entryCount)));
+      offset = log.findHeldOffset(offset + entryCount);
+    }
+    peers.announceStep(List.of(server), id, new BackupStep.FinishLog(log.logId()));
+  }
+
+  private void renewLease() {
+    try {
+      while (true) {
+        Thread.sleep(RENEWAL_INTERVAL);
+        peers.announceStep(servers, id, new BackupStep.RenewBackup());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

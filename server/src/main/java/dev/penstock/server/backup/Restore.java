@@ -1,0 +1,150 @@
+package dev.penstock.server.backup;
+
+import static dev.penstock.runtime.system.PendingReplies.awaitReply;
+
+import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.RestoredInstance;
+import dev.penstock.control.api.ServerInfo;
+import dev.penstock.log.LogCut;
+import dev.penstock.server.table.TableService;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One restore. It copies each log to its future replicas, and then commits the control state, so a
+ * restore that fails leaves the cluster empty. Its methods block, and one thread uses it.
+ */
+public final class Restore {
+  private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+  private static final Duration BUSY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration BUSY_RETRY_DELAY = Duration.ofMillis(50);
+
+  /** {@code nextId} is the lowest id of the partition that the backup does not have. */
+  public record PartitionCut(long recordCount, String nextId) {}
+
+  private final ControlClient control;
+  private final BackupPeers peers;
+  private final TableService tables;
+  private final long id = new SecureRandom().nextLong() | 1;
+  private final Map<Long, RestoredInstance> instances = new LinkedHashMap<>();
+  private final Map<Long, PartitionHead> partitions = new HashMap<>();
+
+  public Restore(ControlClient control, BackupPeers peers, TableService tables) {
+    this.control = control;
+    this.peers = peers;
+    this.tables = tables;
+  }
+
+  /** Restores the archive, and returns where each ingestor's partitions were cut. */
+  public Map<String, List<PartitionCut>> restoreArchive(ArchiveReader archive, String author)
+      throws IOException {
+    byte[] state = archive.getManifest().controlState();
+    List<String> servers = List.of();
+    Map<String, List<PartitionCut>> cuts;
+    try {
+      awaitReply(control.getBackups().startRestore(id, state))
+          .forEach(instance -> instances.put(instance.id(), instance));
+      // Also a server that gets no replica must delete what an earlier restore has left.
+      servers =
+          control.listServers().stream().filter(ServerInfo::data).map(ServerInfo::name).toList();
+      peers.runStep(servers, id, new BackupStep.StartImport());
+      cuts = importParts(archive);
+      peers.runStep(servers, id, new BackupStep.CheckImport());
+    } catch (IOException | RuntimeException e) {
+      abandonRestore(servers);
+      throw e;
+    }
+    // After a failure here the outcome is unknown, so the imported logs must stay.
+    var _ =
+        awaitReply(
+            control.getBackups().finishRestore(id, author, state, List.copyOf(instances.values())));
+    return cuts;
+  }
+
+  private Map<String, List<PartitionCut>> importParts(ArchiveReader archive) throws IOException {
+    // A log starts at its release offset, also if its first entries are in a released range.
+    for (LogCut cut : archive.getManifest().logs()) {
+      if (cut.findHeldOffset(cut.startOffset()) > cut.startOffset()) {
+        importEntries(getInstance(cut.logId()), cut.startOffset(), List.of());
+      }
+    }
+    for (ArchivePart part = archive.readPart(); part != null; part = archive.readPart()) {
+      if (part instanceof ArchivePart.Table(byte[] content)) {
+        tables.storeTable(content);
+      } else if (part
+          instanceof ArchivePart.Entries(long logId, long offset, List<byte[]> payloads)) {
+        RestoredInstance log = getInstance(logId);
+        if (log.isPartition()) {
+          payloads.forEach(partitions.computeIfAbsent(logId, PartitionHead::new)::readEntry);
+        }
+        importEntries(log, offset, payloads);
+      }
+    }
+    Map<String, List<PartitionCut>> cuts = new TreeMap<>();
+    for (LogCut cut : archive.getManifest().logs()) {
+      RestoredInstance log = getInstance(cut.logId());
+      if (log.isPartition()) {
+        PartitionHead head = partitions.computeIfAbsent(log.id(), PartitionHead::new);
+        cuts.computeIfAbsent(log.nodeId(), _ -> new ArrayList<>())
+            .add(new PartitionCut(head.getRecordCount(), head.getNextRecordId()));
+      }
+      // This also creates a log that has no unreleased entry.
+      importEntries(log, cut.endOffset(), List.of());
+    }
+    return cuts;
+  }
+
+  private RestoredInstance getInstance(long logId) throws InvalidArchiveException {
+    RestoredInstance log = instances.get(logId);
+    if (log == null) {
+      throw new InvalidArchiveException("The archive's control state lacks logId=" + logId);
+    }
+    return log;
+  }
+
+  private void importEntries(RestoredInstance log, long offset, List<byte[]> payloads)
+      throws IOException {
+    BackupStep step =
+        new BackupStep.ImportEntries(log.id(), log.generation() - 1, offset, payloads);
+    long startNanos = System.nanoTime();
+    for (List<String> servers = log.replicas();
+        ;
+        LockSupport.parkNanos(BUSY_RETRY_DELAY.toNanos())) {
+      List<BackupMessage.Reply> replies = peers.runStep(servers, id, step);
+      servers =
+          IntStream.range(0, replies.size())
+              .filter(i -> replies.get(i).isBusy())
+              .mapToObj(servers::get)
+              .toList();
+      if (servers.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - startNanos > BUSY_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "Servers %s have no disk space for logId=%d of node '%s'; check diskBudgetMiB"
+                .formatted(servers, log.id(), log.nodeId()));
+      }
+    }
+  }
+
+  private void abandonRestore(List<String> servers) {
+    try {
+      // A server that misses this deletes the logs at its next start or restore.
+      peers.announceStep(servers, id, new BackupStep.DiscardImport());
+      var _ = awaitReply(control.getBackups().abandonRestore(id));
+    } catch (IOException e) {
+      LOG.warn("The cluster refuses changes until a restore has finished: {}", e.getMessage());
+    }
+  }
+}
