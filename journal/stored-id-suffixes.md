@@ -64,6 +64,9 @@ while another range needed the suffix, and replaced them once that range had fin
 | Ignore a suffix that no range needs | No second id, but an operator who expects new ids is not told, as in T2-1. |
 | Apply it only where it is needed, and refuse one that no range gets | Built. The cost: new ids for a backlog, also after a wrongly stated suffix, now take a replay. |
 
+A topic is one scope of ids at all brokers, so a backlog that moved between brokers kept its suffix unasked. A mirror's backlog then repeated the ids of the emitter that it
+mirrors. A repair now asks in that case, and a change with `redirectBacklog` uses the emitter's new suffix (`MirrorBacklogTest`).
+
 ## Wrong guess
 
 The first replay looked up the suffixes of every entry. A barrier has the revision before it, in which a new emitter had no sink, and nine tests

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -146,9 +147,11 @@ public final class BacklogSuffixes {
     String stated =
         command.idSuffix() != null ? command.idSuffix() : emitter.definition().findDeclaredSuffix();
     for (FlowRecord.Segment segment : range.segments()) {
-      if (history.sharesIds(segment.version().destination(), destination)) {
-        selectForMirror(flow, segment, destination, command.idSuffix());
-      } else if (!selectSuffix(flow, segment, destination, stated)) {
+      boolean isSelected =
+          history.sharesIds(segment.version().destination(), destination)
+              ? selectForMirror(range, segment, destination, command.idSuffix())
+              : selectSuffix(flow, segment, destination, stated);
+      if (!isSelected) {
         conflict = IdHistory.describeMissingSuffix(current, destination, segment.openRevision());
         return;
       }
@@ -156,18 +159,43 @@ public final class BacklogSuffixes {
   }
 
   /**
-   * The mirror of a topic can have the ids of another emitter, so {@code stated} applies to a
-   * segment that moves to that emitter's address. The empty suffix removes none.
+   * Returns false if a segment that stays in its scope of ids needs a stated suffix and has none.
+   * The empty one removes no suffix.
    */
-  private void selectForMirror(
-      FlowRecord flow, FlowRecord.Segment segment, String destination, @Nullable String stated) {
-    if (stated != null
-        && !stated.isEmpty()
-        && !destination.equals(segment.version().destination())
-        && listOtherUses(flow, destination).stream()
-            .anyMatch(use -> use.destination().equals(destination))) {
-      putSuffix(flow, segment, stated);
+  private boolean selectForMirror(
+      BacklogRange range, FlowRecord.Segment segment, String destination, @Nullable String stated) {
+    FlowNode current = getProgram(range.current());
+    // The planner has checked the ids of an emitter that is at the destination.
+    boolean isChecked =
+        destination.equals(current.destination())
+            && current.getEmitterSuffix().equals(getProgram(segment).getEmitterSuffix());
+    if (isChecked || !mayRepeatMirroredIds(range.flow(), segment, destination)) {
+      return true;
     }
+    if (stated != null && !stated.isEmpty()) {
+      putSuffix(range.flow(), segment, stated);
+    }
+    return stated != null;
+  }
+
+  /**
+   * Returns whether {@code segment} moves to the address of another emitter that may have its
+   * suffix, as the mirror of a topic at other brokers can.
+   */
+  private boolean mayRepeatMirroredIds(
+      FlowRecord flow, FlowRecord.Segment segment, String destination) {
+    String suffix = getProgram(segment).getEmitterSuffix();
+    return !destination.equals(segment.version().destination())
+        && listOtherUses(flow, destination).stream()
+            .filter(use -> use.destination().equals(destination) && mayShareRecords(use, segment))
+            .map(use -> Optional.ofNullable(use.findLastSegment(state.flows)))
+            .anyMatch(
+                last -> last.isEmpty() || getProgram(last.get()).getEmitterSuffix().equals(suffix));
+  }
+
+  private boolean mayShareRecords(SinkUse use, FlowRecord.Segment segment) {
+    return (use.closeRevision() == 0 || use.closeRevision() > segment.openRevision())
+        && !use.readsOtherRoutes(state.flows, state.flows.getSelection(segment));
   }
 
   /**
@@ -252,8 +280,13 @@ public final class BacklogSuffixes {
     List<SinkUse> others = listOtherUses(flow, destination);
     List<SinkUse> arrivals = addArrival(flow, destination);
     for (FlowRecord.Segment segment : flow.segments()) {
-      if (segment.overtakenAt().contains(destination)
-          || history.sharesIds(segment.version().destination(), destination)) {
+      if (segment.overtakenAt().contains(destination)) {
+        continue;
+      }
+      if (history.sharesIds(segment.version().destination(), destination)) {
+        if (!assigned.isEmpty() && mayRepeatMirroredIds(flow, segment, destination)) {
+          putSuffix(flow, segment, assigned);
+        }
         continue;
       }
       SinkUse other =
@@ -262,9 +295,7 @@ public final class BacklogSuffixes {
                   arrivals.stream()
                       .filter(use ->
                           !history.sharesIds(segment.version().destination(), use.destination())))
-              .filter(use ->
-                  (use.closeRevision() == 0 || use.closeRevision() > segment.openRevision())
-                      && !use.readsOtherRoutes(state.flows, state.flows.getSelection(segment)))
+              .filter(use -> mayShareRecords(use, segment))
               .findFirst()
               .orElse(null);
       if (!selectSuffix(
