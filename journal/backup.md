@@ -45,6 +45,11 @@ multiple of 2^20, and the partition's writer derives the band from that. No entr
 Table updates for a whole state would need one for every table, present and future. Instead one consensus entry holds the archived snapshot and the placement. Each control server builds the
 state from it, and the leader starts again, as after a conversion. A change that was already in flight when the cluster was reserved ends the reservation, so it needs no check of its own.
 
+## Deleted logs
+
+Under a repartitioning every 0.6 s, one of three small backups failed, because a retired parent log was deleted before its copy. A long backup would never have finished. A server now keeps
+a removed log until the backup has copied it, or until a log there is out of space.
+
 ## The pause
 
 The first version doubled its limit of 100 ms after every four attempts, so a busy cluster paused for up to 1.6 s. The limit is now fixed, and only `--max-pause` raises it.

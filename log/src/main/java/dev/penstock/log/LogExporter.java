@@ -2,8 +2,12 @@ package dev.penstock.log;
 
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -26,6 +30,11 @@ public final class LogExporter {
   private final EventLoop loop;
   private final Map<Long, Replica> replicas;
   private List<HeldLog> heldLogs = List.of();
+  private final Set<Long> uncopiedLogIds = new HashSet<>();
+
+  /** The uncopied replicas that this server no longer has. */
+  private final Map<Long, Replica> removedReplicas = new TreeMap<>();
+
   private EventLoop.Timer holdTimer = () -> {};
   private EventLoop.Timer leaseTimer = () -> {};
   private long backupId;
@@ -59,6 +68,7 @@ public final class LogExporter {
       if (primary != null) {
         LogCut cut = replica.pinEntries();
         primary.setCommitLimit(cut.endOffset());
+        uncopiedLogIds.add(cut.logId());
         logs.add(new HeldLog(cut, replica, primary));
       }
     }
@@ -83,7 +93,7 @@ public final class LogExporter {
 
   /** Reads as {@link ReplicatedLog#read} does, also after this server has ceased to be primary. */
   public void readEntries(long logId, long offset, int maxBytes, Consumer<List<byte[]>> callback) {
-    Replica replica = replicas.get(logId);
+    Replica replica = removedReplicas.getOrDefault(logId, replicas.get(logId));
     if (replica == null
         || replica.findUnreleasedOffset(offset) != offset
         || offset >= replica.getCommitOffset()) {
@@ -95,9 +105,9 @@ public final class LogExporter {
 
   /** Lets one log release its entries, which the backup {@code id} has copied. */
   public void finishLog(long id, long logId) {
-    Replica replica = replicas.get(logId);
-    if (id == backupId && replica != null) {
-      replica.unpinEntries();
+    if (id == backupId && uncopiedLogIds.remove(logId)) {
+      deleteRemovedLog(logId);
+      Optional.ofNullable(replicas.get(logId)).ifPresent(Replica::unpinEntries);
     }
   }
 
@@ -108,6 +118,31 @@ public final class LogExporter {
       leaseTimer.cancel();
       releaseLogs();
     }
+  }
+
+  /** Deletes the entries of a closed replica, once no backup needs them. */
+  void deleteAfterCopy(Replica replica) {
+    if (uncopiedLogIds.contains(replica.getLogId()) && !replica.isOutOfSpace()) {
+      removedReplicas.put(replica.getLogId(), replica);
+    } else {
+      replica.deleteEntries();
+    }
+  }
+
+  /** Deletes what {@link #deleteAfterCopy} has kept of a log, if anything. */
+  void deleteRemovedLog(long logId) {
+    Optional.ofNullable(removedReplicas.remove(logId)).ifPresent(Replica::deleteEntries);
+  }
+
+  /** A backup fails rather than keep a removed log on a disk that is short of space. */
+  void handleSpaceChange() {
+    if (!removedReplicas.isEmpty() && replicas.values().stream().anyMatch(Replica::isOutOfSpace)) {
+      deleteRemovedLogs();
+    }
+  }
+
+  private void deleteRemovedLogs() {
+    List.copyOf(removedReplicas.keySet()).forEach(this::deleteRemovedLog);
   }
 
   private void awaitCommits(List<HeldLog> logs, Consumer<List<LogCut>> callback) {
@@ -129,5 +164,7 @@ public final class LogExporter {
     endHold();
     heldLogs.forEach(log -> log.replica.unpinEntries());
     heldLogs = List.of();
+    uncopiedLogIds.clear();
+    deleteRemovedLogs();
   }
 }

@@ -288,13 +288,17 @@ final class Replica implements ReplicatedLog {
     }
   }
 
-  void remove() {
+  /** Ends this replica's part in the log. Its entries stay until {@link #deleteEntries}. */
+  void close() {
     isRemoved = true;
     if (follower != null) {
       follower.sendRefusal();
     }
     closeRole();
     retention.setVoters(List.of());
+  }
+
+  void deleteEntries() {
     context.store().removeLog(log);
   }
 

@@ -95,6 +95,7 @@ public final class ReplicaManager implements LogService {
       boolean isFounder =
           Objects.equals(assignment.founders().get(context.name()), context.incarnation())
               && !removedLogIds.contains(logId);
+      exporter.deleteRemovedLog(logId);
       StoredLog imported = importer.takeLog(assignment);
       replica =
           imported == null
@@ -110,7 +111,8 @@ public final class ReplicaManager implements LogService {
     Replica replica = replicas.remove(logId);
     if (replica != null) {
       removedLogIds.add(logId);
-      replica.remove();
+      replica.close();
+      exporter.deleteAfterCopy(replica);
     }
   }
 
@@ -175,6 +177,7 @@ public final class ReplicaManager implements LogService {
     @Override
     public void onSpaceChanged() {
       replicas.values().forEach(Replica::handleSpaceChange);
+      exporter.handleSpaceChange();
     }
   }
 }

@@ -83,6 +83,20 @@ class BackupTest {
   }
 
   @Test
+  void keepsARemovedLogUntilItIsCopied() {
+    exporter.cutLogs(7, 0);
+    primary.service.removeLog(1);
+    List<List<byte[]>> reads = new ArrayList<>();
+    exporter.readEntries(1, 0, 1 << 20, reads::add);
+    cluster.waitUntil(() -> !reads.isEmpty());
+    assertThat(reads.getFirst()).hasSize(4);
+
+    exporter.finishLog(7, 1);
+    exporter.readEntries(1, 0, 1 << 20, reads::add);
+    assertThat(reads.getLast()).isEmpty();
+  }
+
+  @Test
   void anImportedLogContinuesAtItsOffsets() {
     List<String> syncedServers = new ArrayList<>();
     byte[] payload = {1, 2, 3};

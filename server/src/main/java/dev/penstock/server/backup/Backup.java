@@ -139,7 +139,7 @@ public final class Backup implements AutoCloseable {
               .payloads();
       if (payloads.isEmpty()) {
         throw new IOException(
-            "Server %s no longer has offset=%d of logId=%d, because the log was deleted, moved or short of disk space"
+            "Server %s no longer has offset=%d of logId=%d, because the log has moved or is short of disk space"
                 .formatted(server, offset, log.logId()));
       }
       long limit = Math.min(log.endOffset(), log.releasedRanges().findNextStart(offset));
