@@ -112,7 +112,9 @@ final class ExactnessCheck {
     };
   }
 
-  /** A window's id names the log that emits it, and timing decides whether that is the old one. */
+  /**
+   * A window's id names a partition and a log, and timing decides whether those are the old ones.
+   */
   private void checkTransfers(StateHistory history) {
     ReplayRequest request = context.request;
     Set<Long> releasedKeys = new HashSet<>();
@@ -122,13 +124,14 @@ final class ExactnessCheck {
           && ScratchJunctions.releasesRows(stream)) {
         releasedKeys.add(boundary.node().nodeKey());
       } else if (stream != null
-          && stream.release() == StreamChange.Release.TRANSFER
+          && (stream.release() == StreamChange.Release.TRANSFER
+              || stream.release() == StreamChange.Release.CONTINUE)
           && boundary.node().getLogic().hasWindow()
           && boundary.revision() >= request.fromRevision()
           && boundary.timeNanos() >= request.fromNanos()
           && !releasedKeys.contains(boundary.node().nodeKey())) {
         context.reportGap(
-            "Revision %d moved the open windows of %s to other partitions, so one that closed at about that time can get a second id"
+            "Revision %d changed partitions while windows of %s were open, so one of those can get a second id"
                 .formatted(boundary.revision(), boundary.node().nodeId()));
       }
     }

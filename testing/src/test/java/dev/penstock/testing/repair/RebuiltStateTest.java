@@ -272,7 +272,7 @@ class RebuiltStateTest {
     pipeline.sendValues(63, 118);
     waitUntil(() -> assertThat(getLatestById("kept")).hasSize(56));
 
-    replayInexactly(pipeline, "kept", badRevision, "moved the open windows");
+    replayInexactly(pipeline, "kept", badRevision, "changed partitions");
 
     assertThat(getLatestById("kept").values())
         .hasSize(56)
