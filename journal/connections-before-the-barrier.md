@@ -22,8 +22,17 @@ found three waits:
 | A subscription that waits in the log for its cursor | Not built. It would save one round trip for a new flow from a remote log. |
 
 `FirstRecordTest` checks, with a round trip of 2 ms, that the first record behind the barrier reaches its connection at its commit, with a
-lease, and that the connection is two round trips old. The gain of each part on real machines, and the cost of the idle sessions, were
-not measured separately.
+lease, and that the connection is two round trips old. A native sink gets its Hello only after the commit, because P6 gives a refused change no effect.
+
+On one machine, the early connection, the early lease and the omitted test entry together gain nothing above the noise. These are alternating runs of one build: `single` at
+100,000 readings/s, with 100 changes of six kinds. The third run without them was cut short.
+
+| Median, ms | Without | With |
+| --- | --- | --- |
+| Submission to active | 16.5, 13.3 | 14.9, 16.3, 14.0 |
+| Largest latency in a change's window | 10.5, 10.9 | 10.1, 9.7, 9.8 |
+
+The goal of 12 ms to `active` is missed. These changes save round trips, which are short on one machine. Their gain on real machines, and the cost of the idle sessions, were not measured.
 
 ## What failed
 

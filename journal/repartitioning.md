@@ -48,10 +48,30 @@ A new key prevents a reprocessing of the backlog. So a junction gains logs only 
 
 ## The stall
 
-The goal is 100 ms, and [the first measurement](../docs/performance.md#repartitioning) is 3 to 4 s. I expected the lookups to dominate, but a run at 4,000 readings/s
-with 10,000 keys also waited 1.4 s at its first split. Its third to sixth changes waited 152 to 254 ms, on a machine whose load average was near 200.
-So much of the stall is probably code that runs for the first time. No profile of an idle machine exists yet. These steps are untried:
+The goal is 100 ms, and the first measurement was 3.1 to 4.1 s at 250,000 readings/s, without the ahead-of-time cache. I expected the lookups or the scan to dominate.
+They do not: with 10,000 keys instead of 8M, the largest latency was still 2.6 s. The report named `commit` and `sync`, but the syncs around the change took at most
+59 ms. Those stages include the wait for the shard. Processor time by thread shows 3 busy cores of 8 before the split, and 7.5 after it, from two causes:
 
-- Add `repartition` to the workload `training`, so that the ahead-of-time cache has these classes.
-- Merge a producer's queued batches. Eight sites that send every 2 ms make 64,000 requests/s for 16 partitions, which slows the recovery.
-- Pace the scan while records wait. It shares one worker with the junctions' batches.
+- Eight sites that send every 2 ms make 64,000 requests/s for 16 partitions, of four readings each. A slow server got no fewer, so it did not catch up.
+- Two servers run the pipeline's code for the first time, and the load generator deoptimizes. The compilers take two to three cores for about 8 s.
+
+| Option | Outcome |
+| --- | --- |
+| Merge whole batches before they are split | Not built. It also saves the producer's work, but one stalled partition would hold back the others. |
+| Merge each partition's small requests, with several merged ones in flight | Not built. If one is refused, a later one may be stored before its valid parts are sent again. |
+| Merge them, with one merged request in flight (`RequestMerger`) | Chosen. It starts at 32 unanswered requests for all partitions together, and at least two for each. |
+| Pace the scan while records wait | Not built, because the run with 10,000 keys has no scan to speak of. |
+
+Three alternating runs of one build, with the cache, whose training now includes a repartitioning. The gain of that training was not measured alone.
+
+| Milliseconds | Without merging | With it |
+| --- | --- | --- |
+| Largest latency | 5,538, 1,770, 2,163 | 1,393, 766, 1,106 |
+| p99 | 3,539, 1,253, 1,655 | 668, 338, 680 |
+| Median | 99, 49, 30 | 61, 40, 58 |
+
+One earlier run with merging and without the cache reached 12 s. Its collections took three times as long as in other runs, so the host probably withheld the cores,
+but that run recorded no steal time. A merged request is encoded twice, and a record behind it waits for up to one more commit.
+
+What remains is cold code: in the slowest half second, the load generator alone sent 0.9 s late. The next design to try is a split in two steps, so that the new
+servers warm up on a small share of the keys.

@@ -24,6 +24,9 @@ A second run, with all three fixes, delayed other changes by at most 3.5 s and h
 collection of 2.2 s at about the time of a snapshot. It ended with a redirect,
 which blocked all changes for 140 s. That is [stress-10](stress-10-redirect-of-a-long-backlog.md).
 
+One run with the heap settings of [stress-6](stress-6-wide-changes.md#the-elections) had no unplanned election. Its edits took at most 0.5 s, and the discard 1.6 s.
+Other pipelines waited at most 1.2 s, and a data server had a full collection of 0.3 s during the discard.
+
 Memory still grows with ingestors times changes. Retiring empty segments was rejected, because an ingestor with steady traffic has none.
 A bound needs node versions that the ingestors share, and stored signatures rule that out. `ControlKnownBugsTest` has the expected failure.
 

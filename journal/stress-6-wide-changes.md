@@ -25,3 +25,26 @@ Cost: an entry retires 1,024 segments instead of 4,096, so a long backlog retire
 
 Tests: `WideChangeTest`, and in `RatisConsensusTest`, `answersConsensusWhileEveryStateMachineIsBusy` and
 `dropsAProposalOfAStateMachineThatHasMissedALeaderChange`.
+
+## The elections
+
+The [decision log](decision-log.md) brought the elections back. Each followed a full collection of the leader, of 0.6 to 0.9 s. A class histogram at one of them had 582 MB live in 768 MiB.
+
+| Step, each on top of the earlier ones | Live at the full collection | Elections, one run each |
+| --- | --- | --- |
+| None. The young generation is fixed at 35 to 40%, as on data servers, and its survivors find no room | 363 MB, while planning | 1 |
+| The young generation may shrink to 5%, and a pause may take 50 ms | 548 MB, at the commit | 1 |
+| The leader no longer decodes its own decisions, equal id suffixes are shared, and a committed change drops its plan | 514 MB | 1 |
+| The young generation has at most 12% | None in one run; 488 and 459 MB in one with a profiler | 0, 0 |
+| The planner shares equal suffixes, and `local start` gives control servers the 1 GiB that `server` gives them | None in three runs | 0, 0, 0 |
+
+I expected the third step to suffice. But G1 kept enlarging the young generation into the free space that the commit then needed.
+
+Three alternating runs, at a load average of 30 to 60 on 32 cores:
+
+| | Before | After |
+| --- | --- | --- |
+| Elections | 2, 3, 2 | 0, 0, 0 |
+| Longest time without a successful unrelated change, s | 9.6, 6.8, 12.0 | 2.2, 2.0, 3.5 |
+
+The rest is the commit on the leader's loop: deciding it, encoding 140,000 id periods, and applying it. The cost of the smaller young generation to ordinary changes was not measured.
