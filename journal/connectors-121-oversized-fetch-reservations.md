@@ -20,3 +20,6 @@ past `maxBacklog`, so the source releases its memory before it stops. Ending the
 for each megabyte that the backlog accepts. Test: `KafkaOffsetsTest.holdsNoSharedMemoryAfterALargeBatchFillsTheBacklog`.
 
 A source still stops with its memory when another of its partitions or the disk is full, when its dead letters wait, or beyond those 16 MiB.
+
+Releasing the reservation of a stopped source was considered, and not built. Its submission is complete only once `ShareOutbox` has delivered the other partitions' shares, so the client
+library still holds the payload, and the pool would bound nothing. A fix has to acknowledge at the commit, and bound the outbox separately.

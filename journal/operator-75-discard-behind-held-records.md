@@ -13,3 +13,6 @@ Expected failure: `ConfirmedCommandTest.countsTheRecordsThatASortWillReleaseInto
 That test passes: an ended range counts what a `sort` holds. Behind a `window`, the count has `complete: false` until the stream's oldest held
 revision has passed the range, and is exact from then on (`reportsALowerBoundUntilTheSplitWindowsAreEmitted`). The open windows are not added: they are
 counted by their opening revision, and after `keepWindows` that is not the range into which they are emitted.
+
+Adding the open windows was considered again, and not built. A step after the `window` can drop them, so the sum would no longer be a lower bound. Records that wait before the barrier
+also open an unknown number of further ones. An exact count has to evaluate a copy of the junction's state.
