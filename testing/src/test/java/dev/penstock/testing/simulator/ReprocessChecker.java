@@ -23,7 +23,11 @@ import java.util.stream.Stream;
 final class ReprocessChecker {
   /** A reading or a window's output at one emitter. */
   private record RecordKey(
-      int emitterIndex, Object key, Object sequence, long revision, List<Object> aggregates) {}
+      int emitterIndex, Object key, Object sequence, long revision, List<Object> aggregates) {
+    RecordKey withoutAggregates() {
+      return new RecordKey(emitterIndex, key, sequence, revision, List.of());
+    }
+  }
 
   /** The results of one record under one logic. */
   private static final class Version {
@@ -74,11 +78,27 @@ final class ReprocessChecker {
 
   /** Returns whether a reprocess may have given one record's id to both outputs. */
   boolean isCorrection(Output first, Output second) {
+    if (replacesOutputOfEndedFlow(first, second) || replacesOutputOfEndedFlow(second, first)) {
+      return true;
+    }
     return coversOutput(first)
         && getKey(first).equals(getKey(second))
         && (!first.fields().keySet().equals(second.fields().keySet())
             || versionsByRecord.get(getKey(first)).values().stream()
                 .anyMatch(version -> hasOutput(version, first) != hasOutput(version, second)));
+  }
+
+  /**
+   * Returns whether only a reprocess produces {@code output}, and {@code earlier} is the same
+   * reading on a flow that the reprocess has left alone. An edit has then moved an input across a
+   * sort, which keeps the ids of its records.
+   */
+  private boolean replacesOutputOfEndedFlow(Output output, Output earlier) {
+    RecordKey key = getKey(output);
+    return coversOutput(output)
+        && !hasOutput(versionsByRecord.get(key).get(0L), output)
+        && !coversOutput(earlier)
+        && key.withoutAggregates().equals(getKey(earlier).withoutAggregates());
   }
 
   /** Returns the dead letters that a reprocess may add. */

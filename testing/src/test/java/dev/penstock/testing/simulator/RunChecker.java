@@ -8,6 +8,7 @@ import dev.penstock.testing.simulator.RunHistory.Reading;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,6 +77,10 @@ final class RunChecker {
     return id.contains("/") ? id.substring(0, id.indexOf('/')) : id;
   }
 
+  static long getPartitionId(String id) {
+    return Long.parseLong(id.substring(0, id.indexOf('-')), Character.MAX_RADIX);
+  }
+
   static void requireEqual(String subject, Object expected, Object actual) {
     if (!expected.equals(actual)) {
       throw new AssertionError(subject + ": expected=" + expected + ", actual=" + actual);
@@ -112,12 +117,17 @@ final class RunChecker {
   private static List<Output> findFirstDeliveries(
       List<Output> outputs, BiPredicate<Output, Output> isCorrection) {
     Map<List<Object>, Output> firstDeliveries = new HashMap<>();
+    Set<List<Object>> corrections = new HashSet<>();
     List<Output> results = new ArrayList<>();
     for (Output output : outputs) {
       Output first =
           firstDeliveries.putIfAbsent(List.of(output.destination(), output.id()), output);
-      if (first == null || isCorrection.test(first, output)) {
+      if (first == null) {
         results.add(output);
+      } else if (isCorrection.test(first, output)) {
+        if (corrections.add(List.of(output.destination(), output.id(), getContent(output)))) {
+          results.add(output);
+        }
       } else if (!getContent(first).equals(getContent(output))) {
         throw new AssertionError("P4: two outputs share an id: " + first + " and " + output);
       }

@@ -4,11 +4,14 @@ import static dev.penstock.testing.simulator.RunChecker.requireEqual;
 
 import dev.penstock.testing.simulator.RunHistory.Output;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +20,10 @@ import java.util.stream.Stream;
  */
 final class SharedKeyChecker {
   static final int WINDOW_SECONDS = 8;
+
+  private static final Comparator<String> ID_ORDER =
+      Comparator.comparingLong(RunChecker::getPartitionId)
+          .thenComparingLong(id -> Long.parseLong(id.substring(id.indexOf('-') + 1)));
 
   /** An acknowledged record, whose ingest time is between the two times. */
   record Input(
@@ -52,6 +59,13 @@ final class SharedKeyChecker {
   /** The output of each input. */
   private final Map<Input, Output> results = new HashMap<>();
 
+  private final int mergeSeconds;
+
+  /** {@code mergeSeconds} is the range of event times in one output of {@code p.merge}. */
+  SharedKeyChecker(int mergeSeconds) {
+    this.mergeSeconds = mergeSeconds;
+  }
+
   static long getMask(long seconds) {
     return 1L << (4 * (seconds % WINDOW_SECONDS));
   }
@@ -75,6 +89,7 @@ final class SharedKeyChecker {
     long seconds = (Long) fields.get("seconds");
     long startSeconds = seconds - seconds % WINDOW_SECONDS;
     long remainingMask = (Long) fields.get("mask");
+    NavigableSet<String> mergedIds = new TreeSet<>(ID_ORDER);
     for (Input input :
         inputsByKey
             .get(fields.get("key"))
@@ -85,7 +100,9 @@ final class SharedKeyChecker {
         recordResult(input, output);
         if (input.seconds == seconds) {
           checkVersion(input, output);
-          requireEqual("P4: id of " + output, input.id, RunChecker.removeSuffix(output.id()));
+        }
+        if (input.seconds / mergeSeconds == seconds / mergeSeconds) {
+          mergedIds.add(input.id);
         }
         if (!fields.containsKey("partial")) {
           requireEqual("P5: revision of " + output, input.revision, output.revision());
@@ -105,6 +122,7 @@ final class SharedKeyChecker {
       }
     }
     requireEqual("P1: mask of the extra inputs of " + output, 0L, remainingMask);
+    checkId(output, mergedIds);
     if (output.id().contains("/late")) {
       throw new AssertionError("P5: a punctual record is late: " + output);
     }
@@ -144,6 +162,21 @@ final class SharedKeyChecker {
       }
       released.add(input);
     });
+  }
+
+  /**
+   * The first input from the lowest partition names an output of {@code p.merge}, whose inputs have
+   * {@code mergedIds}. A later window takes the id of the first such output or part of one.
+   */
+  private void checkId(Output output, NavigableSet<String> mergedIds) {
+    String id = RunChecker.removeSuffix(output.id());
+    Input first =
+        inputsByKey.get(output.fields().get("key")).get((Long) output.fields().get("seconds"));
+    boolean mayStartWithPart =
+        mergeSeconds < WINDOW_SECONDS && Boolean.TRUE.equals(output.fields().get("partial"));
+    if (!mayStartWithPart || !id.equals(first.id)) {
+      requireEqual("P4: id of " + output, mergedIds.first(), id);
+    }
   }
 
   /** An input has the logic of its revision, or of a reprocess that may have included it. */

@@ -94,6 +94,11 @@ final class SharedKeyGraph {
     return Map.copyOf(versionsByIngestor);
   }
 
+  /** Returns the range of event times in one output of {@code p.merge}. */
+  int getMergeSeconds() {
+    return hasSort ? 1 : SharedKeyChecker.WINDOW_SECONDS / (hasSecondStage ? 4 : 1);
+  }
+
   boolean hasStatefulInput(int ingestorIndex) {
     return !inputSteps.get(ingestorIndex).isEmpty();
   }
@@ -111,10 +116,7 @@ final class SharedKeyGraph {
         IntStream.range(0, partitionCounts.size())
             .mapToObj(index -> "'input" + index + "'")
             .toList();
-    String steps =
-        hasSort
-            ? "{'sort': {" + formatTimes() + "}}"
-            : formatWindow(SharedKeyChecker.WINDOW_SECONDS / (hasSecondStage ? 4 : 1));
+    String steps = hasSort ? "{'sort': {" + formatTimes() + "}}" : formatWindow(getMergeSeconds());
     if (hasCounter) {
       steps += ", " + formatCounter() + ", {'set': {'releaseNumber': 'state.n'}}";
     }

@@ -48,7 +48,7 @@ final class SharedKeyRun {
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
   private final SharedKeyGraph graph;
-  private final SharedKeyChecker checker = new SharedKeyChecker();
+  private final SharedKeyChecker checker;
   private final List<String> actionLog = new ArrayList<>();
   private final List<Long> firstPartitionIds = new ArrayList<>();
   private final long[] sentCountsByKey;
@@ -67,6 +67,7 @@ final class SharedKeyRun {
     random = simulation.getRandom();
     cluster = SimulatedCluster.createForRandomRun(simulation, 4);
     graph = new SharedKeyGraph(random);
+    checker = new SharedKeyChecker(graph.getMergeSeconds());
     sentCountsByKey = new long[1 << random.nextInt(6)];
     hasRepairs = random.nextInt(3) == 0;
     // A sort fails the predecessors of a record that it has released because the key was idle.

@@ -6,12 +6,14 @@ import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.Revisions.WindowEffect;
 import dev.penstock.testing.simulator.RunHistory.Output;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -76,6 +78,7 @@ final class WindowChecker {
         List.of(fields.get("seq"), fields.get("path"), fields.get("windowStart")));
     long total = 0;
     Arrival last = first;
+    List<String> possibleIds = new ArrayList<>(List.of(first.entry().reading().id));
     for (long i = 0; i < recordCount; i++) {
       last = remaining.remove();
       require(
@@ -84,16 +87,35 @@ final class WindowChecker {
           "P5: a window mixes intervals or logic",
           output);
       total += last.entry().reading().value * getStep(last).getFactor();
+      updatePossibleIds(possibleIds, last);
     }
     requireEqual("P5: total of " + output, total, fields.get("total"));
-    requireEqual(
-        "P4: id of " + output, first.entry().reading().id, RunChecker.removeSuffix(output.id()));
+    require(
+        possibleIds.contains(RunChecker.removeSuffix(output.id())),
+        "P4: the id of a window is none of " + possibleIds,
+        output);
     if (getStep(last).isSort()) {
       requireEqual("P5: revision of " + output, last.entry().revision(), output.revision());
     } else {
       checkSplit(output, last);
     }
     expected.addWindowOutput(first, output.revision(), getAggregates(output));
+  }
+
+  /**
+   * With several ingestors, the first input from the lowest partition names a window. While one
+   * ingestor replaces the only other, timing decides whether the junction has both.
+   */
+  private void updatePossibleIds(List<String> possibleIds, Arrival input) {
+    String id = input.entry().reading().id;
+    Predicate<String> isHigher =
+        other -> RunChecker.getPartitionId(other) > RunChecker.getPartitionId(id);
+    if (possibleIds.stream().anyMatch(isHigher)) {
+      if (revisions.countIngestors(input.entry().revision(), input.node().index()) > 1) {
+        possibleIds.removeIf(isHigher);
+      }
+      possibleIds.add(id);
+    }
   }
 
   /** Describes an input that is in no output so far, or returns null. */
