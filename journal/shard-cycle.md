@@ -89,3 +89,29 @@ run on cluster A, the events that coincided with the twelve worst half-second wi
 
 The shard waits for a core for a third to a half as long as it runs, because each packet that it sends wakes the machine's
 network tunnel. Most of these windows were on the server with the busiest pipeline, which [placement](placement.md) addresses.
+
+## 80 machines
+
+`bin/penstock bench redwater --set warmup=50s --set duration=70s --set changes.count=340`, with its
+[roles](../docs/benchmarking.md#several-machines) on 28 machines: 1.5M readings/s from 40,000 sites, against 80 data and 3
+control servers on two-core virtual machines. Their speeds vary by up to a factor of two, and a round trip takes 3 ms. Each
+run starts new processes without an ahead-of-time cache, and all runs used the same machines.
+
+| | `441c39f` | `595df4b` | Goal |
+| --- | --- | --- | --- |
+| Readings per CPU-second, thousands | 38.7, 38.5, 38.7 | 34.0, 33.8, 34.1 | 70 |
+| Latency p50, ms | 20, 19, 20 | 19, 20, 21 | |
+| Latency p99, ms | 94, 84, 84 | 95, 112, 174 | 30 |
+| Change stall p90, ms | 47, 46, 40 | 45, 48, 44 | |
+| Change stall p99, ms | 195, 111, 98 | 104, 114, 179 | 25 |
+| Change stall maximum, ms | 741, 141, 165 | 267, 197, 278 | |
+| Control stall p99, ms | 77, 172, 87 | not reported | |
+| Raw maximum in a change's window, ms | 974, 314, 426 | 370, 534, 366 | |
+| Raw maximum with no change, ms | 452, 443, 544 | 1,147, 792, 1,247 | |
+| Submission to active, median, ms | 54, 55, 54 | 62, 56, 74 | 30 |
+| Submission to active, maximum, ms | 375, 300, 265 | 392, 417, 517 | |
+| Flows beyond P9's bound, of 784 | 307, 62, 14 | 27, 33, 44 | 0 |
+
+Every goal is missed. The processor time and the latency's p99 are lower than at `595df4b`, and the change stall is unchanged
+within the spread of the runs. Windows without a change (the control stall) have tails of the same size. The machines'
+network tunnels use more processor time than the server, and that time is not counted.

@@ -85,3 +85,33 @@ turned off their ahead-of-time cache.
 The kernel reports the time that the host takes (`steal`), and it is the same for all processes of a machine, so it cannot blame one server of a local cluster.
 Does moving primaries off a machine with over 30% of steal, and twice that of its peers, remove more delay than the moves add? An episode hits about one machine in ten
 during a run, and cannot be caused from inside, so this needs 80. Runs with and without the signal alternate on the same machines.
+
+One pair at `b159587b`, with new processes for each run on the same machines. The second has the signal, which is commit `01a7b6b6`.
+
+| ms | Latency p99 | Stall p99 | Stall maximum | Control stall p99 | 50 ms slots of a flow above 200 ms | Servers declared slow |
+| --- | --- | --- | --- | --- | --- | --- |
+| Without | 111 | 118 | 234 | 83 | 0.16% | 0 |
+| With | 221 | 285 | 1,421 | 109 | 1.98% | 108 |
+
+It does not, so it was not adopted, and the other two pairs were not run.
+
+- **Wrong guess: steal predicts the delay.** A half second had a commit above 60 ms with a probability of 1 to 4% up to 35% of steal, and of 15 to 30% only from 50%. A tenth of all samples
+  exceed 30%. A limit of 50% would cover about a sixth of those half seconds.
+- **The successors have no room.** A server uses 1.07 of its two cores, of which 0.6 are the machine's network, and the host takes 0.2. The slowest flows of the second run were probably on
+  overloaded successors. So the tail is steep in the load of one machine, and less work for each server is the remaining lever.
+
+## What a change adds
+
+The stall's baseline comes from the 24 s before the first change, and an episode that starts later counts as a stall. So I compared each change's window, from its submission
+until 150 ms after `active`, with an equal window just before it. These are the largest latencies of all flows of its ingestors, in the two runs without the signal.
+
+| ms | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| During the change | 38, 40 | 88, 110 | 252, 198 |
+| Just before it | 35, 38 | 80, 101 | 202, 223 |
+
+The median difference is 2 ms. It is 5 and 9 ms for twelve operations, which have most of the gates above 40 ms, and 0 and 13 ms above 400 consumers. With ten changes a second the earlier window
+overlaps other changes, so this does not show what a change costs outside its scope. A new consumer has no baseline, and its median "stall" of 31 to 33 ms is the ordinary largest latency of half a second.
+On these machines the goal of 25 ms is therefore out of reach of any work on the change itself.
+
+A profile of three local servers at this load is flat: the shard has 69%, the log writer 17% and the compiler 9%. About half is spent once for each cycle or entry, and not for each request.
