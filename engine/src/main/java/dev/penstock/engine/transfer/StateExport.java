@@ -77,7 +77,10 @@ final class StateExport {
   }
 
   void answerRequests() {
-    if (!isClosed && !isFinishing && !hasInput.getAsBoolean() && !writer.getState().getStoreTasks().waitIfLent(retry)) {
+    if (!isClosed
+        && !isFinishing
+        && !hasInput.getAsBoolean()
+        && !writer.getState().getStoreTasks().waitIfLent(retry)) {
       isFinishing = true;
       writer.getState().getStoreTasks().finishAll();
       writer.runAfterCommit(() -> {
