@@ -115,3 +115,9 @@ overlaps other changes, so this does not show what a change costs outside its sc
 On these machines the goal of 25 ms is therefore out of reach of any work on the change itself.
 
 A profile of three local servers at this load is flat: the shard has 69%, the log writer 17% and the compiler 9%. About half is spent once for each cycle or entry, and not for each request.
+
+## Question 5, for ten servers
+
+The interval between cycles is 24 ms times the shard's utilization, up to 10 ms. These servers are all near that limit, so one that loses processor time cannot batch more.
+What do 36 ms times the utilization, up to 24 ms, save in the server and in the machine's network, and what do they do to the median and the tail? One machine has no
+tunnels and no contended hosts. Ten servers have both, and three pairs of runs alternate on them.
