@@ -54,6 +54,7 @@ public final class FlowEvaluator implements AutoCloseable {
   private final Predicate<FlowNode> hasOtherIngestors;
   private Function<FlowNode, Junction> junctions;
   private Map<Long, ScratchStream> streams = Map.of();
+  private InputLineage lineage = InputLineage.NONE;
 
   /** The calls of the interval listener, which wait until their evaluation cannot be undone. */
   private final List<Runnable> pendingReports = new ArrayList<>();
@@ -174,7 +175,9 @@ public final class FlowEvaluator implements AutoCloseable {
   /**
    * Makes each junction emit as in the stream that {@code streamsByNodeKey} has for it at the time.
    */
-  public FlowEvaluator withStreams(Map<Long, ScratchStream> streamsByNodeKey) {
+  public FlowEvaluator withStreams(
+      Map<Long, ScratchStream> streamsByNodeKey, InputLineage inputLineage) {
+    lineage = inputLineage;
     streams = streamsByNodeKey;
     return this;
   }
@@ -391,7 +394,7 @@ public final class FlowEvaluator implements AutoCloseable {
             Set.of(),
             otherIngestorsNanos,
             0,
-            InputLineage.NONE);
+            lineage);
     return restoreWindowIds(
         node, runWithUndoLog(store, () -> junction.process(input.records(), state)));
   }

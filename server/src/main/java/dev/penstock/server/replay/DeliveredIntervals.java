@@ -14,9 +14,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Computes again the windows and resampled intervals that the live graph has emitted, by evaluating
@@ -42,7 +42,8 @@ final class DeliveredIntervals implements AutoCloseable {
     boundaries = history.getBoundaries();
     scratch = new ScratchJunctions(context, history, this::getIds, _ -> {}, listener);
     merger.addRanges(context, ranges);
-    List<Origin> origins = readFirstOrigins(context, ranges);
+    merger.extendRanges();
+    List<Origin> origins = readFirstOrigins(merger);
     laterVersions = new ArrayDeque<>(readVersions(context, origins));
     addDisconnectedIngestors(
         origins.stream().mapToLong(Origin::ingestTimeNanos).min().orElse(Long.MAX_VALUE));
@@ -51,25 +52,18 @@ final class DeliveredIntervals implements AutoCloseable {
     boundaries.stream()
         .filter(boundary -> boundary.revision() <= version.revision())
         .forEach(scratch::switchStream);
-    merger.extendRanges();
   }
 
   /** Reports a gap if the history does not show the ids of the requested outputs. */
   static void checkHistory(ReplayContext context, List<Range> ranges) {
-    readVersions(context, readFirstOrigins(context, ranges));
+    PartitionMerger merger = new PartitionMerger();
+    merger.addRanges(context, ranges);
+    readVersions(context, readFirstOrigins(merger));
   }
 
-  private static List<Origin> readFirstOrigins(ReplayContext context, List<Range> ranges) {
-    return ranges.stream()
-        .map(range ->
-            context.callWithRetries(() ->
-                Optional.ofNullable(
-                    context
-                        .createReader(
-                            ReplayedPartition.findPartition(context.flows, range.partitionId())
-                                .partition())
-                        .findFirstEntry(range.offset(), range.endOffset()))))
-        .flatMap(Optional::stream)
+  private static List<Origin> readFirstOrigins(PartitionMerger merger) {
+    return merger.getInputs().stream()
+        .flatMap(input -> Stream.ofNullable(input.reader.peekEntry()))
         .map(LogReader.Entry::getOrigin)
         .toList();
   }
@@ -92,7 +86,12 @@ final class DeliveredIntervals implements AutoCloseable {
         merger.addRanges(
             other,
             ReplayedPartition.listPartitions(other.flows).stream()
-                .map(partition -> other.callWithRetries(() -> findRange(partition, startNanos)))
+                .map(partition ->
+                    other.callWithRetries(() ->
+                        findRange(
+                            ReplayedPartition.findPartition(
+                                other.readCurrentFlows(), partition.getId()),
+                            startNanos)))
                 .toList());
       }
     }

@@ -53,6 +53,7 @@ final class ExactnessCheck {
 
   private void checkFlow(FlowGraph flow) {
     Map<String, Long> keysBySignature = new HashMap<>();
+    Set<String> heldSignatures = new HashSet<>();
     for (FlowNode node : flow.nodes()) {
       Order order =
           mergingKeys.contains(node.nodeKey()) || node.getLogic().relayKey() != null
@@ -63,6 +64,16 @@ final class ExactnessCheck {
             Comparators.max(
                 order,
                 outputOrders.getOrDefault(keysBySignature.get(input.signature()), Order.STORED));
+      }
+      if (node.inputs().stream().anyMatch(input -> heldSignatures.contains(input.signature()))) {
+        heldSignatures.add(node.signature());
+        if (node.holdsRows() && order != Order.STORED) {
+          context.reportGap(
+              "%s merges the outputs of an earlier window or sort with other records, and a replay cannot repeat how long it waited for each input"
+                  .formatted(node.nodeId()));
+        }
+      } else if (node.holdsRows()) {
+        heldSignatures.add(node.signature());
       }
       for (String type : node.getLogic().stepTypes()) {
         order = checkStep(node, type, order);
@@ -124,8 +135,8 @@ final class ExactnessCheck {
           && ScratchJunctions.releasesRows(stream)) {
         releasedKeys.add(boundary.node().nodeKey());
       } else if (stream != null
-          && (stream.release() == StreamChange.Release.TRANSFER
-              || stream.release() == StreamChange.Release.CONTINUE)
+          && !ScratchJunctions.releasesRows(stream)
+          && (stream.release() != StreamChange.Release.KEEP || boundary.changesPartitions())
           && boundary.node().getLogic().hasWindow()
           && boundary.revision() >= request.fromRevision()
           && boundary.timeNanos() >= request.fromNanos()

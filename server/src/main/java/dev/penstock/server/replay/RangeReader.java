@@ -73,6 +73,9 @@ final class RangeReader {
 
   /** Moves the end of the range to that of the committed entries. */
   void extendRange() {
+    if (nextPage != null) {
+      awaitResult(nextPage);
+    }
     endOffset = Math.max(endOffset, readLog(LogReader::readBounds).endOffset());
   }
 

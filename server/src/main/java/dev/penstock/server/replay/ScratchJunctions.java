@@ -38,6 +38,7 @@ final class ScratchJunctions implements AutoCloseable {
   private final Consumer<Map<Long, Junction.Output>> consumer;
   private final Function<FlowGraph, ReplayIds> ids;
   private final IntervalListener listener;
+  private final LayoutLineage lineage;
   private final Map<Long, StateStore> stores = new HashMap<>();
   private final Map<Long, ScratchStream> streams = new HashMap<>();
   private final Map<List<Long>, FlowEvaluator> evaluatorsByIngestorAndRevision = new HashMap<>();
@@ -65,6 +66,7 @@ final class ScratchJunctions implements AutoCloseable {
       IntervalListener listener) {
     this.context = context;
     this.ids = ids;
+    lineage = new LayoutLineage(context.flows);
     this.consumer = consumer;
     this.listener = listener;
     streams.putAll(history.getFirstStreams());
@@ -146,7 +148,7 @@ final class ScratchJunctions implements AutoCloseable {
                         ids.apply(flow).findSuffixes(ingestorKey, suffixRevision),
                         stores,
                         node -> mergingKeys.contains(node.nodeKey()))
-                    .withStreams(streams)
+                    .withStreams(streams, lineage)
                     .withIntervalListener((node, intervals) ->
                         listener.addIntervals(
                             node, splitRevisions.getOrDefault(node.nodeKey(), 0L), intervals)));

@@ -38,6 +38,8 @@ final class StateHistory {
    * @param startedNames the state that is empty after the change
    * @param stream set if the junction holds rows
    * @param changesInput whether the junction itself was in scope
+   * @param changesPartitions whether a node on the replay's paths has got another number of
+   *     instances
    */
   record Boundary(
       long revision,
@@ -47,6 +49,7 @@ final class StateHistory {
       Set<String> startedNames,
       @Nullable StreamChange stream,
       boolean changesInput,
+      boolean changesPartitions,
       ScratchStream laterStream)
       implements PartitionMerger.Alignment {}
 
@@ -202,6 +205,11 @@ final class StateHistory {
                 startedNames,
                 stream,
                 gate != null,
+                plan.instances().stream()
+                    .anyMatch(counts ->
+                        nodesById.containsKey(counts.node())
+                            && counts.previousCount() > 0
+                            && counts.previousCount() != counts.count()),
                 new ScratchStream(change.revision(), later.nodeKey(), later.logCount())));
       }
     });

@@ -500,21 +500,42 @@ class RebuiltStateTest {
     replayInexactly(pipeline, name, revision, cause);
   }
 
+  /** A window waits for each partition that has sent its key, until a successor sends it. */
+  @Test
+  void closesTheWindowsOfTwoIngestorsAfterAnEditOfPartitions() throws IOException {
+    Pipeline pipeline = new Pipeline(directory, api, sink, "grown");
+    String graph =
+        TWO_INGESTORS.formatted(
+            "grown",
+            "source, other",
+            TIME + "{window: {time: time, size: 14s, idleTimeout: 1d, onChange: keep}}",
+            sink.getUrl("grown"));
+    String revision = pipeline.applyText(graph);
+    pipeline.sendValues(0, 6);
+    pipeline.applyText(graph.replace("source: {", "source: {partitions: 2, "));
+    pipeline.sendValues(7, 48);
+    waitUntil(() -> assertThat(getLatestById("grown")).hasSize(21));
+
+    assertThat(
+            replayInexactly(pipeline, "grown", revision, "changed partitions")
+                .path("outputs")
+                .asInt())
+        .isEqualTo(21);
+    assertThat(getLatestById("grown")).hasSize(21);
+  }
+
   /**
    * Asserts that the replay is refused for {@code cause}, and then runs it with --allow-partial.
    */
-  private static void replayInexactly(
+  private static JsonNode replayInexactly(
       Pipeline pipeline, String name, String revision, String cause) {
     String[] command = {
       "replay", name + ".out", "--from-revision", revision, "--rebuild-state", "--yes"
     };
     assertThat(pipeline.runCommand(command).err()).contains(cause, "--allow-partial");
-    assertThat(
-            pipeline
-                .runJson(ObjectArrays.concat(command, "--allow-partial"))
-                .path("exact")
-                .asBoolean())
-        .isFalse();
+    JsonNode replay = pipeline.runJson(ObjectArrays.concat(command, "--allow-partial"));
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+    return replay;
   }
 
   private static JsonNode replayFrom(Pipeline pipeline, String name, String revision) {
