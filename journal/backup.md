@@ -53,3 +53,19 @@ a removed log until the backup has copied it, or until a log there is out of spa
 ## The pause
 
 The first version doubled its limit of 100 ms after every four attempts, so a busy cluster paused for up to 1.6 s. The limit is now fixed, and only `--max-pause` raises it.
+
+## Results
+
+Six backups were taken while an ingestor and a keyed relay were repartitioned about every 0.6 s, three of them after a data server's kill. They were restored onto 1, 2, 3 and 5 data servers.
+After the sources had sent everything again, all 20 totals were exact each time, and no id had other content than in the original.
+
+The largest latency of `bench` (8 pipelines, 400 sites with their own tokens, 3 data servers), in alternating runs without and with backups:
+
+| Records/s | Without | With |
+| --- | --- | --- |
+| 30,000 | 256 ms | 60 ms |
+| 30,000 | 236 ms | 203 ms |
+| 30,000 | 348 ms | 3,244 ms |
+| 10,000 | 116 ms | 272 ms |
+
+Other work shared the machine. In the slow runs the load generator and the servers were descheduled too, so these runs neither show nor refute the goal of 100 ms. It needs a quiet machine.
