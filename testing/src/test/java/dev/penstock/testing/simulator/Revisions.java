@@ -165,7 +165,7 @@ final class Revisions {
     return countIngestors(revision, nodeIndex) > countIngestors(revision - 1, nodeIndex);
   }
 
-  long countIngestors(long revision, int nodeIndex) {
+  private long countIngestors(long revision, int nodeIndex) {
     Map<Integer, NodeSpec> graph = getGraph(revision);
     return graph.values().stream()
         .filter(node -> node.isIngestor() && isUpstream(graph, node.index(), graph.get(nodeIndex)))

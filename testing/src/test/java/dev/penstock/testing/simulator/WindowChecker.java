@@ -87,7 +87,7 @@ final class WindowChecker {
           "P5: a window mixes intervals or logic",
           output);
       total += last.entry().reading().value * getStep(last).getFactor();
-      updatePossibleIds(possibleIds, last);
+      updatePossibleIds(possibleIds, last, output.revision());
     }
     requireEqual("P5: total of " + output, total, fields.get("total"));
     require(
@@ -103,19 +103,34 @@ final class WindowChecker {
   }
 
   /**
-   * With several ingestors, the first input from the lowest partition names a window. While one
-   * ingestor replaces the only other, timing decides whether the junction has both.
+   * With several ingestors, the first input from the lowest partition names a window. Unless
+   * another ingestor stays until the emission, timing decides whether the junction has several.
    */
-  private void updatePossibleIds(List<String> possibleIds, Arrival input) {
+  private void updatePossibleIds(List<String> possibleIds, Arrival input, long outputRevision) {
     String id = input.entry().reading().id;
     Predicate<String> isHigher =
         other -> RunChecker.getPartitionId(other) > RunChecker.getPartitionId(id);
     if (possibleIds.stream().anyMatch(isHigher)) {
-      if (revisions.countIngestors(input.entry().revision(), input.node().index()) > 1) {
+      if (keepsOtherIngestor(input, outputRevision)) {
         possibleIds.removeIf(isHigher);
       }
       possibleIds.add(id);
     }
+  }
+
+  private boolean keepsOtherIngestor(Arrival input, long outputRevision) {
+    long inputRevision = input.entry().revision();
+    long lastRevision = Math.max(inputRevision, outputRevision);
+    return revisions.getGraph(inputRevision).values().stream()
+        .filter(node -> node.isIngestor() && node.index() != input.entry().getIngestorIndex())
+        .filter(node -> revisions.keepsNode(node.index(), inputRevision, lastRevision))
+        .anyMatch(node ->
+            LongStream.rangeClosed(inputRevision, lastRevision)
+                .mapToObj(revisions::getGraph)
+                .allMatch(graph ->
+                    graph.containsKey(input.node().index())
+                        && Revisions.isUpstream(
+                            graph, node.index(), graph.get(input.node().index()))));
   }
 
   /** Describes an input that is in no output so far, or returns null. */
