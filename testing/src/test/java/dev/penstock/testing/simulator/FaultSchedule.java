@@ -23,6 +23,8 @@ final class FaultSchedule {
   /** False if a check needs the order of ingest times on different servers. */
   boolean stepsClocks = true;
 
+  private long firstClockStepNanos = Long.MAX_VALUE;
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -233,8 +235,14 @@ final class FaultSchedule {
         () -> servers.forEach(this::reviveServer));
   }
 
+  /** Returns the simulated time of the first clock step, or {@link Long#MAX_VALUE}. */
+  long getFirstClockStepNanos() {
+    return firstClockStepNanos;
+  }
+
   private void stepClock(SimulatedServer server) {
     if (stepsClocks) {
+      firstClockStepNanos = Math.min(firstClockStepNanos, simulation.getNowNanos());
       inject(
           "step clock " + server.getName(),
           () -> server.stepClock(Duration.ofMinutes(random.nextInt(-60, 60))),

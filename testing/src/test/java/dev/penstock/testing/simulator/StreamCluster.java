@@ -201,6 +201,7 @@ final class StreamCluster {
             .toList();
     long sequence = sequencesByProducer.merge(producerId, 1L, Long::sum);
     long minRevision = history.getLastRevision();
+    long sendNanos = simulation.getNowNanos();
     cluster.appendUntilAccepted(
         new AppendRequest(partitionId, producerId, sequence, -1, 0, Batch.fromRows(SCHEMA, rows)),
         receipt -> {
@@ -213,7 +214,7 @@ final class StreamCluster {
                     history.readings.size(),
                     Origin.getIdPrefix(partitionId) + recordNumber++,
                     receipt.revision(),
-                    minRevision));
+                    minRevision, sendNanos));
           }
           onReceipt.run();
         });

@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
 import dev.penstock.testing.simulator.StreamGraph.RecordClass;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ final class StreamHistory {
    * An acknowledged record. A meter has at most one in each second of event time.
    *
    * @param minRevision the last revision that was active when the record was first sent
+   * @param sendNanos the simulated time at which it was first sent
    */
   record Reading(
       RecordClass recordClass,
@@ -32,7 +34,8 @@ final class StreamHistory {
       int sendIndex,
       String id,
       long revision,
-      long minRevision) {
+      long minRevision,
+      long sendNanos) {
     @Override
     public String toString() {
       return "[ingestor=%d, meter=%d, seconds=%d, id=%s, revision=%d]"
@@ -88,6 +91,9 @@ final class StreamHistory {
   /** From this simulated time on, keys can reach their idle timeout. */
   long idleStartNanos = Long.MAX_VALUE;
 
+  /** When a fault first stepped a clock, in simulated time. */
+  long firstClockStepNanos = Long.MAX_VALUE;
+
   private final Map<Integer, NavigableMap<Long, Reading>> readingsByMeter = new HashMap<>();
 
   StreamHistory(Set<StreamFeature> features) {
@@ -108,8 +114,26 @@ final class StreamHistory {
   }
 
   boolean mayBeIdle(Row row) {
-    return features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)
-        || row.output.timeNanos() >= idleStartNanos;
+    return row.output.timeNanos() >= idleStartNanos
+        || (features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)
+            && mayHaveHeldFor(row, StreamNode.SHORT_IDLE_TIMEOUT));
+  }
+
+  /** Returns whether {@code maxHoldTime} can have released {@code row}, or a newer one before it. */
+  boolean mayBeOverdue(Row row) {
+    return features.contains(StreamFeature.SHORT_HOLD_TIME)
+        && (row.output.timeNanos() >= idleStartNanos || mayHaveHeldFor(row, StreamNode.SHORT_HOLD_TIME));
+  }
+
+  /**
+   * Returns whether a reading of {@code row}, or a newer one of its meter, was sent at least {@code
+   * duration} before the row's delivery, by any server's clock.
+   */
+  private boolean mayHaveHeldFor(Row row, Duration duration) {
+    long deliveryNanos = row.output.timeNanos();
+    return deliveryNanos >= firstClockStepNanos
+        || getReadings(row.getMeter()).tailMap(row.readings.getFirst().seconds).values().stream()
+            .anyMatch(reading -> deliveryNanos - reading.sendNanos >= duration.toNanos());
   }
 
   void addReading(Reading reading) {

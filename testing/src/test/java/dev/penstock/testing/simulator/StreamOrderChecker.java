@@ -66,7 +66,9 @@ final class StreamOrderChecker {
     List<Reading> readings =
         Stream.concat(first.readings().stream(), second.readings().stream()).toList();
     if (first.windowIndex() != 0 && first.windowIndex() == second.windowIndex()) {
-      if (first.output().revision() == second.output().revision() && !history.mayBeIdle(second)) {
+      // Only a window that idleTimeout has emitted, and so marked partial, can precede an older one.
+      boolean mayBeEarly = history.mayBeIdle(second) && Boolean.TRUE.equals(second.output().fields().get("isPartial"));
+      if (first.output().revision() == second.output().revision() && !mayBeEarly) {
         return isOlder;
       }
     }
@@ -76,7 +78,7 @@ final class StreamOrderChecker {
       return isOlder
           && isSentEarlier
           && history.keepingRevisions.stream()
-              .noneMatch(revision -> revision > minRevision && revision <= maxRevision)
+              .noneMatch(revision -> revision > minRevision && revision <= maxRevision && rules.editsIngestor(revision, readings.getFirst().recordClass().ingestorIndex()))
           && hasOneOrderedPath(destination, readings, maxRevision);
     }
     List<String> firstHolders = findHolders(readings.getFirst(), destination);
@@ -86,7 +88,7 @@ final class StreamOrderChecker {
     if (isOlder
         && !firstSorts.isEmpty()
         && firstHolders.equals(secondHolders)
-        && !history.features.contains(StreamFeature.SHORT_HOLD_TIME)
+        && !history.mayBeOverdue(second)
         // A later sort finds a key idle while an earlier one still holds its records.
         && !(firstSorts.size() > 1 && history.mayBeIdle(second))
         && !mayWaitForOtherPath(destination, firstSorts, readings.getFirst(), readings.getLast())
@@ -104,10 +106,8 @@ final class StreamOrderChecker {
    */
   private boolean mayWaitForOtherPath(
       String destination, List<String> sorts, Reading older, Reading newer) {
-    List<Integer> ingestorIndexes = history.graphs.getLast().listIngestorIndexes();
-    long lastRevision = ingestorIndexes.size() > 1 ? history.getLastRevision() : older.revision();
-    return lastRevision > newer.revision()
-        && LongStream.rangeClosed(1, lastRevision)
+    return older.revision() > newer.revision()
+        && LongStream.rangeClosed(1, older.revision())
             .anyMatch(revision ->
                 history
                     .getGraph(revision)
@@ -164,10 +164,21 @@ final class StreamOrderChecker {
     return LongStream.rangeClosed(minRevision + 1, history.getLastRevision())
         .filter(revision ->
             revision <= older.revision()
-                || history.getGraph(revision).listIngestorIndexes().size() > 1)
+                || countIngestors(revision, sortIndex) > 1)
         .filter(revision ->
             revision <= older.revision()
                 || !rules.editsFlow(revision, older.recordClass().ingestorIndex(), sortIndex))
         .anyMatch(revision -> rules.mayDrain(revision, sortIndex));
+  }
+
+  /** Returns the number of ingestors upstream of a node, before or after a change. */
+  private long countIngestors(long revision, int nodeIndex) {
+    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
+        .filter(graph -> graph.nodes.containsKey(nodeIndex))
+        .flatMap(graph ->
+            graph.listIngestorIndexes().stream()
+                .filter(index -> graph.isUpstream(index, graph.nodes.get(nodeIndex))))
+        .distinct()
+        .count();
   }
 }

@@ -101,6 +101,7 @@ final class StreamRun {
     isStopped = true;
     faults.heal();
     simulation.runUntil(() -> runningClientCount == 0, StreamCluster.CONVERGENCE_TIMEOUT);
+    clients.history.firstClockStepNanos = faults.getFirstClockStepNanos();
     clients.releaseAndCheck();
     return new ClusterRun.Summary(
         simulation.getTraceHash(),

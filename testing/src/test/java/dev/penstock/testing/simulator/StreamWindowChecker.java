@@ -70,6 +70,7 @@ final class StreamWindowChecker {
           && other.windowIndex() == row.windowIndex()
           && other.output().revision() >= revision
           && !history.mayBeIdle(row)
+          && !(other.output().timeNanos() <= row.output().timeNanos() && history.mayBeIdle(other))
           && LongStream.rangeClosed(revision + 1, other.output().revision())
               .noneMatch(next -> rules.maySplit(next, row.windowIndex()))) {
         violations.putIfAbsent("P10: a window is split without a reason", row + " and " + other);
