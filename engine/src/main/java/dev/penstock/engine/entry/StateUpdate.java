@@ -50,6 +50,11 @@ public sealed interface StateUpdate {
       return (openRevision == 0 ? 0 : barrierRevision) < requiredRevision;
     }
 
+    /** The stream of a junction or a keyed relay has the time of its slowest input instead. */
+    public boolean hasClock() {
+      return head.revisions() == null;
+    }
+
     /** Returns whether rows of a revision before the latest barrier can follow. */
     public boolean holdsOlderRows() {
       return head.holdsRowsBefore(barrierRevision);

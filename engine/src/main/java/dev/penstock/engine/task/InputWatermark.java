@@ -9,18 +9,15 @@ import dev.penstock.engine.clock.PartitionClocks;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.ServingLog;
-import dev.penstock.engine.owner.StateAccount;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.operator.Holder;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,52 +29,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ingest time that all of a junction's partitions have reached. Only an entry advances a
- * partition's time, so a stall at any depth upstream holds it back. While the junction has state
- * that depends on time, it asks its idle partitions for heartbeats: entries without records.
+ * partition's time, so a stall at any depth upstream holds it back.
  */
 final class InputWatermark {
   /** An earlier value remains a lower bound, so most batches need no scan of the partitions. */
   private static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int MAX_IDLE_ROUND_COUNT = 4;
-  private static final int OVERDUE_DIVISOR = 8;
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
    * No record of the partition precedes {@code timeNanos}; its segment opens at {@code revision}.
    */
   private record Connection(long revision, long timeNanos) {}
 
-  /** Each heartbeat costs two log entries, so a round over many partitions is made less often. */
-  private static final long ROUND_NANOS_PER_LANE = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop loop;
   private final ServingLog log;
   private final LogState state;
-  private final StateAccount account;
   private final long ownStreamId;
   private final Collection<Lane> lanes;
   private final ClockLeads leads;
   private final PartitionClocks clocks;
   private final InputCuts cuts;
-  private final HeartbeatRetries retries;
+  private final HeartbeatScheduler heartbeats;
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
-  /** Each partition's next record number when heartbeats were last requested. */
-  private Map<Long, Long> recordNumbers = Map.of();
 
   /** For each partition that has had to wait, the ingest time of the entry at which it did. */
   private final Map<Long, Long> waitingTimes = new HashMap<>();
 
-  /** The partitions whose latest heartbeat emitted windows. They do not wait for the next round. */
-  private final Set<Long> sweepingPartitionIds = new HashSet<>();
 
-  private long nextRoundNanos;
   private @Nullable Junction junction;
-  private long stateId;
-  private EventLoop.@Nullable Timer timer;
   private Set<Long> inputPartitionIds = Set.of();
   private SliceLineage lineage = SliceLineage.EMPTY;
   private boolean importsState;
@@ -93,11 +76,7 @@ final class InputWatermark {
   private IngestorRanking confirmedRanking = new IngestorRanking();
   private IngestorRanking estimatedRanking = new IngestorRanking();
 
-  /** The ingest time that a window waits for, or {@link Long#MAX_VALUE}. */
-  private long dueNanos = Long.MAX_VALUE;
 
-  /** When {@link #timer} fires, in monotonic time. */
-  private long timerNanos;
 
   private long clockRequestNanos;
   private long scanTimeNanos;
@@ -105,13 +84,11 @@ final class InputWatermark {
 
   InputWatermark(LogLinks links, ServingLog log, Collection<Lane> lanes) {
     this.log = log;
-    account = log.getStateAccount();
     ownStreamId = log.getLogId();
     loop = links.getLoop();
     state = log.getWriter().getState();
     this.lanes = lanes;
-    nextRoundNanos = loop.getMonotonicNanos();
-    clockRequestNanos = nextRoundNanos - MIN_INTERVAL_NANOS;
+    clockRequestNanos = loop.getMonotonicNanos() - HeartbeatScheduler.MIN_INTERVAL_NANOS;
     leads = new ClockLeads(loop);
     clocks = new PartitionClocks(links, this::onLanesChanged);
     cuts =
@@ -121,11 +98,7 @@ final class InputWatermark {
             this::listComparedLanes,
             this::getFloorNanos,
             () -> isStale = true);
-    retries =
-        new HeartbeatRetries(
-            links,
-            this::listClocklessLanes,
-            lane -> getProgressNanos(state.getStream(lane.getPartitionId())));
+    heartbeats = new HeartbeatScheduler(links, log, lanes, cuts, lane -> getProgressNanos(state.getStream(lane.getPartitionId())));
   }
 
   /**
@@ -247,18 +220,9 @@ final class InputWatermark {
     long otherNanos = findSlowestOtherNanos(input, estimatedRanking, this::getCorrectedNanos);
     return otherNanos != Long.MAX_VALUE
         && correctTime(input.partitionId(), input.ingestTimeNanos()) - otherNanos
-            > MAX_IDLE_ROUND_COUNT * getIntervalNanos(current);
+            > MAX_IDLE_ROUND_COUNT * HeartbeatScheduler.getIntervalNanos(current);
   }
 
-  /** Requests heartbeats early if a window waits for every partition to reach {@code timeNanos}. */
-  void requestTime(long timeNanos) {
-    dueNanos = timeNanos;
-    if (timeNanos != Long.MAX_VALUE
-        && timer != null
-        && getDueDelayNanos() < timerNanos - loop.getMonotonicNanos()) {
-      setTimer(getDueDelayNanos());
-    }
-  }
 
   /** Notes that {@code next} is its partition's first unprocessed entry, and has to wait. */
   void onWaiting(Origin next) {
@@ -282,11 +246,7 @@ final class InputWatermark {
   void onLanesChanged() {
     isStale = true;
     slowestPartitionId = 0;
-    if (timer != null
-        && timerNanos - loop.getMonotonicNanos() > MIN_INTERVAL_NANOS
-        && state.getStream(ownStreamId).holdsOlderRows()) {
-      setTimer(MIN_INTERVAL_NANOS);
-    }
+    heartbeats.onLanesChanged();
   }
 
   /**
@@ -311,37 +271,25 @@ final class InputWatermark {
     Junction current = program.getJunction();
     if (current != null && current.getTimeoutNanos() != Long.MAX_VALUE) {
       junction = current;
-      stateId = program.getNode().stateId();
-      if (timer == null) {
-        scheduleRequests(current);
-      }
+      heartbeats.start(current, program.getNode().stateId());
       // After a pause, the readings should precede the first entries.
-      if (loop.getMonotonicNanos() - clockRequestNanos >= MIN_INTERVAL_NANOS) {
+      if (loop.getMonotonicNanos() - clockRequestNanos >= HeartbeatScheduler.MIN_INTERVAL_NANOS) {
         requestClocks(listInputPartitionIds());
       }
     }
   }
 
-  /**
-   * Requests the next heartbeats early, because the last one emitted windows and more may be due.
-   */
-  void continueSweep(long partitionId) {
-    sweepingPartitionIds.add(partitionId);
-    setTimer(SWEEP_INTERVAL_NANOS);
+
+  HeartbeatScheduler getHeartbeats() {
+    return heartbeats;
   }
 
   void close() {
-    cancelTimer();
+    heartbeats.close();
     clocks.requestReadings(Set.of());
     cuts.close();
-    retries.close();
   }
 
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-    }
-  }
 
   Set<Long> listInputPartitionIds() {
     return lanes.stream()
@@ -362,26 +310,12 @@ final class InputWatermark {
     cuts.updateInputs();
     clocks.requestReadings(
         comparesTimes(partitionIds)
-            ? Sets.filter(partitionIds, id -> !isJunctionStream(id))
+            ? Sets.filter(partitionIds, id -> state.getStream(id).hasClock())
             : Set.of());
   }
 
-  /** Such a stream has no clock. Its time is that of the junction's slowest input. */
-  private boolean isJunctionStream(long partitionId) {
-    return state.getStream(partitionId).head().revisions() != null;
-  }
 
-  private List<Lane> listClocklessLanes() {
-    return lanes.stream()
-        .filter(lane -> lane.hasInput() && isJunctionStream(lane.getPartitionId()))
-        .toList();
-  }
 
-  private boolean holdsRecords(Junction current) {
-    Holder holder = current.getHolder();
-    return holder != null
-        && holder.holdsRecords(new Junction.StateContext(state.getStore(), stateId, 0));
-  }
 
   private boolean awaitsClock(Lane lane) {
     long partitionId = lane.getPartitionId();
@@ -485,80 +419,9 @@ final class InputWatermark {
         stream.openRevision() == 0 ? 0 : Math.max(1, stream.connectedNanos()));
   }
 
-  private static long getIntervalNanos(Junction current) {
-    return Junction.getHeartbeatIntervalNanos(current.getTimeoutNanos());
-  }
 
-  private void scheduleRequests(Junction current) {
-    // Only a request lets a full log upstream pass what releases the rows of an older revision.
-    long intervalNanos =
-        state.getStream(ownStreamId).holdsOlderRows()
-            ? MIN_INTERVAL_NANOS
-            : getIntervalNanos(current);
-    setTimer(
-        dueNanos == Long.MAX_VALUE ? intervalNanos : Math.min(intervalNanos, getDueDelayNanos()));
-  }
 
-  /** Backs off while a window is overdue, because an input may be unreachable. */
-  private long getDueDelayNanos() {
-    long remainingNanos = dueNanos - loop.getEpochNanos();
-    return remainingNanos > 0
-        ? Math.max(remainingNanos, SWEEP_INTERVAL_NANOS)
-        : Math.clamp(-remainingNanos / OVERDUE_DIVISOR, SWEEP_INTERVAL_NANOS, MIN_INTERVAL_NANOS);
-  }
 
-  private void setTimer(long delayNanos) {
-    cancelTimer();
-    timerNanos = loop.getMonotonicNanos() + delayNanos;
-    timer = loop.schedule(delayNanos, this::requestHeartbeats);
-  }
 
-  private void requestHeartbeats() {
-    timer = null;
-    long delayNanos = nextRoundNanos - loop.getMonotonicNanos();
-    if (delayNanos > 0) {
-      lanes.stream()
-          .filter(lane -> sweepingPartitionIds.contains(lane.getPartitionId()))
-          .forEach(Lane::requestHeartbeat);
-      setTimer(delayNanos);
-    } else {
-      startRound();
-    }
-    sweepingPartitionIds.clear();
-  }
 
-  /** Requests a heartbeat from every idle partition. */
-  private void startRound() {
-    nextRoundNanos =
-        loop.getMonotonicNanos()
-            + Math.min(lanes.size() * ROUND_NANOS_PER_LANE, MIN_INTERVAL_NANOS);
-    Map<Long, Long> previous = recordNumbers;
-    recordNumbers = new HashMap<>();
-    for (Lane lane : lanes) {
-      recordNumbers.put(
-          lane.getPartitionId(), state.getStream(lane.getPartitionId()).head().nextRecordNumber());
-    }
-    retries.stop();
-    // Without new records the state does not grow, so only open windows and a large state need the
-    // time.
-    if (junction == null
-        || (recordNumbers.equals(previous)
-            && !account.isLarge()
-            && !state.getStoreTasks().isLent()
-            && !holdsRecords(junction))) {
-      return;
-    }
-    for (Lane lane : lanes) {
-      long partitionId = lane.getPartitionId();
-      if (isJunctionStream(partitionId)
-          || Objects.equals(recordNumbers.get(partitionId), previous.get(partitionId))) {
-        lane.requestHeartbeat();
-      }
-    }
-    if (junction.hasWindow()) {
-      retries.start();
-    }
-    cuts.requestCuts();
-    scheduleRequests(junction);
-  }
 }

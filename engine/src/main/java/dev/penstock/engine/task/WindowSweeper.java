@@ -71,7 +71,7 @@ final class WindowSweeper {
             emittedCount -> {
               sweptOffsets.put(partitionId, offset);
               if (emittedCount > 0 && input == null) {
-                services.watermark().continueSweep(partitionId);
+                services.watermark().getHeartbeats().continueSweep(partitionId);
               }
             });
     return services
