@@ -41,6 +41,9 @@ public record Provenance(Batch batch) {
   private static final long PARTIAL_FLAG = 1;
   private static final long REKEYED_FLAG = 2;
 
+  /** The bits above the flags hold {@link Row#sourceKeyHash}. */
+  private static final int FLAG_BIT_COUNT = 2;
+
   /**
    * The provenance of one row.
    *
@@ -52,6 +55,8 @@ public record Provenance(Batch batch) {
    * @param incompleteUntilNanos the stream may lack records of the key before this event time
    * @param isPartial whether the row is a partial window
    * @param ingestTimeNanos that of the row's emission. The origin has that of the slowest input
+   * @param sourceKeyHash identifies the key under which the row was held, if several partitions
+   *     supply that key; otherwise 0. Only its low 62 bits are kept
    */
   public record Row(
       long partitionId,
@@ -60,7 +65,8 @@ public record Provenance(Batch batch) {
       long laggingInputNanos,
       long incompleteUntilNanos,
       boolean isPartial,
-      long ingestTimeNanos) {}
+      long ingestTimeNanos,
+      long sourceKeyHash) {}
 
   public static Provenance fromRows(List<Row> rows) {
     long[][] columns = new long[SCHEMA.size()][rows.size()];
@@ -71,7 +77,7 @@ public record Provenance(Batch batch) {
       columns[REVISION][index] = row.revision;
       columns[LAGGING_INPUT][index] = row.laggingInputNanos;
       columns[INCOMPLETE_UNTIL][index] = row.incompleteUntilNanos;
-      columns[FLAGS][index] = row.isPartial ? PARTIAL_FLAG : 0;
+      columns[FLAGS][index] = (row.sourceKeyHash << FLAG_BIT_COUNT) | (row.isPartial ? PARTIAL_FLAG : 0);
       columns[INGEST_TIME][index] = row.ingestTimeNanos;
     }
     return fromColumns(columns, rows.size());
@@ -120,6 +126,11 @@ public record Provenance(Batch batch) {
   /** Returns whether the row's stream interleaves its key's records from several partitions. */
   public boolean isRekeyed(int row) {
     return (getValue(FLAGS, row) & REKEYED_FLAG) != 0;
+  }
+
+  /** Returns {@link Row#sourceKeyHash}, which is not negative. */
+  public long getSourceKeyHash(int row) {
+    return getValue(FLAGS, row) >>> FLAG_BIT_COUNT;
   }
 
   public long getLaggingInputNanos(int row) {

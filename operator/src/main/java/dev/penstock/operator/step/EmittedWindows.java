@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.penstock.core.data.Batch;
@@ -55,7 +56,7 @@ final class EmittedWindows {
           new Field("fields", FieldType.BYTES, false),
           new Field("aggregates", FieldType.BYTES, false));
 
-  private record Row(OpenWindow window, byte[] key, long incompleteUntilNanos, boolean isLate) {}
+  private record Row(OpenWindow window, byte[] key, long incompleteUntilNanos, boolean isLate, boolean hasSeveralSources) {}
 
   private final WindowStep step;
   private final Junction.StateContext state;
@@ -93,7 +94,7 @@ final class EmittedWindows {
       }
     }
     fixedWidthKey = entry.fixedWidthKey;
-    rows.add(new Row(window, key, incompleteUntilNanos, isLate));
+    rows.add(new Row(window, key, incompleteUntilNanos, isLate, entry.progress != null && entry.progress.sources.size() > 1));
     originRows.add(originRow);
   }
 
@@ -147,7 +148,8 @@ final class EmittedWindows {
               window.laggingInputNanos,
               row.incompleteUntilNanos,
               step.timing().boundaries() == null ? window.isPartialRecord : isPartial,
-              nowNanos));
+              nowNanos,
+              row.hasSeveralSources ? hashKey(row.key) : 0));
     }
     List<Column> columns = new ArrayList<>(SCHEMA.size());
     for (long[] values : numbers) {
@@ -162,6 +164,10 @@ final class EmittedWindows {
         buildKeys(),
         buildSuffixes(),
         Provenance.fromRows(provenance));
+  }
+
+  private long hashKey(byte[] key) {
+    return Hashing.murmur3_128().newHasher().putLong(state.stateId()).putBytes(key).hash().asLong();
   }
 
   private long getEmissionRevision(OpenWindow window) {

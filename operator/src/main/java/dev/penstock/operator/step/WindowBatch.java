@@ -22,6 +22,9 @@ final class WindowBatch {
   /** A key with more open windows stores its large records in {@link LargeFields}. */
   private static final int MAX_INLINE_WINDOW_COUNT = 2;
 
+  /** Each row scans the sources of its key, so no further upstream key becomes one beyond this. */
+  private static final int MAX_SOURCE_COUNT = 1024;
+
   private final WindowStep step;
   private final WindowTiming timing;
   private final List<Aggregate> aggregates;
@@ -364,7 +367,7 @@ final class WindowBatch {
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
     long watermarkNanos = timeNanos - timing.latenessNanos();
-    long sourceId = isRekeyed ? input.getPartitionId(row) : entry.partitionId;
+    long sourceId = isRekeyed ? selectRekeyedSource(progress, row) : entry.partitionId;
     // A predecessor's last rows can pass a keyed relay after the first ones of its successor.
     if (keys.getFirstRow(keys.getGroup(row)) == row
         || progress.findSource(sourceId, isRekeyed) == null) {
@@ -381,6 +384,18 @@ final class WindowBatch {
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
       entry.progress = null;
     }
+  }
+
+  /**
+   * A window or sort upstream holds a key back while one of the key's partitions lags, and lets the
+   * other keys of those partitions pass. So such a key is a source of its own.
+   */
+  private long selectRekeyedSource(KeyProgress progress, int row) {
+    long keyHash = Objects.requireNonNull(input.provenance()).getSourceKeyHash(row);
+    return keyHash != 0
+            && (progress.sources.size() < MAX_SOURCE_COUNT || progress.findSource(keyHash, true) != null)
+        ? keyHash
+        : input.getPartitionId(row);
   }
 
   private OpenWindow createWindow(

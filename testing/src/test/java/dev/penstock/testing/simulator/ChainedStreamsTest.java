@@ -78,8 +78,9 @@ final class ChainedStreamsTest {
         .satisfies(output -> assertThat(output.fields()).containsEntry("partial", false));
   }
 
-  @Test
-  void awaitsAnUpstreamWindowThatWaitsForAnIngestorBehindAKeyedRelay() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60})
+  void awaitsAnUpstreamWindowThatWaitsForAnIngestorBehindAKeyedRelay(long lagStartSeconds) {
     String steps = WINDOW.formatted(3600);
     cluster.applyChange(
         List.of(
@@ -95,7 +96,7 @@ final class ChainedStreamsTest {
     for (long seconds = 0; seconds <= 300; seconds += 60) {
       appendReading("p.in", "steady", seconds);
       appendReading("p.in", "shared", seconds);
-      if (seconds <= 60 || seconds == 300) {
+      if (seconds <= lagStartSeconds || seconds == 300) {
         appendReading("p.other", "shared", seconds);
       }
       cluster.simulation.runFor(Duration.ofSeconds(5));
@@ -104,7 +105,11 @@ final class ChainedStreamsTest {
     List<Object> recordCounts =
         cluster.getOutputs().stream().map(output -> output.fields().get("recordCount")).toList();
     assertThat(recordCounts).isNotEmpty();
-    KnownBugs.expectFailure("new-14", () -> assertThat(recordCounts).containsExactly(4L, 4L));
+    if (lagStartSeconds == 0) {
+      KnownBugs.expectFailure("new-14", () -> assertThat(recordCounts).containsExactly(4L, 4L));
+    } else {
+      assertThat(recordCounts).containsExactly(4L, 4L);
+    }
   }
 
   private void appendReading(String nodeId, String key, long seconds) {
