@@ -77,7 +77,8 @@ public record Provenance(Batch batch) {
       columns[REVISION][index] = row.revision;
       columns[LAGGING_INPUT][index] = row.laggingInputNanos;
       columns[INCOMPLETE_UNTIL][index] = row.incompleteUntilNanos;
-      columns[FLAGS][index] = (row.sourceKeyHash << FLAG_BIT_COUNT) | (row.isPartial ? PARTIAL_FLAG : 0);
+      columns[FLAGS][index] =
+          (row.sourceKeyHash << FLAG_BIT_COUNT) | (row.isPartial ? PARTIAL_FLAG : 0);
       columns[INGEST_TIME][index] = row.ingestTimeNanos;
     }
     return fromColumns(columns, rows.size());

@@ -91,7 +91,8 @@ class ProvenanceFormatTest {
                 decoded.provenance().getLaggingInputNanos(0),
                 decoded.provenance().getIncompleteUntilNanos(0),
                 decoded.provenance().isPartial(0),
-                decoded.getIngestTimeNanos(0), 0))
+                decoded.getIngestTimeNanos(0),
+                0))
         .isEqualTo(ROWS.get(4));
   }
 

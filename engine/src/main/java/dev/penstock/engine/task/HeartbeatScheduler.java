@@ -50,6 +50,7 @@ final class HeartbeatScheduler {
 
   /** When {@link #timer} fires, in monotonic time. */
   private long timerNanos;
+
   private long nextRoundNanos;
   private long stateId;
   private EventLoop.@Nullable Timer timer;
@@ -57,7 +58,12 @@ final class HeartbeatScheduler {
   private @Nullable Junction junction;
 
   /** {@code progress} returns the ingest time up to which a lane has read. */
-  HeartbeatScheduler(LogLinks links, ServingLog log, Collection<Lane> lanes, InputCuts cuts, ToLongFunction<Lane> progress) {
+  HeartbeatScheduler(
+      LogLinks links,
+      ServingLog log,
+      Collection<Lane> lanes,
+      InputCuts cuts,
+      ToLongFunction<Lane> progress) {
     this.lanes = lanes;
     this.cuts = cuts;
     loop = links.getLoop();
@@ -203,5 +209,4 @@ final class HeartbeatScheduler {
     cuts.requestCuts();
     scheduleRequests(junction);
   }
-
 }

@@ -42,7 +42,6 @@ final class InputWatermark {
    */
   private record Connection(long revision, long timeNanos) {}
 
-
   private final EventLoop loop;
   private final ServingLog log;
   private final LogState state;
@@ -55,10 +54,8 @@ final class InputWatermark {
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
-
   /** For each partition that has had to wait, the ingest time of the entry at which it did. */
   private final Map<Long, Long> waitingTimes = new HashMap<>();
-
 
   private @Nullable Junction junction;
   private Set<Long> inputPartitionIds = Set.of();
@@ -75,8 +72,6 @@ final class InputWatermark {
   // Windows complete by the confirmed progress. The estimate from clocks only shares out memory.
   private IngestorRanking confirmedRanking = new IngestorRanking();
   private IngestorRanking estimatedRanking = new IngestorRanking();
-
-
 
   private long clockRequestNanos;
   private long scanTimeNanos;
@@ -98,7 +93,13 @@ final class InputWatermark {
             this::listComparedLanes,
             this::getFloorNanos,
             () -> isStale = true);
-    heartbeats = new HeartbeatScheduler(links, log, lanes, cuts, lane -> getProgressNanos(state.getStream(lane.getPartitionId())));
+    heartbeats =
+        new HeartbeatScheduler(
+            links,
+            log,
+            lanes,
+            cuts,
+            lane -> getProgressNanos(state.getStream(lane.getPartitionId())));
   }
 
   /**
@@ -223,7 +224,6 @@ final class InputWatermark {
             > MAX_IDLE_ROUND_COUNT * HeartbeatScheduler.getIntervalNanos(current);
   }
 
-
   /** Notes that {@code next} is its partition's first unprocessed entry, and has to wait. */
   void onWaiting(Origin next) {
     waitingTimes.put(next.partitionId(), next.ingestTimeNanos());
@@ -279,7 +279,6 @@ final class InputWatermark {
     }
   }
 
-
   HeartbeatScheduler getHeartbeats() {
     return heartbeats;
   }
@@ -289,7 +288,6 @@ final class InputWatermark {
     clocks.requestReadings(Set.of());
     cuts.close();
   }
-
 
   Set<Long> listInputPartitionIds() {
     return lanes.stream()
@@ -313,9 +311,6 @@ final class InputWatermark {
             ? Sets.filter(partitionIds, id -> state.getStream(id).hasClock())
             : Set.of());
   }
-
-
-
 
   private boolean awaitsClock(Lane lane) {
     long partitionId = lane.getPartitionId();
@@ -418,10 +413,4 @@ final class InputWatermark {
         stream.head().nextRecordNumber(),
         stream.openRevision() == 0 ? 0 : Math.max(1, stream.connectedNanos()));
   }
-
-
-
-
-
-
 }

@@ -56,7 +56,12 @@ final class EmittedWindows {
           new Field("fields", FieldType.BYTES, false),
           new Field("aggregates", FieldType.BYTES, false));
 
-  private record Row(OpenWindow window, byte[] key, long incompleteUntilNanos, boolean isLate, boolean hasSeveralSources) {}
+  private record Row(
+      OpenWindow window,
+      byte[] key,
+      long incompleteUntilNanos,
+      boolean isLate,
+      boolean hasSeveralSources) {}
 
   private final WindowStep step;
   private final Junction.StateContext state;
@@ -94,7 +99,13 @@ final class EmittedWindows {
       }
     }
     fixedWidthKey = entry.fixedWidthKey;
-    rows.add(new Row(window, key, incompleteUntilNanos, isLate, entry.progress != null && entry.progress.sources.size() > 1));
+    rows.add(
+        new Row(
+            window,
+            key,
+            incompleteUntilNanos,
+            isLate,
+            entry.progress != null && entry.progress.sources.size() > 1));
     originRows.add(originRow);
   }
 
@@ -148,7 +159,8 @@ final class EmittedWindows {
               window.laggingInputNanos,
               row.incompleteUntilNanos,
               step.timing().boundaries() == null ? window.isPartialRecord : isPartial,
-              nowNanos,
+              // A drain has the time of its input stream, which can precede that of a re-keyed row.
+              Math.max(nowNanos, window.arrivalNanos),
               row.hasSeveralSources ? hashKey(row.key) : 0));
     }
     List<Column> columns = new ArrayList<>(SCHEMA.size());

@@ -393,7 +393,8 @@ final class WindowBatch {
   private long selectRekeyedSource(KeyProgress progress, int row) {
     long keyHash = Objects.requireNonNull(input.provenance()).getSourceKeyHash(row);
     return keyHash != 0
-            && (progress.sources.size() < MAX_SOURCE_COUNT || progress.findSource(keyHash, true) != null)
+            && (progress.sources.size() < MAX_SOURCE_COUNT
+                || progress.findSource(keyHash, true) != null)
         ? keyHash
         : input.getPartitionId(row);
   }

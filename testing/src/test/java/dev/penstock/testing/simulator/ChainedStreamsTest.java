@@ -89,8 +89,10 @@ final class ChainedStreamsTest {
             createJunction(
                 "minutes",
                 "'in', 'other'",
-                steps + ", {'set': {'region': 1}}, {'drop': ['windowStart', 'windowEnd', 'recordCount', 'partial']}"),
-            createNode("p.relay", "data-3", "'kind': 'relay', 'key': 'region', 'inputs': ['minutes']"),
+                steps
+                    + ", {'set': {'region': 1}}, {'drop': ['windowStart', 'windowEnd', 'recordCount', 'partial']}"),
+            createNode(
+                "p.relay", "data-3", "'kind': 'relay', 'key': 'region', 'inputs': ['minutes']"),
             createJunction("last", "'relay'", steps.replace("60s", "120s")),
             createEmitter("p.out", "data-2", "last", 1)));
     for (long seconds = 0; seconds <= 300; seconds += 60) {
@@ -114,8 +116,10 @@ final class ChainedStreamsTest {
 
   private void appendReading(String nodeId, String key, long seconds) {
     Batch batch =
-        Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of(key, TimeUnit.SECONDS.toNanos(seconds))));
-    assertThat(cluster.submitBatch(cluster.getNode(nodeId), batch)).isInstanceOf(AppendResult.Accepted.class);
+        Batch.fromRows(
+            ScriptedCluster.SCHEMA, List.of(List.of(key, TimeUnit.SECONDS.toNanos(seconds))));
+    assertThat(cluster.submitBatch(cluster.getNode(nodeId), batch))
+        .isInstanceOf(AppendResult.Accepted.class);
   }
 
   private void startGraph(String chain) {

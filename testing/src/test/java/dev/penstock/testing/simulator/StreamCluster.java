@@ -214,7 +214,8 @@ final class StreamCluster {
                     history.readings.size(),
                     Origin.getIdPrefix(partitionId) + recordNumber++,
                     receipt.revision(),
-                    minRevision, sendNanos));
+                    minRevision,
+                    sendNanos));
           }
           onReceipt.run();
         });

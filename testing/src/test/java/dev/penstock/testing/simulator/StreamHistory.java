@@ -119,10 +119,13 @@ final class StreamHistory {
             && mayHaveHeldFor(row, StreamNode.SHORT_IDLE_TIMEOUT));
   }
 
-  /** Returns whether {@code maxHoldTime} can have released {@code row}, or a newer one before it. */
+  /**
+   * Returns whether {@code maxHoldTime} can have released {@code row}, or a newer one before it.
+   */
   boolean mayBeOverdue(Row row) {
     return features.contains(StreamFeature.SHORT_HOLD_TIME)
-        && (row.output.timeNanos() >= idleStartNanos || mayHaveHeldFor(row, StreamNode.SHORT_HOLD_TIME));
+        && (row.output.timeNanos() >= idleStartNanos
+            || mayHaveHeldFor(row, StreamNode.SHORT_HOLD_TIME));
   }
 
   /**

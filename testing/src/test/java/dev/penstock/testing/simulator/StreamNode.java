@@ -21,6 +21,7 @@ record StreamNode(
     int index, Kind kind, List<Input> inputs, int parameter, Logic logic, String pin) {
   /** A power of two. A key's event times are permuted within blocks of this length. */
   static final int LATENESS_SECONDS = 4;
+
   static final Duration SHORT_IDLE_TIMEOUT = Duration.ofMillis(500);
   static final Duration SHORT_HOLD_TIME = Duration.ofMillis(700);
 
@@ -269,11 +270,15 @@ record StreamNode(
     String times =
         "`time`: `time`, `idleTimeout`: `%s`, `lateness`: `%ds`"
             .formatted(
-                features.contains(StreamFeature.SHORT_IDLE_TIMEOUT) ? SHORT_IDLE_TIMEOUT.toMillis() + "ms" : "1d",
+                features.contains(StreamFeature.SHORT_IDLE_TIMEOUT)
+                    ? SHORT_IDLE_TIMEOUT.toMillis() + "ms"
+                    : "1d",
                 hasSort() ? logic.holder.seconds : LATENESS_SECONDS);
     if (hasSort()) {
       String holdTime =
-          features.contains(StreamFeature.SHORT_HOLD_TIME) ? ", `maxHoldTime`: `%dms`".formatted(SHORT_HOLD_TIME.toMillis()) : "";
+          features.contains(StreamFeature.SHORT_HOLD_TIME)
+              ? ", `maxHoldTime`: `%dms`".formatted(SHORT_HOLD_TIME.toMillis())
+              : "";
       steps.add("{`sort`: {" + times + holdTime + "}}");
     } else if (hasWindow()) {
       steps.add(

@@ -66,8 +66,11 @@ final class StreamOrderChecker {
     List<Reading> readings =
         Stream.concat(first.readings().stream(), second.readings().stream()).toList();
     if (first.windowIndex() != 0 && first.windowIndex() == second.windowIndex()) {
-      // Only a window that idleTimeout has emitted, and so marked partial, can precede an older one.
-      boolean mayBeEarly = history.mayBeIdle(second) && Boolean.TRUE.equals(second.output().fields().get("isPartial"));
+      // Only a window that idleTimeout has emitted, and so marked partial, can precede an older
+      // one.
+      boolean mayBeEarly =
+          history.mayBeIdle(second)
+              && Boolean.TRUE.equals(second.output().fields().get("isPartial"));
       if (first.output().revision() == second.output().revision() && !mayBeEarly) {
         return isOlder;
       }
@@ -78,7 +81,11 @@ final class StreamOrderChecker {
       return isOlder
           && isSentEarlier
           && history.keepingRevisions.stream()
-              .noneMatch(revision -> revision > minRevision && revision <= maxRevision && rules.editsIngestor(revision, readings.getFirst().recordClass().ingestorIndex()))
+              .noneMatch(revision ->
+                  revision > minRevision
+                      && revision <= maxRevision
+                      && rules.editsIngestor(
+                          revision, readings.getFirst().recordClass().ingestorIndex()))
           && hasOneOrderedPath(destination, readings, maxRevision);
     }
     List<String> firstHolders = findHolders(readings.getFirst(), destination);
@@ -162,9 +169,7 @@ final class StreamOrderChecker {
             .orElseThrow();
     // The revision of a record says nothing about the changes of other ingestors.
     return LongStream.rangeClosed(minRevision + 1, history.getLastRevision())
-        .filter(revision ->
-            revision <= older.revision()
-                || countIngestors(revision, sortIndex) > 1)
+        .filter(revision -> revision <= older.revision() || countIngestors(revision, sortIndex) > 1)
         .filter(revision ->
             revision <= older.revision()
                 || !rules.editsFlow(revision, older.recordClass().ingestorIndex(), sortIndex))
