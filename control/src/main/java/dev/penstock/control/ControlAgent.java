@@ -280,6 +280,17 @@ public final class ControlAgent {
     trustListener = listener;
   }
 
+  /** Returns a registered server, as of the slice's latest update. Thread-safe. */
+  public @Nullable ServerInfo findServer(String name) {
+    return directory.findServer(name);
+  }
+
+  /** Returns the number of shards of the server {@code name}; 1 if it is unknown. Thread-safe. */
+  public int getShardCount(String name) {
+    ServerInfo server = findServer(name);
+    return server == null ? 1 : server.getShardCount();
+  }
+
   /** Returns the thread-safe client. */
   public ControlClient getClient() {
     return client;

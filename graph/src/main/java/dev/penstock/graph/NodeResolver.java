@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.Problem;
+import dev.penstock.core.ShardSlots;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Field;
@@ -35,6 +36,7 @@ final class NodeResolver {
   private final long identitySeed;
   private final int maxExpressionVersion;
   private final Map<String, Restoration> restorations;
+  private final boolean sharesSlots;
   private final List<NodeProblem> problems;
   private final Set<Long> newKeys = new HashSet<>();
 
@@ -50,7 +52,9 @@ final class NodeResolver {
       long identitySeed,
       int maxExpressionVersion,
       Map<String, Restoration> restorations,
+      boolean sharesSlots,
       List<NodeProblem> problems) {
+    this.sharesSlots = sharesSlots;
     this.restorations = restorations;
     this.maxExpressionVersion = maxExpressionVersion;
     this.compiler = compiler;
@@ -116,7 +120,9 @@ final class NodeResolver {
         relayKey != null ? List.of(relayKey) : collectKeyFields(definition, inputs);
     return new GraphNode(
         definition.nodeId(),
-        kept == null ? allocateNodeKey(definition.nodeId()) : kept.nodeKey(),
+        kept == null
+            ? allocateNodeKey(definition.nodeId(), findAnchorKey(definition.nodeId(), inputs))
+            : kept.nodeKey(),
         definition.kind(),
         definitionJson,
         resolveLogic(definition, kept),
@@ -366,10 +372,27 @@ final class NodeResolver {
         : sink.asObject().deepCopy().set(SinkConnection.Headers.FORMER_PROPERTY, headers);
   }
 
-  long allocateNodeKey(String nodeId) {
+  /** Returns the key of the first input in the node's own pipeline, or 0. */
+  private static long findAnchorKey(String nodeId, List<GraphNode> inputs) {
+    return inputs.stream()
+        .filter(input -> NodeIds.getPipeline(input.nodeId()).equals(NodeIds.getPipeline(nodeId)))
+        .mapToLong(GraphNode::nodeKey)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Returns an unused key. With {@link #sharesSlots}, it has the slot of a nonzero {@code
+   * anchorKey}.
+   */
+  long allocateNodeKey(String nodeId, long anchorKey) {
     for (int attempt = 0; ; attempt++) {
       long hash = new Hasher().add(identitySeed).add(nodeId).add(attempt).finishLong();
-      long nodeKey = FlowNode.getNodeKey(hash >>> 1);
+      long nodeKey =
+          FlowNode.getNodeKey(
+              anchorKey == 0 || !sharesSlots
+                  ? hash >>> 1
+                  : ShardSlots.copySlot(hash >>> 1, anchorKey));
       if (nodeKey != 0 && graph.findNodeByKey(nodeKey) == null && newKeys.add(nodeKey)) {
         return nodeKey;
       }

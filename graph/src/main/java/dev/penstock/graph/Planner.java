@@ -26,16 +26,19 @@ public final class Planner {
   private final Connectors connectors;
   private final int maxExpressionVersion;
   private final Map<String, Restoration> restorations;
+  private final boolean sharesSlots;
 
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE, Map.of());
+    this(compiler, connectors, Integer.MAX_VALUE, Map.of(), false);
   }
 
   private Planner(
       JunctionCompiler compiler,
       Connectors connectors,
       int maxExpressionVersion,
-      Map<String, Restoration> restorations) {
+      Map<String, Restoration> restorations,
+      boolean sharesSlots) {
+    this.sharesSlots = sharesSlots;
     this.restorations = restorations;
     this.compiler = compiler;
     this.connectors = connectors;
@@ -44,12 +47,17 @@ public final class Planner {
 
   /** Returns a planner that creates no later {@link GraphNode#expressionVersion}. */
   public Planner withMaxExpressionVersion(int version) {
-    return new Planner(compiler, connectors, version, restorations);
+    return new Planner(compiler, connectors, version, restorations, sharesSlots);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
-    return new Planner(compiler, connectors, maxExpressionVersion, newRestorations);
+    return new Planner(compiler, connectors, maxExpressionVersion, newRestorations, sharesSlots);
+  }
+
+  /** Returns a planner that, if {@code isEnabled}, keeps a pipeline's new nodes on one shard. */
+  public Planner withSharedSlots(boolean isEnabled) {
+    return new Planner(compiler, connectors, maxExpressionVersion, restorations, isEnabled);
   }
 
   /**
@@ -142,6 +150,7 @@ public final class Planner {
             identitySeed,
             maxExpressionVersion,
             restorations,
+            sharesSlots,
             problems);
 
     GraphDelta submitted =

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongToIntFunction;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class Repartitioning {
   private final Graph oldGraph;
-  private final ToLongFunction<String> keyAllocator;
+  private final ToLongBiFunction<String, Long> keyAllocator;
 
   /** The nodes that get another count, by their key before this pass. */
   private final Map<Long, GraphNode> editedNodes = new TreeMap<>();
@@ -33,7 +33,7 @@ final class Repartitioning {
   private final List<PlanSummary.Instances> instances = new ArrayList<>();
 
   /** {@code keyAllocator} returns an unused key for a node id. */
-  Repartitioning(Graph oldGraph, ToLongFunction<String> keyAllocator) {
+  Repartitioning(Graph oldGraph, ToLongBiFunction<String, Long> keyAllocator) {
     this.oldGraph = oldGraph;
     this.keyAllocator = keyAllocator;
   }
@@ -60,7 +60,7 @@ final class Repartitioning {
     listAffectedNodes(transition).forEach(node -> selectCount(graph, node));
     editedNodes.forEach((key, edited) -> {
       if (oldGraph.findNodeByKey(key) != null) {
-        newKeys.put(key, keyAllocator.applyAsLong(edited.nodeId()));
+        newKeys.put(key, keyAllocator.applyAsLong(edited.nodeId(), key));
       }
       nodesById.put(
           edited.nodeId(),

@@ -63,6 +63,10 @@ final class Forwarder {
     network.addPeerListener(this::failRequests);
   }
 
+  String getLocalName() {
+    return localName;
+  }
+
   /** Starts an attempt, and returns an action that abandons it. */
   Runnable forwardRequest(String server, AppendRequest request, Consumer<AppendOutcome> callback) {
     long requestId = nextRequestId++;

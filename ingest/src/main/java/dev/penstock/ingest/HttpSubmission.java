@@ -1,6 +1,7 @@
 package dev.penstock.ingest;
 
 import dev.penstock.client.protocol.Share;
+import dev.penstock.core.ShardSlots;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.format.FormatException;
@@ -42,7 +43,7 @@ final class HttpSubmission {
   record Context(
       EventLoop loop,
       RouteCache routes,
-      Forwarder forwarder,
+      List<NativeRouter.Context> shards,
       ProducerPool producers,
       GatewayMeter meter,
       RejectionLog rejections,
@@ -273,17 +274,19 @@ final class HttpSubmission {
 
   private CompletableFuture<AppendOutcome> append(IngestorRoute route, AppendRequest request) {
     CompletableFuture<AppendOutcome> outcome = new CompletableFuture<>();
+    NativeRouter.Context shard =
+        context.shards.get(ShardSlots.selectShard(request.partitionId(), context.shards.size()));
     RoutedAppend append =
         new RoutedAppend(
-            context.loop,
-            context.routes,
-            context.forwarder,
+            shard.loop(),
+            shard.routes(),
+            shard.forwarder(),
             ingestorId,
             route.getPrimary(request.partitionId()).name(),
             request.withOptions(route.options()),
             outcome::complete);
 
-    context.loop.execute(append::start);
+    shard.loop().execute(append::start);
     return outcome;
   }
 

@@ -5,6 +5,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.system.NettyEventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -39,6 +41,11 @@ public final class IngestService implements AutoCloseable {
   private final HttpSubmission.Context httpContext;
   private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private volatile @Nullable SslContext nativeTls;
+  private final String clusterId;
+  private final AtomicLong lastRequestNanos;
+  private final SessionMover mover = new SessionMover();
+  private final List<RouteCache> routeCaches = new CopyOnWriteArrayList<>();
+  private final List<NativeRouter.Context> shards = new CopyOnWriteArrayList<>();
 
   /**
    * Registers the protocols between servers. Called on the event loop.
@@ -51,29 +58,50 @@ public final class IngestService implements AutoCloseable {
       Network network,
       @Nullable Partitions partitions,
       ClusterDirectory directory) {
+    this.clusterId = clusterId;
+    lastRequestNanos = new AtomicLong(loop.getMonotonicNanos() - PRODUCER_IDLE_NANOS);
+    nativeContext = createContext(loop, network, partitions, directory);
+    httpContext =
+        new HttpSubmission.Context(
+            loop,
+            nativeContext.routes(),
+            shards,
+            new ProducerPool(),
+            new GatewayMeter(),
+            rejections,
+            workers);
+  }
+
+  /** Adds the server's next shard. Called on its loop, before {@link #listen}. */
+  public void addShard(
+      NettyEventLoop loop, Network network, Partitions partitions, ClusterDirectory directory) {
+    var _ = createContext(loop, network, partitions, directory);
+  }
+
+  private NativeSession.Context createContext(
+      EventLoop loop,
+      Network network,
+      @Nullable Partitions partitions,
+      ClusterDirectory directory) {
     Map<EventExecutor, LoopHandOff> handOffs = new ConcurrentHashMap<>();
     LocalAppender appender = new LocalAppender(partitions);
-    RouteCache routes = new RouteCache(loop, network, partitions, directory);
+    RouteCache routes = new RouteCache(loop, network, partitions, directory, routeCaches);
     Forwarder forwarder = new Forwarder(loop, network, appender);
     routes.setMoveListener(forwarder::interruptMovedRequests);
-    nativeContext =
+    NativeSession.Context context =
         new NativeSession.Context(
             clusterId,
             thread -> handOffs.computeIfAbsent(thread, _ -> new LoopHandOff(loop, thread)),
             directory,
             routes,
-            new NativeRouter.Context(
-                loop,
-                routes,
-                appender,
-                forwarder,
-                new AtomicLong(loop.getMonotonicNanos() - PRODUCER_IDLE_NANOS)),
+            new NativeRouter.Context(loop, routes, appender, forwarder, lastRequestNanos),
             accounts,
             rejections,
-            workers);
-    httpContext =
-        new HttpSubmission.Context(
-            loop, routes, forwarder, new ProducerPool(), new GatewayMeter(), rejections, workers);
+            workers,
+            mover);
+    mover.addShard(context);
+    shards.add(context.routing());
+    return context;
   }
 
   /**

@@ -20,7 +20,9 @@ public record IngestorRoute(
     List<Server> replicas,
     Map<String, String> options,
     List<Long> formerKeys) {
-  /** A data server and the {@code host:port} of its native listener. */
+  /**
+   * A data server, or for a primary its shard, and the {@code host:port} of its native listener.
+   */
   public record Server(String name, String nativeAddress) {}
 
   boolean hasPartition(long partitionId) {

@@ -44,7 +44,7 @@ final class NativeSession extends FrameHandler {
   private static final int MIN_BYTES_PER_SECOND = 1 << 10;
   private static final long AUTHORIZATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** What the sessions of one server share. */
+  /** What the sessions of one shard share. */
   record Context(
       String clusterId,
       Function<EventExecutor, LoopHandOff> handOffs,
@@ -53,7 +53,8 @@ final class NativeSession extends FrameHandler {
       NativeRouter.Context routing,
       PipelineAccounts accounts,
       RejectionLog rejections,
-      PipelineWorkers workers) {}
+      PipelineWorkers workers,
+      SessionMover mover) {}
 
   /** What a session has once its producer is authorized. */
   private record Producer(
@@ -63,7 +64,7 @@ final class NativeSession extends FrameHandler {
       AppendDecoder decoder,
       LoopHandOff handOff) {}
 
-  private final Context context;
+  private Context context;
   private Frame.@Nullable Hello hello;
   private String producerId = "";
   private @Nullable FieldBinding binding;
@@ -218,17 +219,22 @@ final class NativeSession extends FrameHandler {
       producerId =
           Partitions.NATIVE_PRODUCER_PREFIX
               + Payloads.qualifyProducerId(received.producerId(), binding);
-      PipelineAccounts.Account account = context.accounts.getAccount(received.nodeId());
-      producer =
-          new Producer(
-              received.nodeId(),
-              account,
-              new RequestQueue(getChannel(), account, this::decodeRequest),
-              new AppendDecoder(producerId, binding),
-              context.handOffs.apply(getChannel().eventLoop()));
-      setMaxFrameBytes(Frame.MAX_PAYLOAD_BYTES + Frame.MAX_HANDSHAKE_BYTES);
-      locateIngestor(received.nodeId());
+      context.mover.moveChannel(getChannel(), received, moved -> startProducer(moved, received));
     }
+  }
+
+  private void startProducer(Context shardContext, Frame.Hello received) {
+    context = shardContext;
+    PipelineAccounts.Account account = context.accounts.getAccount(received.nodeId());
+    producer =
+        new Producer(
+            received.nodeId(),
+            account,
+            new RequestQueue(getChannel(), account, this::decodeRequest),
+            new AppendDecoder(producerId, binding),
+            context.handOffs.apply(getChannel().eventLoop()));
+    setMaxFrameBytes(Frame.MAX_PAYLOAD_BYTES + Frame.MAX_HANDSHAKE_BYTES);
+    locateIngestor(received.nodeId());
   }
 
   /** Checks the token, which may have been revoked since the handshake. */

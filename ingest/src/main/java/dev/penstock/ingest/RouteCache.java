@@ -5,12 +5,14 @@ import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.runtime.ClusterTiming;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.ShardAddresses;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -57,7 +59,11 @@ final class RouteCache {
   private final ClusterDirectory directory;
   private final @Nullable Partitions partitions;
   private final Network.Endpoint<RouteMessage> endpoint;
-  private final Map<String, IngestorRoute> routes = new ConcurrentHashMap<>();
+  private final Map<String, IngestorRoute> routes;
+
+  /** The caches of all shards of this server, which share their {@link #routes}. */
+  private final List<RouteCache> caches;
+
   private final Map<String, Round> rounds = new HashMap<>();
   private long nextSearchNanos;
   private Consumer<IngestorRoute> moveListener = _ -> {};
@@ -67,11 +73,24 @@ final class RouteCache {
       Network network,
       @Nullable Partitions partitions,
       ClusterDirectory directory) {
+    this(loop, network, partitions, directory, new CopyOnWriteArrayList<>());
+  }
+
+  /** Adds this cache to {@code caches}, which is thread-safe. */
+  RouteCache(
+      EventLoop loop,
+      Network network,
+      @Nullable Partitions partitions,
+      ClusterDirectory directory,
+      List<RouteCache> caches) {
+    this.caches = caches;
+    this.routes = caches.isEmpty() ? new ConcurrentHashMap<>() : caches.getFirst().routes;
     this.loop = loop;
     this.nextSearchNanos = loop.getMonotonicNanos();
     this.directory = directory;
     this.partitions = partitions;
     this.endpoint = network.openEndpoint(RouteMessage.class, this::handleMessage);
+    caches.add(this);
   }
 
   /** Sets what receives each route in which the control plane has moved a primary. */
@@ -123,7 +142,7 @@ final class RouteCache {
           if (lookup instanceof Lookup.Found found) {
             IngestorRoute earlier = routes.put(ingestorId, found.route());
             if (earlier != null && found.route().hasMovedSince(earlier)) {
-              moveListener.accept(found.route());
+              runOnEachShard(cache -> cache.moveListener.accept(found.route()));
             }
             finishRound(ingestorId, round, lookup);
           } else if (lookup instanceof Lookup.NotFound && !round.finished) {
@@ -181,8 +200,18 @@ final class RouteCache {
 
   private void handleMessage(String sender, RouteMessage message) {
     switch (message) {
-      case RouteMessage.Query query -> answerQuery(sender, query);
+      case RouteMessage.Query query -> runOnEachShard(cache -> cache.answerQuery(sender, query));
       case RouteMessage.Claim claim -> applyClaim(sender, claim);
+    }
+  }
+
+  private void runOnEachShard(Consumer<RouteCache> action) {
+    for (RouteCache cache : caches) {
+      if (cache.equals(this)) {
+        action.accept(cache);
+      } else {
+        cache.loop.execute(() -> action.accept(cache));
+      }
     }
   }
 
@@ -221,8 +250,11 @@ final class RouteCache {
             : claim.route();
     List<IngestorRoute.Server> primaries = new ArrayList<>(base.primaries());
     for (IngestorRoute.Server server : directory.listDataServers()) {
-      if (server.name().equals(sender)) {
-        claim.partitionIndexes().forEach(index -> primaries.set(index, server));
+      if (server.name().equals(ShardAddresses.getServer(sender))) {
+        claim
+            .partitionIndexes()
+            .forEach(index ->
+                primaries.set(index, new IngestorRoute.Server(sender, server.nativeAddress())));
       }
     }
     routes.put(

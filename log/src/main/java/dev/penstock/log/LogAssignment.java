@@ -2,6 +2,8 @@ package dev.penstock.log;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * The control plane's decision about one log. A change of {@code primary}, {@code replicas} or
@@ -31,4 +33,20 @@ public record LogAssignment(
     List<String> lostServers) {
   /** A restore raises each generation to the next multiple of this. */
   public static final long GENERATIONS_PER_RESTORE = 1 << 20;
+
+  /** Returns a copy in which {@code mapper} has replaced each server's name. */
+  public LogAssignment mapServers(UnaryOperator<String> mapper) {
+    Map<String, Long> mappedFounders = new TreeMap<>();
+    founders.forEach(
+        (server, incarnation) -> mappedFounders.put(mapper.apply(server), incarnation));
+    return new LogAssignment(
+        logId,
+        generation,
+        mapper.apply(primary),
+        replicas.stream().map(mapper).toList(),
+        nextReplicas.stream().map(mapper).toList(),
+        learners.stream().map(mapper).toList(),
+        mappedFounders,
+        lostServers.stream().map(mapper).toList());
+  }
 }

@@ -46,6 +46,9 @@ public final class LogImporter {
   public boolean tryImportEntries(
       long id, long logId, long generation, long offset, List<byte[]> payloads, Runnable onSynced) {
     checkImport(id);
+    if (!store.ownsLog(logId)) {
+      throw new IllegalStateException("it has restarted with another number of shards");
+    }
     if (replicaIds.contains(logId)) {
       return false;
     }

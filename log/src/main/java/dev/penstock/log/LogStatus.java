@@ -2,6 +2,8 @@ package dev.penstock.log;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * What a log's primary tells the control plane, whenever it changes.
@@ -33,6 +35,21 @@ public record LogStatus(
       boolean resigned,
       List<String> fullLearners) {
     this(logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, false);
+  }
+
+  /** Returns a copy in which {@code mapper} has replaced each server's name. */
+  public LogStatus mapServers(UnaryOperator<String> mapper) {
+    Map<String, Long> incarnations = new TreeMap<>();
+    caughtUp.forEach((server, incarnation) -> incarnations.put(mapper.apply(server), incarnation));
+    return new LogStatus(
+        logId,
+        generation,
+        serving,
+        incarnations,
+        waitingFor.stream().map(mapper).toList(),
+        resigned,
+        fullLearners.stream().map(mapper).toList(),
+        lacksMemory);
   }
 
   public LogStatus withMemoryShortage() {

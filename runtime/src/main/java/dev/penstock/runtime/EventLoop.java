@@ -41,6 +41,11 @@ public interface EventLoop extends Executor {
   /** Returns the total time that the loop has spent in tasks and handlers. Thread-safe. */
   long getBusyNanos();
 
+  /** Returns the shard that this loop runs. Thread-safe. */
+  default Shard getShard() {
+    return Shard.createSingle();
+  }
+
   /** Returns the loop's random source. */
   RandomGenerator getRandom();
 

@@ -12,6 +12,9 @@ import java.util.function.BiConsumer;
  * to it ends in another reset after a short backoff. No message of an old session is delivered
  * after its reset. A message to the local server is passed by reference, in a later loop task, and
  * is never lost.
+ *
+ * <p>In the data plane, each shard has its own network, and a "server" is a shard with one of the
+ * {@link ShardAddresses}. Messages between the shards of one process are passed by reference too.
  */
 public interface Network {
   /**

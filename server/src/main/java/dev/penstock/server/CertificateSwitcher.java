@@ -39,7 +39,9 @@ final class CertificateSwitcher implements CertificateStore.Listener {
   @Override
   public void onIdentityChanged(TlsIdentity identity) throws IOException {
     loops.controlNetwork.setIdentity(identity);
-    loops.dataNetwork.setIdentity(identity);
+    for (ServerLoops.ShardLoop shard : loops.shards) {
+      shard.network().setIdentity(identity);
+    }
     if (usesClientTls && !identity.getCertificate().equals(certificate)) {
       closers.put(
           certificate,

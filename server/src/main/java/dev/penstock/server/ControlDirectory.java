@@ -2,6 +2,7 @@ package dev.penstock.server;
 
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.api.IngestorLocation;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.Token;
 import dev.penstock.ingest.ClusterDirectory;
@@ -10,6 +11,7 @@ import dev.penstock.ingest.ClusterDirectory.Lookup;
 import dev.penstock.ingest.IngestorRoute;
 import dev.penstock.server.api.TokenSynchronizer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -45,9 +47,7 @@ public final class ControlDirectory implements ClusterDirectory {
                                 location.nodeKey(),
                                 location.schema(),
                                 location.keyField(),
-                                location.primaries().stream()
-                                    .map(ControlDirectory::convertServer)
-                                    .toList(),
+                                convertPrimaries(location),
                                 location.replicas().stream()
                                     .map(ControlDirectory::convertServer)
                                     .toList(),
@@ -97,6 +97,17 @@ public final class ControlDirectory implements ClusterDirectory {
             .synchronizeTokens()
             .thenApply(isCurrent ->
                 isCurrent ? authorizeProducer(secret, ingestorId) : Authorization.UNAVAILABLE);
+  }
+
+  private static List<IngestorRoute.Server> convertPrimaries(IngestorLocation location) {
+    List<IngestorRoute.Server> shards = new ArrayList<>();
+    for (ServerInfo server : location.primaries()) {
+      shards.add(
+          new IngestorRoute.Server(
+              server.getShardAddress(location.nodeKey() + shards.size()),
+              convertServer(server).nativeAddress()));
+    }
+    return List.copyOf(shards);
   }
 
   private static IngestorRoute.Server convertServer(ServerInfo server) {

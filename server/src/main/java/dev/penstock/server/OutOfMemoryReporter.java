@@ -57,8 +57,7 @@ final class OutOfMemoryReporter {
   private final Map<Long, Long> bytesByThreadId = new HashMap<>();
 
   private final Path file;
-  private final DataPlane plane;
-  private final long shardThreadId;
+  private final Map<Long, DataPlane> planesByThreadId;
 
   /**
    * What the threads of {@link #bytesByThreadId} have allocated, and a lower bound for the rest.
@@ -68,10 +67,9 @@ final class OutOfMemoryReporter {
   private long untrackedBytes;
   private String recordedNodeId = "";
 
-  OutOfMemoryReporter(Path file, DataPlane plane, long shardThreadId) {
+  OutOfMemoryReporter(Path file, Map<Long, DataPlane> planesByThreadId) {
     this.file = file.toAbsolutePath();
-    this.plane = plane;
-    this.shardThreadId = shardThreadId;
+    this.planesByThreadId = planesByThreadId;
   }
 
   /** Starts sampling. {@code reporter} gets the node of the previous process until it succeeds. */
@@ -87,7 +85,9 @@ final class OutOfMemoryReporter {
     var _ =
         executor.scheduleWithFixedDelay(
             this::takeSample, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    plane.setWorkerProgressListener(this::awaitSampleIfDue);
+    planesByThreadId
+        .values()
+        .forEach(plane -> plane.setWorkerProgressListener(this::awaitSampleIfDue));
   }
 
   /** Runs on a worker, which could otherwise fill the heap between two periodic samples. */
@@ -135,9 +135,12 @@ final class OutOfMemoryReporter {
    */
   private void takeSample() {
     long totalBytes = threads.getTotalThreadAllocatedBytes();
-    Map<Long, String> nodeIds = new HashMap<>(plane.getWorkerNodeIds());
-    nodeIds.compute(shardThreadId, (_, _) -> plane.findRunningNodeId());
-    bytesByThreadId.computeIfAbsent(shardThreadId, threads::getThreadAllocatedBytes);
+    Map<Long, String> nodeIds = new HashMap<>();
+    planesByThreadId.forEach((shardThreadId, plane) -> {
+      nodeIds.putAll(plane.getWorkerNodeIds());
+      nodeIds.compute(shardThreadId, (_, _) -> plane.findRunningNodeId());
+      bytesByThreadId.computeIfAbsent(shardThreadId, threads::getThreadAllocatedBytes);
+    });
     nodeIds.keySet().forEach(id -> bytesByThreadId.putIfAbsent(id, 0L));
     Map<String, Long> bytesByNodeId = new HashMap<>();
     bytesByThreadId.replaceAll((threadId, lastBytes) -> {

@@ -6,6 +6,7 @@ import dev.penstock.connectors.registry.ConnectorRegistry;
 import dev.penstock.consensus.ConsensusProxy;
 import dev.penstock.consensus.RatisConsensus;
 import dev.penstock.control.ControlAgent;
+import dev.penstock.control.agent.ShardRouter;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.ServerInfo;
@@ -13,18 +14,16 @@ import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
-import dev.penstock.engine.api.EngineLimits;
+import dev.penstock.engine.ShardInspector;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Planner;
 import dev.penstock.ingest.IngestService;
 import dev.penstock.log.LogConfig;
-import dev.penstock.log.ReplicaManager;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.mesh.HostPort;
 import dev.penstock.runtime.mesh.MeshNetwork;
-import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.FileDisk;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.system.SystemProbe;
@@ -90,12 +89,12 @@ public final class Server {
   private final ConnectorRegistry connectors;
   private volatile @Nullable ControlAgent agent;
   private volatile @Nullable MetricsService metrics;
-  private @Nullable DataPlane plane;
-
+  private final ShardRouter router;
+  private final DataShards shards;
   private @Nullable IngestService ingest;
-  private @Nullable ReplicaManager replicas;
   private @Nullable BackupPeers backupPeers;
   private @Nullable RatisConsensus consensus;
+  private boolean isHistoryRecorded;
 
   private Server(ServerConfig config, Path configDirectory) throws IOException {
     this.config = config;
@@ -117,7 +116,9 @@ public final class Server {
             config.name(),
             LOCK_TIMEOUT);
     certificates = new CertificateStore(identity, configDirectory, dataDirectory);
-    loops = new ServerLoops(certificates.getIdentity(), config.toPeerAddress());
+    loops =
+        new ServerLoops(
+            certificates.getIdentity(), config.toPeerAddress(), config.resolveShardCount());
     String secrets = config.secretsDirectory();
     connectors =
         new ConnectorRegistry(
@@ -125,6 +126,13 @@ public final class Server {
                 SECRET_VARIABLE_PREFIX, secrets == null ? null : configDirectory.resolve(secrets)),
             ConnectorBudget.createForProcess(),
             loops.sinkThreads);
+    router =
+        new ShardRouter(
+            config.name(),
+            name -> Objects.requireNonNull(agent).findServer(name),
+            loops.supervisor,
+            report -> Objects.requireNonNull(agent).report(report));
+    shards = new DataShards(loops, router, connectors, compiler);
   }
 
   /**
@@ -143,7 +151,7 @@ public final class Server {
         new Server(config, Objects.requireNonNull(configFile.toAbsolutePath().getParent()));
     long incarnation = new SecureRandom().nextLong();
     server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap));
-    Inspector inspector = server.loops.shard.call(() -> server.assembleShard(incarnation));
+    Inspector inspector = server.assembleShards(incarnation);
     server.bindToHistory();
     server.openPorts(bindAddress, inspector);
     LOG.info("Started: name={}, roles={}, url={}", config.name(), config.roles(), config.toUrl());
@@ -171,17 +179,16 @@ public final class Server {
    * Each learns of the move from the answer to its next request.
    */
   private void waitUntilUnused() throws InterruptedException, ExecutionException, TimeoutException {
-    DataPlane dataPlane = plane;
+
     IngestService service = Objects.requireNonNull(ingest);
     long startNanos = System.nanoTime();
-    while (dataPlane != null
+    while (config.hasRole(ServerConfig.DATA_ROLE)
         && System.nanoTime() - startNanos < MAX_FORWARDING_PERIOD.toNanos()
-        && CompletableFuture.supplyAsync(
-                () ->
-                    dataPlane.isDraining()
-                        || service.hasActiveProducers()
-                        || service.getBufferedBytes() > 0,
-                loops.shard)
+        && shards
+            .testAnyPlane(plane ->
+                plane.isDraining()
+                    || service.hasActiveProducers()
+                    || service.getBufferedBytes() > 0)
             .get(MAX_FORWARDING_PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
       Thread.sleep(FORWARDING_POLL_INTERVAL);
     }
@@ -262,89 +269,87 @@ public final class Server {
     return agent;
   }
 
-  /** Runs on the shard's loop. */
-  private Inspector assembleShard(long incarnation) throws IOException {
-    NettyEventLoop loop = loops.shard;
-    MeshNetwork network = loops.dataNetwork;
+  private Inspector assembleShards(long incarnation) throws IOException {
+    NettyEventLoop loop = loops.shards.getFirst().loop();
+    MeshNetwork network = loops.shards.getFirst().network();
     tables =
-        new TableService(
-            loop,
-            network,
-            List.copyOf(config.controlServers().keySet()),
-            dataDirectory.getTableDirectory());
-    plane = config.hasRole(ServerConfig.DATA_ROLE) ? createDataPlane(incarnation) : null;
-    backupPeers = new BackupPeers(loop, network, replicas);
-    ingest =
-        new IngestService(
-            credentials.identity().getClusterId(),
-            loop,
-            network,
-            plane == null ? null : plane.getPartitions(),
-            new ControlDirectory(getControl(), loop));
-    if (plane != null) {
-      observeShard(plane, ingest);
+        loop.call(() ->
+            new TableService(
+                loop,
+                network,
+                List.copyOf(config.controlServers().keySet()),
+                dataDirectory.getTableDirectory()));
+    if (config.hasRole(ServerConfig.DATA_ROLE)) {
+      createDataPlanes(incarnation);
     }
-    return new InspectorClient(loop, network, plane, ingest::listRejections);
+    backupPeers = shards.createBackupPeers();
+    List<DataPlane> planes = shards.getPlanes();
+    DataPlane first = planes.isEmpty() ? null : planes.getFirst();
+    IngestService service =
+        loop.call(() ->
+            new IngestService(
+                credentials.identity().getClusterId(),
+                loop,
+                network,
+                first == null ? null : first.getPartitions(),
+                new ControlDirectory(getControl(), loop)));
+    ingest = service;
+    for (int index = 1; index < planes.size(); index++) {
+      ServerLoops.ShardLoop shard = loops.shards.get(index);
+      DataPlane plane = planes.get(index);
+      shard
+          .loop()
+          .call(() -> {
+            service.addShard(
+                shard.loop(),
+                shard.network(),
+                plane.getPartitions(),
+                new ControlDirectory(getControl(), shard.loop()));
+            return new InspectorClient(shard.loop(), shard.network(), plane);
+          });
+    }
+    if (first != null) {
+      observeShards(service);
+    }
+    return new ShardInspector(
+        loop.call(() -> new InspectorClient(loop, network, first, service::listRejections)),
+        name -> Objects.requireNonNull(agent).getShardCount(name));
   }
 
-  private void observeShard(DataPlane dataPlane, IngestService service) throws IOException {
-    getMetrics()
-        .addSource(callback -> loops.shard.execute(() -> dataPlane.sampleActivity(callback)));
-    dataPlane.setShardLoad(() -> {
-      CycleClock.Statistics statistics = loops.shard.getStatistics();
-      return new Inspector.ShardLoad(
-          statistics.utilization(), statistics.longestCycleNanos(), service.countWaitingRequests());
-    });
-    loops.setCrashReporter(() -> {
-      String nodeId = dataPlane.findRunningNodeId();
+  private void observeShards(IngestService service) throws IOException {
+    Map<Long, DataPlane> planesByThreadId = new HashMap<>();
+    for (NettyEventLoop loop : loops.listShardLoops()) {
+      DataPlane plane = shards.getPlanes().get(loop.getShard().getIndex());
+      loop.execute(() -> plane.setShardLoad(() -> shards.getLoad(service.countWaitingRequests())));
+      getMetrics().addSource(callback -> loop.execute(() -> plane.sampleActivity(callback)));
+      planesByThreadId.put(loop.call(() -> Thread.currentThread().threadId()), plane);
+    }
+    loops.setCrashReporter(index -> {
+      String nodeId = shards.getPlanes().get(index).findRunningNodeId();
       return nodeId == null
           ? CompletableFuture.completedFuture(null)
           : CrashReports.reportCrash(getControl(), config.name(), nodeId);
     });
-    new OutOfMemoryReporter(
-            dataDirectory.getAllocatorFile(), dataPlane, Thread.currentThread().threadId())
+    new OutOfMemoryReporter(dataDirectory.getAllocatorFile(), planesByThreadId)
         .start(nodeId -> CrashReports.reportOutOfMemory(getControl(), config.name(), nodeId));
   }
 
-  private void sendReport(Report report) {
-    loops.supervisor.execute(() -> Objects.requireNonNull(agent).report(report));
-  }
-
-  private DataPlane createDataPlane(long incarnation) throws IOException {
-    NettyEventLoop loop = loops.shard;
-    MeshNetwork network = loops.dataNetwork;
+  private void createDataPlanes(long incarnation) throws IOException {
     Disk disk =
         new FileDisk(
             dataDirectory.getLogDirectory(),
             SyncDelay.createHook(
                 Objects.requireNonNull(dataDirectory.getLogDirectory().getParent())));
-    LogConfig logConfig = createLogConfig();
-    FileStateDisk spilledState =
-        new FileStateDisk(dataDirectory.getStateDirectory(), HeapBudget.STATE_INDEX_BYTES);
-
-    return new DataPlane(
-        loop,
-        network,
-        listener -> {
-          ReplicaManager logs =
-              new ReplicaManager(loop, network, disk, incarnation, logConfig, listener);
-          logs.chargeExternalFiles(spilledState::getSizeBytes);
-          loops.supervisor.execute(() -> monitorHealth(disk, logs));
-          replicas = logs;
-          return logs;
-        },
-        connectors,
-        compiler,
-        this::sendReport,
-        EngineLimits.DEFAULT,
-        spilledState);
-  }
-
-  /** Runs on the supervisor's loop. */
-  private void monitorHealth(Disk disk, ReplicaManager logs) {
-    Objects.requireNonNull(agent)
-        .startHealthMonitor(
-            new SystemProbe(loops.supervisor, loops.shard, disk), logs::getWriteAgeNanos);
+    shards.createPlanes(
+        disk,
+        new FileStateDisk(dataDirectory.getStateDirectory(), HeapBudget.STATE_INDEX_BYTES),
+        createLogConfig(),
+        incarnation);
+    loops.supervisor.execute(() ->
+        Objects.requireNonNull(agent)
+            .startHealthMonitor(
+                new SystemProbe(loops.supervisor, loops.listShardLoops(), disk),
+                shards::getWriteAgeNanos));
   }
 
   private LogConfig createLogConfig() {
@@ -360,13 +365,16 @@ public final class Server {
 
   /** The shard records the id, so that it is durable before the shard creates the first log. */
   private void bindToHistory() throws IOException {
-    boolean hasLogs = loops.shard.call(() -> plane != null && plane.hasLogs());
+    boolean hasLogs = shards.testAnyPlane(DataPlane::hasLogs).join();
     Long storedHistoryId = hasLogs ? Long.valueOf(dataDirectory.readHistoryId()) : null;
     loops.supervisor.execute(() ->
         Objects.requireNonNull(agent)
             .setHistory(
                 storedHistoryId,
-                historyId -> loops.shard.execute(() -> recordHistoryId(historyId))));
+                historyId ->
+                    loops
+                        .listShardLoops()
+                        .forEach(loop -> loop.execute(() -> recordHistoryId(historyId)))));
     if (!hasLogs) {
       dataDirectory.recordObservedState(ObservedState.NONE);
     }
@@ -397,9 +405,12 @@ public final class Server {
             });
   }
 
-  private void recordHistoryId(long historyId) {
+  private synchronized void recordHistoryId(long historyId) {
     try {
-      dataDirectory.recordHistoryId(historyId);
+      if (!isHistoryRecorded) {
+        dataDirectory.recordHistoryId(historyId);
+        isHistoryRecorded = true;
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot record historyId=" + historyId, e);
     }
@@ -477,14 +488,15 @@ public final class Server {
 
   private ServerInfo describe() {
     return new ServerInfo(
-        config.name(),
-        config.hasRole(ServerConfig.CONTROL_ROLE),
-        config.hasRole(ServerConfig.DATA_ROLE),
-        Objects.requireNonNullElse(config.zone(), ""),
-        Map.of(
-            ServerInfo.PEER_ADDRESS, config.toPeerAddress().toString(),
-            ServerInfo.HTTP_ADDRESS, config.toUrl(),
-            ServerInfo.NATIVE_ADDRESS, config.toNativeAddress().toString()));
+            config.name(),
+            config.hasRole(ServerConfig.CONTROL_ROLE),
+            config.hasRole(ServerConfig.DATA_ROLE),
+            Objects.requireNonNullElse(config.zone(), ""),
+            Map.of(
+                ServerInfo.PEER_ADDRESS, config.toPeerAddress().toString(),
+                ServerInfo.HTTP_ADDRESS, config.toUrl(),
+                ServerInfo.NATIVE_ADDRESS, config.toNativeAddress().toString()))
+        .withShardCount(loops.shards.size());
   }
 
   /** A control server's registered address may be older than the configured one. */
@@ -494,7 +506,7 @@ public final class Server {
       loops.setAddress(server.name(), HostPort.parse(address));
     }
     if (server.data() && config.hasRole(ServerConfig.DATA_ROLE)) {
-      loops.addDataPeer(server.name());
+      loops.addDataPeer(server);
     }
   }
 
@@ -506,25 +518,22 @@ public final class Server {
     private final Map<String, SliceItem.Log> logsByKey = new HashMap<>();
 
     @Override
-    public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
-      loops.shard.execute(() -> applyOnShard(upserts, removals));
-    }
-
-    @Override
     public void setFeatureLevel(int level) {
-      loops.shard.execute(() -> Objects.requireNonNull(plane).setFeatureLevel(level));
+      router.setFeatureLevel(level);
     }
 
-    /** The reports follow, since the supervisor never waits for the shard. */
     @Override
     public List<Report> collectReports() {
-      loops.shard.execute(
-          () -> Objects.requireNonNull(plane).collectReports().forEach(Server.this::sendReport));
-      return List.of();
+      return router.collectReports();
     }
 
-    private void applyOnShard(List<SliceItem> upserts, List<SliceItem> removals) {
-      Objects.requireNonNull(plane).applySlice(upserts, removals);
+    @Override
+    public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
+      router.applySlice(upserts, removals);
+      loops.shards.getFirst().loop().execute(() -> prefetchRoutes(upserts, removals));
+    }
+
+    private void prefetchRoutes(List<SliceItem> upserts, List<SliceItem> removals) {
       removals.forEach(item -> logsByKey.remove(item.getKey()));
       for (SliceItem item : upserts) {
         if (item instanceof SliceItem.Log log && log.kind() == SliceItem.LogKind.PARTITION) {

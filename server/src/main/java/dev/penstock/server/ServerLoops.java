@@ -1,6 +1,9 @@
 package dev.penstock.server;
 
+import dev.penstock.control.api.ServerInfo;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Shard;
+import dev.penstock.runtime.ShardAddresses;
 import dev.penstock.runtime.Watchdog;
 import dev.penstock.runtime.mesh.HostPort;
 import dev.penstock.runtime.mesh.LivenessProbe;
@@ -17,11 +20,13 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,12 +64,11 @@ final class ServerLoops {
   /** Runs a control server's state machine and leader. Its thread starts with its first task. */
   final NettyEventLoop controller = new NettyEventLoop("controller", ServerLoops::halt);
 
-  final NettyEventLoop shard =
-      NettyEventLoop.createShard(
-          "shard", HAS_IO_THREADS ? SECOND_CYCLE_SCALE : SOURCE_CYCLE_SCALE, this::reportAndHalt);
+  /** A shard's thread and its connections. */
+  record ShardLoop(NettyEventLoop loop, MeshNetwork network, SessionOpener sessionOpener) {}
+
+  final List<ShardLoop> shards = new ArrayList<>();
   final MeshNetwork controlNetwork;
-  final MeshNetwork dataNetwork;
-  private final SessionOpener sessionOpener;
 
   /** The threads of the native sources' sockets. */
   final EventLoopGroup sourceThreads;
@@ -73,64 +77,91 @@ final class ServerLoops {
   final EventLoopGroup sinkThreads;
 
   /** Tells the control plane which node the shard was running. It never blocks. */
-  private volatile Supplier<CompletableFuture<?>> crashReporter =
-      () -> CompletableFuture.completedFuture(null);
+  private volatile IntFunction<CompletableFuture<?>> crashReporter =
+      _ -> CompletableFuture.completedFuture(null);
 
-  private boolean isShardHung;
+  private int hungShardCount;
 
-  ServerLoops(TlsIdentity identity, HostPort peerAddress) throws IOException {
+  ServerLoops(TlsIdentity identity, HostPort peerAddress, int shardCount) throws IOException {
     controlNetwork = new MeshNetwork(supervisor, Plane.CONTROL, identity, peerAddress);
-    dataNetwork = new MeshNetwork(shard, Plane.DATA, identity, peerAddress);
-    sessionOpener = new SessionOpener(dataNetwork);
+    for (Shard shard : Shard.createShards(shardCount)) {
+      NettyEventLoop loop =
+          NettyEventLoop.createShard(
+              "shard",
+              shard,
+              HAS_IO_THREADS && shardCount == 1 ? SECOND_CYCLE_SCALE : SOURCE_CYCLE_SCALE,
+              failure -> reportAndHalt(shard.getIndex(), failure));
+      MeshNetwork network = new MeshNetwork(loop, Plane.DATA, identity, peerAddress);
+      shards.add(new ShardLoop(loop, network, new SessionOpener(network)));
+    }
+    MeshNetwork.linkShards(listDataNetworks());
     if (!HAS_IO_THREADS) {
-      sourceThreads = shard.getNettyLoop();
-      sinkThreads = shard.getNettyLoop();
+      sourceThreads = shards.getFirst().loop.getNettyLoop();
+      sinkThreads = sourceThreads;
     } else {
       sourceThreads =
           new CyclicLoopGroup("source", Math.min(2, CORE_COUNT / 4), SOURCE_CYCLE_SCALE);
       sinkThreads = new CyclicLoopGroup("sink", Math.min(4, CORE_COUNT / 4), CycleClock.UNPACED);
     }
     if (Boolean.getBoolean("penstock.mesh.compress")) {
-      dataNetwork.enableCompression();
+      listDataNetworks().forEach(MeshNetwork::enableCompression);
     }
   }
 
   /** Called on the supervisor's loop, where {@code dataResetListener} runs too. */
   void startMonitoring(Network.PeerListener dataResetListener) {
-    LivenessProbe.install(controlNetwork, dataNetwork);
-    dataNetwork.addPeerListener(
-        (server, cause) -> supervisor.execute(() -> dataResetListener.onPeerReset(server, cause)));
+    LivenessProbe.install(controlNetwork, listDataNetworks().toArray(MeshNetwork[]::new));
+    for (MeshNetwork network : listDataNetworks()) {
+      network.addPeerListener((address, cause) ->
+          supervisor.execute(
+              () -> dataResetListener.onPeerReset(ShardAddresses.getServer(address), cause)));
+    }
+  }
+
+  private List<MeshNetwork> listDataNetworks() {
+    return shards.stream().map(ShardLoop::network).toList();
+  }
+
+  List<NettyEventLoop> listShardLoops() {
+    return shards.stream().map(ShardLoop::loop).toList();
   }
 
   /** Called on the supervisor's loop. */
   void setAddress(String server, HostPort address) {
     controlNetwork.setAddress(server, address);
-    shard.execute(() -> dataNetwork.setAddress(server, address));
+    shards.forEach(shard -> shard.loop.execute(() -> shard.network.setAddress(server, address)));
   }
 
   /** Keeps a data plane session with {@code server}. Call it after {@link #setAddress}. */
-  void addDataPeer(String server) {
-    shard.execute(() -> sessionOpener.addServer(server));
+  void addDataPeer(ServerInfo server) {
+    for (String address : server.listShardAddresses()) {
+      shards.forEach(shard -> shard.loop.execute(() -> shard.sessionOpener.addServer(address)));
+    }
   }
 
   /** Opens the port of both meshes. Start-up work on the shard is over by then. */
   void listen(InetSocketAddress bindAddress) throws IOException {
     var _ = RetransmissionMonitor.startMonitor();
-    MeshListener.listen(bindAddress, List.of(controlNetwork, dataNetwork));
-    supervisor.execute(new Watchdog(supervisor, shard, this::setHung)::checkProgress);
+    MeshListener.listen(
+        bindAddress,
+        Stream.concat(Stream.of(controlNetwork), listDataNetworks().stream()).toList());
+    for (NettyEventLoop shard : listShardLoops()) {
+      supervisor.execute(
+          new Watchdog(supervisor, shard, isHung -> setHung(shard, isHung))::checkProgress);
+    }
   }
 
-  void setCrashReporter(Supplier<CompletableFuture<?>> reporter) {
+  void setCrashReporter(IntFunction<CompletableFuture<?>> reporter) {
     crashReporter = reporter;
   }
 
   void close() {
     supervisor.close();
     var _ = sourceThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-    shard.close();
+    listShardLoops().forEach(NettyEventLoop::close);
   }
 
-  private void setHung(boolean isHung) {
+  private void setHung(NettyEventLoop shard, boolean isHung) {
     if (isHung) {
       Throwable stack = new Throwable("The shard's stack");
       stack.setStackTrace(shard.getStackTrace());
@@ -138,27 +169,28 @@ final class ServerLoops {
     } else {
       LOG.warn("The shard has resumed; joining the cluster again");
     }
-    isShardHung = isHung;
+    hungShardCount += isHung ? 1 : -1;
     if (isHung) {
       var _ =
-          reportCrash().thenRunAsync(() -> controlNetwork.setSuspended(isShardHung), supervisor);
+          reportCrash(shard.getShard().getIndex())
+              .thenRunAsync(() -> controlNetwork.setSuspended(hungShardCount > 0), supervisor);
     } else {
-      controlNetwork.setSuspended(false);
+      controlNetwork.setSuspended(hungShardCount > 0);
     }
   }
 
   /** Completes normally, at the latest after the timeout. */
-  private CompletableFuture<Boolean> reportCrash() {
+  private CompletableFuture<Boolean> reportCrash(int shardIndex) {
     return crashReporter
-        .get()
+        .apply(shardIndex)
         .handle((_, failure) -> failure == null)
         .completeOnTimeout(false, CRASH_REPORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void reportAndHalt(Throwable failure) {
+  private void reportAndHalt(int shardIndex, Throwable failure) {
     try {
       if (!isHeapExhausted(failure)) {
-        reportCrash().join();
+        reportCrash(shardIndex).join();
       }
     } finally {
       halt(failure);

@@ -4,18 +4,22 @@ import dev.penstock.protocol.RecordCodec;
 import dev.penstock.protocol.Schemas;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.ShardAddresses;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop's endpoints and sessions. */
 final class SimulatedNetwork implements Network {
   final Simulation simulation;
   final SimulatedProcess process;
   final EventLoop loop;
+  private final String localName;
+  private final Map<String, BiConsumer<String, Object>> localReceivers = new HashMap<>();
   private final Map<String, BiConsumer<String, byte[]>> receivers = new HashMap<>();
   private final List<PeerListener> listeners = new ArrayList<>();
   private final Map<String, SimulatedSession> sessions = new LinkedHashMap<>();
@@ -28,11 +32,12 @@ final class SimulatedNetwork implements Network {
     this.loop = loop;
     this.simulation = simulation;
     this.process = process;
+    localName = ShardAddresses.formatAddress(process.getName(), loop.getShard().getIndex());
   }
 
   @Override
   public String getLocalName() {
-    return process.getName();
+    return localName;
   }
 
   @Override
@@ -44,9 +49,13 @@ final class SimulatedNetwork implements Network {
         != null) {
       throw new IllegalStateException("Endpoint is already open: protocol=" + protocol);
     }
+    localReceivers.put(
+        protocol, (peer, message) -> receiver.accept(peer, messageType.cast(message)));
     return (server, lane, message) -> {
       if (server.equals(getLocalName())) {
         loop.execute(() -> receiver.accept(server, message));
+      } else if (ShardAddresses.getServer(server).equals(process.getName())) {
+        sendToSibling(server, protocol, message);
       } else if (process.isAlive()) {
         byte[] bytes = codec.encode(message);
         simulation.getTopology().countMessage(message, bytes);
@@ -71,9 +80,24 @@ final class SimulatedNetwork implements Network {
     return session == null ? 0 : session.getRetransmissionCount();
   }
 
-  /** Returns the network of the same loop on {@code server}, which is running. */
-  SimulatedNetwork getCounterpart(SimulatedServer server) {
-    return loop instanceof SimulatedShard ? server.getShard().network : server.getProcess().network;
+  /** Returns the network of this plane at {@code address}, or null if none is running. */
+  @Nullable SimulatedNetwork findCounterpart(String address) {
+    SimulatedServer server = simulation.getServer(ShardAddresses.getServer(address));
+    int index = ShardAddresses.getShardIndex(address);
+    if (index >= server.getShards().size()) {
+      return null;
+    }
+    return loop instanceof SimulatedShard
+        ? server.getShards().get(index).network
+        : server.getProcess().network;
+  }
+
+  private void sendToSibling(String address, String protocol, Object message) {
+    SimulatedNetwork sibling = process.isAlive() ? findCounterpart(address) : null;
+    if (sibling != null) {
+      sibling.loop.execute(() ->
+          sibling.localReceivers.getOrDefault(protocol, (_, _) -> {}).accept(localName, message));
+    }
   }
 
   /** Passes a message to its endpoint. A server ignores protocols that it does not run. */
@@ -93,10 +117,12 @@ final class SimulatedNetwork implements Network {
     return getOrOpenSession(peer);
   }
 
-  void resetSession(String peer) {
-    SimulatedSession session = sessions.get(peer);
-    if (session != null) {
-      session.reset(ResetCause.CLOSED);
+  /** Ends the sessions with every shard of {@code server}. */
+  void resetSession(String server) {
+    for (SimulatedSession session : List.copyOf(sessions.values())) {
+      if (session.peerServer.equals(server)) {
+        session.reset(ResetCause.CLOSED);
+      }
     }
   }
 

@@ -16,7 +16,12 @@ final class SimulatedProbe implements MachineProbe {
   @Override
   public CpuUsage takeCpuUsage() {
     long nowNanos = server.getProcess().getMonotonicNanos();
-    long busyNanos = server.getProcess().getBusyNanos() + server.getShard().getBusyNanos();
+    long busyNanos =
+        server.getProcess().getBusyNanos()
+            + server.getShards().stream()
+                .mapToLong(SimulatedShard::getBusyNanos)
+                .max()
+                .orElseThrow();
     double busyShare = (double) (busyNanos - sampleBusyNanos) / (nowNanos - sampleNanos);
     sampleNanos = nowNanos;
     sampleBusyNanos = busyNanos;

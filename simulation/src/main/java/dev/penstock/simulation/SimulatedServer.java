@@ -1,6 +1,8 @@
 package dev.penstock.simulation;
 
+import dev.penstock.runtime.Shard;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ public final class SimulatedServer {
   private final Consumer<SimulatedProcess> main;
   private final SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
-  private @Nullable SimulatedShard shard;
+  private List<SimulatedShard> shards = List.of();
   private boolean powered = true;
   private long clockOffsetNanos;
   private double cpuShare = 1;
@@ -51,9 +53,22 @@ public final class SimulatedServer {
     return Objects.requireNonNull(process, () -> "Server is not running: name=" + name);
   }
 
-  /** Returns the second event loop of the running process. */
+  /** Returns the first shard of the running process. */
   public SimulatedShard getShard() {
-    return Objects.requireNonNull(shard, () -> "Server is not running: name=" + name);
+    return shards.getFirst();
+  }
+
+  /** Returns the shards of the process; none if the server is not running. */
+  public List<SimulatedShard> getShards() {
+    return shards;
+  }
+
+  /** Replaces the process's single shard. Called at the start of the server's main function. */
+  public void createShards(int shardCount) {
+    shards =
+        Shard.createShards(shardCount).stream()
+            .map(shard -> new SimulatedShard(simulation, getProcess(), disk, shard))
+            .toList();
   }
 
   /** Creates a process and runs the server's main function before returning. */
@@ -63,7 +78,7 @@ public final class SimulatedServer {
     }
     powered = true;
     process = new SimulatedProcess(simulation, this);
-    shard = new SimulatedShard(simulation, process, disk);
+    createShards(1);
     main.accept(process);
   }
 
@@ -80,8 +95,8 @@ public final class SimulatedServer {
       process = null;
       disk.closeFiles();
       killed.terminate(powered);
-      getShard().network.closeSessions(powered);
-      shard = null;
+      shards.forEach(shard -> shard.network.closeSessions(powered));
+      shards = List.of();
       simulation.onConnectivityChanged();
     }
   }

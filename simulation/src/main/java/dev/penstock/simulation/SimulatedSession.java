@@ -3,6 +3,7 @@ package dev.penstock.simulation;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
+import dev.penstock.runtime.ShardAddresses;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class SimulatedSession {
     long lastArrivalNanos;
   }
 
+  final String peerServer;
   private final SimulatedNetwork network;
   private final Simulation simulation;
   private final Topology topology;
@@ -45,6 +47,7 @@ final class SimulatedSession {
     this.simulation = network.simulation;
     this.topology = simulation.getTopology();
     this.peer = peer;
+    this.peerServer = ShardAddresses.getServer(peer);
     network.loop.schedule(2 * topology.drawDelayNanos(), this::connect);
     reviewHealth();
   }
@@ -68,7 +71,7 @@ final class SimulatedSession {
         remote != null
             && !remote.closed
             && !remote.network.process.isPaused()
-            && topology.isConnected(peer, network.getLocalName());
+            && topology.isConnected(peerServer, network.process.getName());
     if (silenceTimer != null && (hearsPeer || network.process.isPaused())) {
       silenceTimer.cancel();
       silenceTimer = null;
@@ -93,7 +96,7 @@ final class SimulatedSession {
     if (other == null || other.closed) {
       return;
     }
-    if (notifiesPeer && topology.isReachable(network.getLocalName(), peer)) {
+    if (notifiesPeer && topology.isReachable(network.process.getName(), peerServer)) {
       other.network.loop.schedule(topology.drawDelayNanos(), () -> other.reset(ResetCause.CLOSED));
     } else {
       other.reviewHealth();
@@ -102,7 +105,7 @@ final class SimulatedSession {
 
   private int getSlowdownFactor() {
     ConsensusGroup group = simulation.getConsensusGroup();
-    return group.hasMember(peer) != group.hasMember(network.getLocalName())
+    return group.hasMember(peerServer) != group.hasMember(network.process.getName())
             && !outboxes.containsKey(Lane.LIVE)
         ? network.getSlowdownFactor()
         : 1;
@@ -112,15 +115,15 @@ final class SimulatedSession {
     if (closed || remote != null) {
       return;
     }
-    SimulatedServer server = simulation.findServer(peer);
+    SimulatedServer server = simulation.findServer(peerServer);
+    SimulatedNetwork counterpart = server == null ? null : network.findCounterpart(peer);
     if (server == null
         || !server.isPowered()
         || server.isPaused()
-        || !topology.isConnected(network.getLocalName(), peer)) {
+        || !topology.isConnected(network.process.getName(), peerServer)) {
       network.loop.schedule(CONNECT_RETRY_NANOS, this::connect);
-    } else if (server.isRunning()) {
-      SimulatedSession accepted =
-          network.getCounterpart(server).acceptSession(network.getLocalName());
+    } else if (counterpart != null) {
+      SimulatedSession accepted = counterpart.acceptSession(network.getLocalName());
       accepted.remote = this;
       remote = accepted;
       accepted.reviewHealth();
@@ -138,7 +141,7 @@ final class SimulatedSession {
 
   private void scheduleDeliveries(Outbox outbox) {
     SimulatedSession receiver = remote;
-    if (receiver == null || !topology.isReachable(network.getLocalName(), peer)) {
+    if (receiver == null || !topology.isReachable(network.process.getName(), peerServer)) {
       return;
     }
     long nowNanos = simulation.getNowNanos();
@@ -157,7 +160,7 @@ final class SimulatedSession {
    * session.
    */
   private long drawRetransmissionNanos(SimulatedSession receiver) {
-    int lossCount = topology.drawLossCount(network.getLocalName(), peer);
+    int lossCount = topology.drawLossCount(network.process.getName(), peerServer);
     long delayNanos = RETRANSMISSION_TIMEOUT_NANOS * ((1L << Math.min(lossCount, 8)) - 1);
     if (lossCount > 0) {
       simulation.schedule(null, delayNanos, () -> retransmissionCount += lossCount);
@@ -171,7 +174,7 @@ final class SimulatedSession {
 
   private void deliverHead(Outbox outbox, SimulatedSession receiver) {
     outbox.scheduledCount--;
-    if (!receiver.closed && topology.isReachable(network.getLocalName(), peer)) {
+    if (!receiver.closed && topology.isReachable(network.process.getName(), peerServer)) {
       Message message = outbox.messages.remove();
       receiver.network.dispatchMessage(network.getLocalName(), message.protocol, message.bytes);
     }

@@ -2,6 +2,7 @@ package dev.penstock.simulation;
 
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Shard;
 import dev.penstock.runtime.Worker;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,8 +10,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A process's second event loop, which has its own sessions with the shards of other servers. Its
- * tasks take the time that they charge, and later tasks wait for them.
+ * An event loop of a process's data plane, which has its own sessions with the shards of other
+ * servers. Its tasks take the time that they charge, and later tasks wait for them.
  */
 public final class SimulatedShard implements EventLoop {
   /** Keeps a task that resubmits itself from starving the input. */
@@ -33,6 +34,7 @@ public final class SimulatedShard implements EventLoop {
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
+  private final Shard shard;
 
   /** The timers, messages and tasks of other threads that wait for the loop. */
   private final ArrayDeque<Task> dueTasks = new ArrayDeque<>();
@@ -50,11 +52,17 @@ public final class SimulatedShard implements EventLoop {
   /** The time that the running task of the loop or of a worker has taken so far. */
   private long chargedNanos;
 
-  SimulatedShard(Simulation simulation, SimulatedProcess process, SimulatedDisk disk) {
+  SimulatedShard(Simulation simulation, SimulatedProcess process, SimulatedDisk disk, Shard shard) {
+    this.shard = shard;
     this.simulation = simulation;
     this.process = process;
     this.disk = disk;
     network = new SimulatedNetwork(simulation, process, this);
+  }
+
+  @Override
+  public Shard getShard() {
+    return shard;
   }
 
   public Network getNetwork() {

@@ -185,7 +185,7 @@ public final class Simulation {
     for (SimulatedServer server : servers.values()) {
       if (server.isRunning()) {
         server.getProcess().network.reviewSessions();
-        server.getShard().network.reviewSessions();
+        server.getShards().forEach(shard -> shard.network.reviewSessions());
       }
     }
     consensusGroup.reviewLeadership();

@@ -82,9 +82,8 @@ public final class Topology {
 
   /** Like {@link #resetSession}, but only for the session between the servers' shards. */
   public void resetShardSession(String first, String second) {
-    SimulatedServer server = simulation.getServer(first);
-    if (server.isRunning()) {
-      server.getShard().execute(() -> server.getShard().network.resetSession(second));
+    for (SimulatedShard shard : simulation.getServer(first).getShards()) {
+      shard.execute(() -> shard.network.resetSession(second));
     }
   }
 

@@ -52,6 +52,21 @@ public sealed interface SliceItem {
       List<ForcedDeletion> forcedDeletions,
       StreamConversion conversion)
       implements SliceItem {
+    public Log withAssignment(LogAssignment newAssignment) {
+      return new Log(
+          newAssignment,
+          kind,
+          nodeId,
+          definitionJson,
+          maxBacklogBytes,
+          activeRevision,
+          forcedBarriers,
+          recovery,
+          sharedSinks,
+          forcedDeletions,
+          conversion);
+    }
+
     public static String createKey(long logId) {
       return "log/" + logId;
     }
@@ -326,6 +341,18 @@ public sealed interface SliceItem {
       boolean isCoordinator,
       boolean isPrefetch)
       implements SliceItem {
+    public PendingChange withParticipants(List<Location> locations) {
+      return new PendingChange(
+          revision,
+          locations,
+          barriers,
+          replacedKeys,
+          inheritedKeys,
+          partial,
+          isCoordinator,
+          isPrefetch);
+    }
+
     @Override
     public String getKey() {
       return "change/" + revision;

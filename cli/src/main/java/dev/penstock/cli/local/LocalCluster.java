@@ -187,7 +187,8 @@ public final class LocalCluster {
               setup.directory().resolve("secrets").toString(),
               null,
               null,
-              Math.min(dataCount, ServerConfig.REPLICA_COUNT)));
+              Math.min(dataCount, ServerConfig.REPLICA_COUNT),
+              null));
     }
     return configs;
   }

@@ -137,7 +137,8 @@ public final class ClusterCommand {
           null,
           sibling == null
               ? Math.clamp(dataServers.size(), 1, ServerConfig.REPLICA_COUNT)
-              : sibling.resolveMinDataServerCount());
+              : sibling.resolveMinDataServerCount(),
+          null);
     }
   }
 

@@ -96,7 +96,10 @@ final class ChangePlanner {
         context
             .environment
             .planner()
-            .withRestorations(context.state.getHistory().findRestorations(request.operations()));
+            .withRestorations(context.state.getHistory().findRestorations(request.operations()))
+            .withSharedSlots(
+                context.state.getServers().stream()
+                    .anyMatch(server -> server.info().extraShardCount() > 0));
     Consumer<Outcome> onPlanned =
         outcome ->
             callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);

@@ -28,7 +28,8 @@ public final class Hashes {
             server.zone(),
             server.addresses(),
             server.release().version());
-    return computeFingerprint(fields.toString().getBytes(StandardCharsets.UTF_8));
+    String shards = server.extraShardCount() == 0 ? "" : "+" + server.extraShardCount();
+    return computeFingerprint((fields + shards).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the first 64 bits of the SHA-256 of {@code bytes}. */

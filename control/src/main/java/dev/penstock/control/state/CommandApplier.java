@@ -5,8 +5,10 @@ import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Decides the effect of one command, and writes it to the leader's {@link SpeculativeState}. */
 public final class CommandApplier {
@@ -94,8 +96,14 @@ public final class CommandApplier {
     putServer(
         new ServerRecord(registration.info(), registration.incarnation(), true, draining, false));
     if (previous != null && previous.incarnation() != registration.incarnation()) {
-      for (long id : List.copyOf(state.assignments.getIdsByPrimary(name))) {
-        assignments.updateAssignment(state.assignments.get(id).withPrimary(name));
+      Set<Long> ids = new LinkedHashSet<>(state.assignments.getIdsByPrimary(name));
+      if (previous.info().getShardCount() != registration.info().getShardCount()) {
+        // A replica keeps one address for a whole generation.
+        ids.addAll(state.assignments.getIdsByMember(name));
+      }
+      for (long id : ids) {
+        Assignment assignment = state.assignments.get(id);
+        assignments.updateAssignment(assignment.withPrimary(assignment.primary()));
       }
     }
   }

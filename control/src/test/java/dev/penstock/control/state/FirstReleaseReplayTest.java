@@ -100,6 +100,6 @@ class FirstReleaseReplayTest {
   }
 
   private static ServerInfo describeServer(String name, Release release) {
-    return new ServerInfo(name, false, true, "", Map.of(), release);
+    return new ServerInfo(name, false, true, "", Map.of(), release, 0);
   }
 }

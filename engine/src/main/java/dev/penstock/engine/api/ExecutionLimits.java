@@ -15,4 +15,9 @@ import dev.penstock.operator.WorkMeter;
 public record ExecutionLimits(BatchLimit batchLimit, long maxShardCost, int workerCount) {
   public static final ExecutionLimits DEFAULT =
       new ExecutionLimits(BatchLimit.DEFAULT, 4_000_000, HeapBudget.WORKER_COUNT);
+
+  /** Returns the limits of one of {@code shardCount} shards. */
+  public ExecutionLimits divideWorkers(int shardCount) {
+    return new ExecutionLimits(batchLimit, maxShardCost, Math.ceilDiv(workerCount, shardCount));
+  }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,8 @@ public final class LocalLogs implements LogService.Listener {
    */
   private final Map<Long, Set<String>> waitingServers = new HashMap<>();
 
+  private static final long BUDGET_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   public LocalLogs(
       EventLoop loop,
       String localName,
@@ -68,6 +71,9 @@ public final class LocalLogs implements LogService.Listener {
     this.storeWorker = storeWorker;
     this.loop = loop;
     this.stateBudget = stateBudget;
+    if (loop.getShard().getCount() > 1) {
+      loop.execute(this::checkBudget);
+    }
     this.localName = localName;
     this.responses = responses;
     this.listener = listener;
@@ -283,5 +289,11 @@ public final class LocalLogs implements LogService.Listener {
     if (abandonedLogIds.contains(item.assignment().logId())) {
       standby.abandonStore();
     }
+  }
+
+  /** Another shard's primaries may need the memory of idle replicas here. */
+  private void checkBudget() {
+    stateBudget.releaseMemory();
+    loop.schedule(BUDGET_CHECK_NANOS, this::checkBudget);
   }
 }

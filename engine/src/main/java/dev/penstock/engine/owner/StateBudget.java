@@ -3,6 +3,7 @@ package dev.penstock.engine.owner;
 import com.google.common.base.Suppliers;
 import dev.penstock.operator.state.StateDisk;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Shard;
 import dev.penstock.runtime.Worker;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,31 +54,42 @@ public final class StateBudget {
   /** Spilled state may have this fraction of the space of the logs. */
   private static final int DISK_DIVISOR = 5;
 
-  private static final class PipelineUsage {
-    long usedBytes;
-    long spilledBytes;
-    int replicaCount;
-  }
-
   private final long maxBytes;
   private final Map<Standby, Usage> usages = new LinkedHashMap<>();
-  private final Map<String, PipelineUsage> pipelines = new HashMap<>();
 
   /** For each replica that is beyond the reserve, its used bytes when it first was. */
   private final Map<Standby, Long> usedBytesAtShortage = new HashMap<>();
 
   private final StateDisk disk;
   private final Supplier<Worker> spillWorker;
-  private long spilledBytes;
+  private final Shard.Account account;
+  private final Shard.Account spilled;
 
   /** Divided by the total, it is the size of the replica that the average byte belongs to. */
   private double squaredBytes;
 
-  private long totalBytes;
+  /** Holds {@link #squaredBytes} in units of {@link #squareUnit}, for the other shards. */
+  private final Shard.Account squares;
+
+  private final double squareUnit;
+
+  private final Shard.Totals bytesByPipeline;
+  private final Shard.Totals spilledBytesByPipeline;
+  private final Shard.Totals replicaCountsByPipeline;
+  private final Shard.Account replicaCount;
 
   public StateBudget(EventLoop loop, long maxBytes, StateDisk disk) {
     this.disk = disk;
     spillWorker = Suppliers.memoize(() -> loop.createWorker("state-writer"));
+    Shard shard = loop.getShard();
+    account = shard.openAccount("state-bytes");
+    spilled = shard.openAccount("spilled-state-bytes");
+    squares = shard.openAccount("squared-state-bytes");
+    squareUnit = Math.max(1, Math.min(maxBytes, 1L << 40) >> 10);
+    replicaCount = shard.openAccount("state-replicas");
+    bytesByPipeline = shard.openTotals("state-bytes");
+    spilledBytesByPipeline = shard.openTotals("spilled-state-bytes");
+    replicaCountsByPipeline = shard.openTotals("state-replicas");
     this.maxBytes = maxBytes;
   }
 
@@ -98,7 +110,7 @@ public final class StateBudget {
   }
 
   boolean isHalfFull() {
-    return totalBytes > maxBytes / 2;
+    return account.getTotalUsage() > maxBytes / 2;
   }
 
   /** Returns whether the replica is among the largest while memory is short. */
@@ -106,8 +118,12 @@ public final class StateBudget {
     Usage usage = usages.get(replica);
     return usage != null
         && isMemoryShort()
-        && (usage.memoryBytes >= 0.75 * squaredBytes / totalBytes
-            || (getFreeBytes() < 0 && usage.memoryBytes > maxBytes / 4 / usages.size()));
+        && (usage.memoryBytes
+                >= 0.75
+                    * (squaredBytes + squareUnit * (double) squares.getOtherUsage())
+                    / account.getTotalUsage()
+            || (getFreeBytes() < 0
+                && usage.memoryBytes > maxBytes / 4 / replicaCount.getTotalUsage()));
   }
 
   /** Returns whether a replica must not grow while its spill is being written. */
@@ -121,12 +137,14 @@ public final class StateBudget {
    */
   boolean hasDiskShare(Standby replica) {
     Usage usage = usages.get(replica);
-    long freeBytes = replica.getLog().getDiskCapacityBytes() / DISK_DIVISOR / 4 * 5 - spilledBytes;
-    return (usage == null ? 0 : getPipeline(usage).spilledBytes) / SHARE_FACTOR < freeBytes;
+    long freeBytes =
+        replica.getLog().getDiskCapacityBytes() / DISK_DIVISOR / 4 * 5 - spilled.getTotalUsage();
+    return (usage == null ? 0 : spilledBytesByPipeline.getTotal(usage.pipeline)) / SHARE_FACTOR
+        < freeBytes;
   }
 
   private boolean isMemoryShort() {
-    return totalBytes > maxBytes - maxBytes / 8;
+    return account.getTotalUsage() > maxBytes - maxBytes / 8;
   }
 
   /** Records the size of a replica's state, which may make any standby discard its own. */
@@ -141,13 +159,29 @@ public final class StateBudget {
       usedBytesAtShortage.remove(replica);
     }
     if (isMemoryShort() && (previous == null || usage.memoryBytes != previous.memoryBytes)) {
-      usages.keySet().stream()
-          .filter(this::mustShrink)
-          .forEach(large -> large.getSpiller().scheduleStep());
+      shrinkLargeReplicas();
     } else if (mustShrink(replica)) {
       replica.getSpiller().scheduleStep();
     }
-    while (totalBytes > maxBytes) {
+    evictStandbys();
+  }
+
+  /** Spills or discards this shard's state, if that of all shards is near the limit. */
+  void releaseMemory() {
+    if (isMemoryShort()) {
+      shrinkLargeReplicas();
+      evictStandbys();
+    }
+  }
+
+  private void shrinkLargeReplicas() {
+    usages.keySet().stream()
+        .filter(this::mustShrink)
+        .forEach(large -> large.getSpiller().scheduleStep());
+  }
+
+  private void evictStandbys() {
+    while (account.getTotalUsage() > maxBytes) {
       Optional<Standby> largest =
           usages.entrySet().stream()
               .filter(entry ->
@@ -195,9 +229,8 @@ public final class StateBudget {
     if (usage == null) {
       return true;
     }
-    PipelineUsage pipeline = getPipeline(usage);
-    return pipeline.usedBytes <= factor * getFreeBytes()
-        || usage.usedBytes * pipeline.replicaCount <= getFreeBytes() / 2
+    return bytesByPipeline.getTotal(usage.pipeline) <= factor * getFreeBytes()
+        || usage.usedBytes * replicaCountsByPipeline.getTotal(usage.pipeline) <= getFreeBytes() / 2
         || replica.getSpiller().canSpill();
   }
 
@@ -214,7 +247,7 @@ public final class StateBudget {
 
   /** Returns whether a cold standby may try to rebuild its state. */
   boolean allowsWarming() {
-    return totalBytes <= maxBytes - maxBytes / 4;
+    return account.getTotalUsage() <= maxBytes - maxBytes / 4;
   }
 
   /** Returns why {@link #allowsGrowth} refuses the replica. */
@@ -223,31 +256,29 @@ public final class StateBudget {
 
     return "The state of pipeline '%s' exceeds its share of this server's memory, and the disk cannot take it: nodeBytes=%d, pipelineBytes=%d, serverBytes=%d, maxBytes=%d, half of the heap; add disk space, move the junction, restart the server with a larger heap, or remove the step and then reprocess or discard the junction's backlog"
         .formatted(
-            usage.pipeline, usage.usedBytes, getPipeline(usage).usedBytes, totalBytes, maxBytes);
+            usage.pipeline,
+            usage.usedBytes,
+            bytesByPipeline.getTotal(usage.pipeline),
+            account.getTotalUsage(),
+            maxBytes);
   }
 
   private boolean isLargePipeline(Usage usage) {
-    return getPipeline(usage).usedBytes > getFreeBytes() / SHARE_FACTOR;
+    return bytesByPipeline.getTotal(usage.pipeline) > getFreeBytes() / SHARE_FACTOR;
   }
 
   long getFreeBytes() {
-    return Math.min(maxBytes, Long.MAX_VALUE / 32) / 4 * 5 - totalBytes;
-  }
-
-  private PipelineUsage getPipeline(Usage usage) {
-    return Objects.requireNonNull(pipelines.get(usage.pipeline));
+    return Math.min(maxBytes, Long.MAX_VALUE / 32) / 4 * 5 - account.getTotalUsage();
   }
 
   private void addUsage(Usage usage, int sign) {
-    totalBytes += sign * usage.memoryBytes;
-    spilledBytes += sign * usage.spilledBytes;
+    account.addUsage(sign * usage.memoryBytes);
+    bytesByPipeline.addValue(usage.pipeline, sign * usage.usedBytes);
+    replicaCountsByPipeline.addValue(usage.pipeline, sign);
+    spilled.addUsage(sign * usage.spilledBytes);
+    spilledBytesByPipeline.addValue(usage.pipeline, sign * usage.spilledBytes);
     squaredBytes += (double) sign * usage.memoryBytes * usage.memoryBytes;
-    PipelineUsage pipeline = pipelines.computeIfAbsent(usage.pipeline, _ -> new PipelineUsage());
-    pipeline.usedBytes += sign * usage.usedBytes;
-    pipeline.spilledBytes += sign * usage.spilledBytes;
-    pipeline.replicaCount += sign;
-    if (pipeline.replicaCount == 0) {
-      pipelines.remove(usage.pipeline);
-    }
+    squares.setUsage((long) (squaredBytes / squareUnit));
+    replicaCount.addUsage(sign);
   }
 }

@@ -206,6 +206,9 @@ public final class LocalPartitions implements Partitions {
   }
 
   private void removeExpiredProducers() {
+    if (loop.getShard().getCount() > 1) {
+      budget.measureMemory();
+    }
     removeExpiredProducers(new ArrayDeque<>(partitions.keySet()));
   }
 

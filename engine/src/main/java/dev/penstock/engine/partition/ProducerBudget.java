@@ -3,6 +3,7 @@ package dev.penstock.engine.partition;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Shard;
 import dev.penstock.slice.SliceItem;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +36,8 @@ final class ProducerBudget {
   private final long maxBytes;
   private final Map<String, Long> bytesByPipeline = new HashMap<>();
   private final Map<String, Long> unsentBytesByPipeline = new HashMap<>();
+  private final Shard.Account receiptAccount;
+  private final Shard.Account unsentAccount;
   private long totalUnsentBytes;
   private long totalBytes;
   private long measuredNanos;
@@ -43,6 +46,8 @@ final class ProducerBudget {
     this.loop = loop;
     this.logs = logs;
     this.maxBytes = maxBytes;
+    receiptAccount = loop.getShard().openAccount("receipt-bytes");
+    unsentAccount = loop.getShard().openAccount("unsent-bytes");
     measuredNanos = loop.getMonotonicNanos();
   }
 
@@ -78,7 +83,8 @@ final class ProducerBudget {
     return bytesByPipeline.getOrDefault(pipeline, 0L);
   }
 
-  private void measureMemory() {
+  /** Also tells the server's other shards what this one uses. */
+  void measureMemory() {
     if (loop.getMonotonicNanos() - measuredNanos < MEASUREMENT_INTERVAL_NANOS) {
       return;
     }
@@ -97,5 +103,9 @@ final class ProducerBudget {
         totalUnsentBytes += unsentBytes;
       }
     });
+    receiptAccount.setUsage(totalBytes);
+    totalBytes = receiptAccount.getTotalUsage();
+    unsentAccount.setUsage(totalUnsentBytes);
+    totalUnsentBytes = unsentAccount.getTotalUsage();
   }
 }

@@ -63,7 +63,7 @@ public final class LocalTasks {
       EngineLimits limits,
       StoreWorker storeWorker,
       StateExchange stateExchange) {
-    this.sinkWindows = new SinkWindows(limits.sinkWindowBytes());
+    this.sinkWindows = new SinkWindows(limits.sinkWindowBytes(), loop.getShard());
     this.rollBuffers = new RollBuffers(loop, HeapBudget.ROLL_BUFFER_BYTES);
     this.context =
         new TaskContext(
@@ -75,7 +75,10 @@ public final class LocalTasks {
             new PredecessorWatches(links),
             new Scheduler(loop),
             new CongestionMonitor(loop),
-            new Evaluators(loop, limits.execution(), this::findRunningNodeId),
+            new Evaluators(
+                loop,
+                limits.execution().divideWorkers(loop.getShard().getCount()),
+                this::findRunningNodeId),
             shuffles,
             storeWorker,
             stateExchange,

@@ -2,6 +2,7 @@ package dev.penstock.engine.task;
 
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Shard;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -35,10 +36,11 @@ final class RollBuffers {
   private final long minInstanceBytes;
 
   private final Map<Key, Buffer> buffers = new HashMap<>();
-  private long serverBytes;
+  private final Shard.Account account;
 
   RollBuffers(EventLoop loop, long maxServerBytes) {
     this.loop = loop;
+    account = loop.getShard().openAccount("roll-buffer-bytes");
     this.maxServerBytes = maxServerBytes;
     minInstanceBytes = maxServerBytes / 512;
   }
@@ -74,7 +76,7 @@ final class RollBuffers {
 
     void addPendingBytes(long deltaBytes) {
       pendingBytes += deltaBytes;
-      serverBytes += deltaBytes;
+      account.addUsage(deltaBytes);
       unflushedBytes = Math.min(unflushedBytes, pendingBytes);
     }
 
@@ -109,7 +111,8 @@ final class RollBuffers {
 
     /** Returns half of what the other buffers leave free. */
     private long getWindowBytes() {
-      return Math.max(minInstanceBytes, (maxServerBytes - serverBytes + pendingBytes) / 2);
+      return Math.max(
+          minInstanceBytes, (maxServerBytes - account.getTotalUsage() + pendingBytes) / 2);
     }
 
     private void scheduleRoll(long delayNanos) {

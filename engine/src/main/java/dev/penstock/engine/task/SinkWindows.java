@@ -1,5 +1,7 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.runtime.Shard;
+
 /** Bounds the unacknowledged bytes of all emitters on a server. */
 final class SinkWindows {
   private final long maxServerBytes;
@@ -8,9 +10,10 @@ final class SinkWindows {
   /** An emitter always gets this much, so stalled sinks cannot stop a healthy one. */
   private final long minEmitterBytes;
 
-  private long serverBytes;
+  private final Shard.Account account;
 
-  SinkWindows(long maxServerBytes) {
+  SinkWindows(long maxServerBytes, Shard shard) {
+    account = shard.openAccount("sink-window-bytes");
     this.maxServerBytes = maxServerBytes;
     maxEmitterBytes = maxServerBytes / 6;
     minEmitterBytes = maxServerBytes / 384;
@@ -22,11 +25,11 @@ final class SinkWindows {
    * only the minimum, so its backlog stays in the log.
    */
   boolean hasCapacity(long emitterBytes, boolean isStalled) {
-    long shareBytes = isStalled ? 0 : (maxServerBytes - serverBytes) / 4;
+    long shareBytes = isStalled ? 0 : (maxServerBytes - account.getTotalUsage()) / 4;
     return emitterBytes < Math.clamp(shareBytes, minEmitterBytes, maxEmitterBytes);
   }
 
   void addBytes(long deltaBytes) {
-    serverBytes += deltaBytes;
+    account.addUsage(deltaBytes);
   }
 }

@@ -1,10 +1,11 @@
 package dev.penstock.log.storage;
 
+import dev.penstock.runtime.Shard;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Divides the disk among the write-ahead log, backlogs and retained files. Backlogs count the space
- * of retained files as free. Used only on the event loop.
+ * Divides the disk of all shards among the write-ahead log, backlogs and retained files. Backlogs
+ * count the space of retained files as free. Used only on the event loop.
  */
 final class DiskBudget {
   /**
@@ -27,27 +28,35 @@ final class DiskBudget {
 
   private final StorageConfig config;
   private long budgetBytes;
-  private long spilledBytes;
-  private long retainedBytes;
+  private final int shardCount;
+  private final Shard.Account wal;
+  private final Shard.Account spilled;
+  private final Shard.Account retained;
   private long usableBytes;
 
   /** The size of the retained files when {@link #usableBytes} was measured. */
   private long measuredRetainedBytes;
 
   /** The most free space that a checkpoint has asked for since {@link #requiredSinceNanos}. */
-  private long requiredBytes;
+  private final Shard.Account required;
 
   private long requiredSinceNanos;
 
-  DiskBudget(StorageConfig config) {
+  DiskBudget(StorageConfig config, Shard shard) {
+    shardCount = shard.getCount();
+    wal = shard.openAccount("wal-bytes");
+    spilled = shard.openAccount("spilled-bytes");
+    retained = shard.openAccount("retained-bytes");
+    required = shard.openAccount("required-disk-bytes");
     this.config = config;
   }
 
   /** {@code externalBytes} are those of other files that share the budget. */
   void updateBudget(long walBytes, long externalBytes, long usableBytes) {
     this.usableBytes = usableBytes;
-    measuredRetainedBytes = retainedBytes;
-    long usedBytes = walBytes + spilledBytes + measuredRetainedBytes;
+    wal.setUsage(walBytes);
+    measuredRetainedBytes = retained.getTotalUsage();
+    long usedBytes = wal.getTotalUsage() + spilled.getTotalUsage() + measuredRetainedBytes;
     budgetBytes =
         usedBytes
             + Math.min(
@@ -56,23 +65,24 @@ final class DiskBudget {
   }
 
   void addSpilledBytes(long byteCount) {
-    spilledBytes += byteCount;
+    spilled.addUsage(byteCount);
   }
 
   void addRetainedBytes(long byteCount) {
-    retainedBytes += byteCount;
+    retained.addUsage(byteCount);
   }
 
   /** Returns the space that backlogs and checkpoints leave to retained files. Can be negative. */
   long getRetentionLimitBytes() {
     return Math.min(
-        getSoftLimitBytes() - spilledBytes, measuredRetainedBytes + usableBytes - requiredBytes);
+        getSoftLimitBytes() - spilled.getTotalUsage(),
+        measuredRetainedBytes + usableBytes - required.getTotalUsage());
   }
 
   void expireRequiredBytes(long nowNanos) {
-    if (requiredBytes == 0 || nowNanos - requiredSinceNanos > REQUIREMENT_NANOS) {
+    if (required.getUsage() == 0 || nowNanos - requiredSinceNanos > REQUIREMENT_NANOS) {
       requiredSinceNanos = nowNanos;
-      requiredBytes = 0;
+      required.setUsage(0);
     }
   }
 
@@ -82,17 +92,22 @@ final class DiskBudget {
    * so no stalled pipeline stops a log whose consumers keep up.
    */
   long getIngestorFreeBytes(long unusedShareBytes, long logSpilledBytes, int logCount) {
-    long sharedBytes = getSoftLimitBytes() - spilledBytes;
+    long sharedBytes = getSoftLimitBytes() - spilled.getTotalUsage();
     long restBytes = getSpillLimitBytes() - getSoftLimitBytes();
     return Math.max(
         Math.max(sharedBytes, Math.min(unusedShareBytes, sharedBytes + restBytes / 2)),
         restBytes / 4 / Math.max(1, logCount) - logSpilledBytes);
   }
 
+  private long getServerWalBytes() {
+    return shardCount * getWalTargetBytes();
+  }
+
+  /** Returns the size of this shard's write-ahead log. */
   long getWalTargetBytes() {
     return Math.max(
         (long) MIN_SEGMENT_COUNT * config.minSegmentBytes(),
-        Math.min(config.retentionBytes(), budgetBytes / WAL_DIVISOR));
+        Math.min(config.retentionBytes(), budgetBytes / WAL_DIVISOR) / shardCount);
   }
 
   int getMaxSegmentBytes() {
@@ -104,7 +119,7 @@ final class DiskBudget {
    * system could not then take a checkpoint, which is written once more when it spills.
    */
   long getReserveBytes(long checkpointBytes) {
-    return requireSpace(2 * (checkpointBytes + getWalTargetBytes())) ? getWalTargetBytes() : 0;
+    return requireSpace(2 * (checkpointBytes + getServerWalBytes())) ? getServerWalBytes() : 0;
   }
 
   /** Releases need a segment for their records, and reclamation needs one for its spill files. */
@@ -115,13 +130,13 @@ final class DiskBudget {
   /** Returns whether {@code byteCount} bytes are free. If not, retained files yield them soon. */
   private boolean requireSpace(long byteCount) {
     if (byteCount <= usableBytes + measuredRetainedBytes) {
-      requiredBytes = Math.max(requiredBytes, byteCount);
+      required.setUsage(Math.max(required.getUsage(), byteCount));
     }
     return usableBytes >= byteCount;
   }
 
   long getSpillLimitBytes() {
-    return budgetBytes - WAL_HEADROOM_FACTOR * getWalTargetBytes();
+    return budgetBytes - WAL_HEADROOM_FACTOR * getServerWalBytes();
   }
 
   /**
@@ -131,15 +146,17 @@ final class DiskBudget {
   long getLogLimitBytes(int logCount) {
     long limitBytes = getSpillLimitBytes();
     long softLimitBytes = getSoftLimitBytes();
-    if (spilledBytes >= limitBytes) {
+    if (spilled.getTotalUsage() >= limitBytes) {
       return 0;
     }
-    return spilledBytes < softLimitBytes ? Long.MAX_VALUE : softLimitBytes / Math.max(1, logCount);
+    return spilled.getTotalUsage() < softLimitBytes
+        ? Long.MAX_VALUE
+        : softLimitBytes / Math.max(1, logCount);
   }
 
   /** Returns the spilled bytes at which a log that grows alone is full. */
   long estimateLogLimitBytes(long logSpilledBytes, int logCount) {
-    long otherBytes = spilledBytes - logSpilledBytes;
+    long otherBytes = spilled.getTotalUsage() - logSpilledBytes;
     long shareBytes =
         Math.max(getSoftLimitBytes() - otherBytes, getSoftLimitBytes() / Math.max(1, logCount));
     return Math.max(0, Math.min(shareBytes, getSpillLimitBytes() - otherBytes));
@@ -147,7 +164,7 @@ final class DiskBudget {
 
   /** Returns whether half of the space between the equal shares and the limit is used. */
   boolean isNearLimit(long walBytes) {
-    return spilledBytes + Math.max(0, walBytes - getWalTargetBytes())
+    return spilled.getTotalUsage() + Math.max(0, walBytes - getWalTargetBytes())
         >= getSoftLimitBytes() / 2 + getSpillLimitBytes() / 2;
   }
 
@@ -155,6 +172,6 @@ final class DiskBudget {
     long limitBytes = getSpillLimitBytes();
     return Math.max(
         limitBytes / 2,
-        limitBytes - Math.max(limitBytes / 4, OVERSHOOTING_LOG_COUNT * getWalTargetBytes()));
+        limitBytes - Math.max(limitBytes / 4, OVERSHOOTING_LOG_COUNT * getServerWalBytes()));
   }
 }

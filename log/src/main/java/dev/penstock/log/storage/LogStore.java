@@ -2,6 +2,7 @@ package dev.penstock.log.storage;
 
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Shard;
 import dev.penstock.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The stored replicas of one server. Used only on the event loop; writes, reads, preallocation and
+ * The stored replicas of one shard. Used only on the event loop; writes, reads, preallocation and
  * reclamation each have a worker, so that none queues behind another.
  */
 public final class LogStore {
@@ -55,6 +56,7 @@ public final class LogStore {
   private final Map<Long, StoredLog> logs = new LinkedHashMap<>();
   private final SpillFile.Context files;
   private final ArrayDeque<SpillFile> deletableFiles = new ArrayDeque<>();
+  private final Shard.Account logCount;
   private long nextSpillSequence;
   private boolean isDeleting;
   private long logLimitBytes = Long.MAX_VALUE;
@@ -70,19 +72,20 @@ public final class LogStore {
   public LogStore(EventLoop loop, Disk disk, StorageConfig config, Listener listener)
       throws IOException {
     this.loop = loop;
-    this.disk = disk;
+    this.disk = ShardDisk.selectFiles(disk, loop.getShard());
+    this.logCount = loop.getShard().openAccount("logs");
     this.config = config;
     this.listener = listener;
     this.reader = loop.createWorker("log-reader");
     this.maintenance = loop.createWorker("log-maintenance");
     this.cache = new TailCache(config.cacheBytes());
-    this.budget = new DiskBudget(config);
+    this.budget = new DiskBudget(config, loop.getShard());
     this.committer = new GroupCommitter(loop, disk, config, this::handleWriteProgress);
-    this.shares = new BacklogShares(budget);
+    this.shares = new BacklogShares(budget, loop.getShard());
     this.retention = new RetentionPool(this);
     this.files =
         new SpillFile.Context(
-            disk,
+            this.disk,
             new BlockCache(config.cacheBytes() / 8),
             Math.min(BlockFormat.MAX_BLOCK_BYTES, config.maxSegmentBytes() / 4),
             config.compressionLevel());
@@ -92,6 +95,7 @@ public final class LogStore {
     nextSpillSequence = scan.getNextSpillSequence();
     scan.getLogs()
         .forEach((logId, found) -> logs.put(logId, StoredLog.restore(this, logId, found)));
+    logCount.setUsage(logs.size());
     budget.updateBudget(wal.getDiskBytes(), 0, disk.getUsableBytes());
     committer.scheduleFlush();
     refreshBudget();
@@ -132,11 +136,18 @@ public final class LogStore {
   public StoredLog createLog(long logId) {
     StoredLog log = new StoredLog(this, logId, LogState.EMPTY);
     logs.put(logId, log);
+    logCount.setUsage(logs.size());
     return log;
+  }
+
+  /** Returns whether {@code logId} belongs to this store's shard. */
+  public boolean ownsLog(long logId) {
+    return loop.getShard().ownsLog(logId);
   }
 
   public void removeLog(StoredLog log) {
     logs.remove(log.getLogId());
+    logCount.setUsage(logs.size());
     wal.appendRecord(new DiskRecord(DiskRecord.REMOVAL, log.getLogId(), 0, 0, 0, new byte[0]));
     log.markRemoved();
     committer.scheduleFlush();
@@ -167,14 +178,14 @@ public final class LogStore {
   long estimateLogLimitBytes(LogPolicy policy, long spilledBytes) {
     return policy.isIngestor()
         ? spilledBytes
-            + Math.max(0, shares.getFreeBytes(policy, spilledBytes, logs.size()))
+            + Math.max(0, shares.getFreeBytes(policy, spilledBytes, countServerLogs()))
                 / shares.countNodeLogs(policy)
-        : budget.estimateLogLimitBytes(spilledBytes, logs.size());
+        : budget.estimateLogLimitBytes(spilledBytes, countServerLogs());
   }
 
   boolean isLogAtLimit(LogPolicy policy, long spilledBytes) {
     return (policy.isIngestor() && logLimitBytes > 0 && logLimitBytes < Long.MAX_VALUE)
-        ? shares.getFreeBytes(policy, spilledBytes, logs.size()) <= 0
+        ? shares.getFreeBytes(policy, spilledBytes, countServerLogs()) <= 0
         : spilledBytes >= logLimitBytes;
   }
 
@@ -185,7 +196,7 @@ public final class LogStore {
   long getLogReserveBytes(long checkpointBytes) {
     return isWriteBlocked() || wal.isOversized()
         ? 0
-        : budget.getReserveBytes(checkpointBytes) / Math.max(1, logs.size());
+        : budget.getReserveBytes(checkpointBytes) / Math.max(1, countServerLogs());
   }
 
   SpillFile createSpillFile(long logId, EntryRange range, long timeNanos) {
@@ -323,13 +334,17 @@ public final class LogStore {
   /** Returns whether the limit has changed. */
   private boolean updateLogLimit() {
     long previousBytes = logLimitBytes;
-    logLimitBytes = isWriteBlocked() ? 0 : budget.getLogLimitBytes(logs.size());
+    logLimitBytes = isWriteBlocked() ? 0 : budget.getLogLimitBytes(countServerLogs());
     boolean wasWalOversized = isWalOversized;
     isWalOversized = wal.isOversized();
     if (logLimitBytes != Long.MAX_VALUE || isWalOversized) {
       scheduleSpacePoll();
     }
     return logLimitBytes != previousBytes || isWalOversized != wasWalOversized;
+  }
+
+  private int countServerLogs() {
+    return (int) logCount.getTotalUsage();
   }
 
   private boolean isWriteBlocked() {

@@ -1,5 +1,6 @@
 package dev.penstock.log.storage;
 
+import dev.penstock.runtime.Shard;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +35,9 @@ final class RetentionPool {
 
   private final LogStore store;
   private final long startMonotonicNanos;
+  private final Shard.Account bestEffortAccount;
+  private final Shard.Account durationAccount;
+  private final Shard.Account fileAccount;
 
   /** The logs that have a file. */
   private final Set<RetainedEntries> logs = new LinkedHashSet<>();
@@ -42,6 +46,9 @@ final class RetentionPool {
 
   RetentionPool(LogStore store) {
     this.store = store;
+    bestEffortAccount = store.loop.getShard().openAccount("best-effort-bytes");
+    durationAccount = store.loop.getShard().openAccount("duration-bytes");
+    fileAccount = store.loop.getShard().openAccount("retained-files");
     startEpochNanos = store.loop.getEpochNanos();
     startMonotonicNanos = store.loop.getMonotonicNanos();
   }
@@ -65,8 +72,9 @@ final class RetentionPool {
   boolean hasRoom() {
     return sumUsage(selectLogs(false), RetainedEntries::getSizeBytes)
                 + store.budget.getMaxSegmentBytes()
-            < getCapacityBytes() / 8 * 7
-        && sumUsage(logs, RetainedEntries::getFileCount) < MAX_FILE_COUNT / 8 * 7;
+            < durationAccount.getLimit(getCapacityBytes()) / 8 * 7
+        && sumUsage(logs, RetainedEntries::getFileCount)
+            < fileAccount.getLimit(MAX_FILE_COUNT) / 8 * 7;
   }
 
   void updateLog(RetainedEntries log) {
@@ -79,7 +87,7 @@ final class RetentionPool {
   }
 
   void evictExcess() {
-    for (int count = 0; count < MAX_DROP_COUNT && !logs.isEmpty(); count++) {
+    for (int count = 0; count < MAX_DROP_COUNT; count++) {
       RetainedEntries log = findLogToEvict();
       if (log == null) {
         return;
@@ -92,18 +100,24 @@ final class RetentionPool {
     List<RetainedEntries> bestEffortLogs = selectLogs(true);
     long bestEffortBytes = sumUsage(bestEffortLogs, RetainedEntries::getSizeBytes);
     long limitBytes = Math.max(0, store.budget.getRetentionLimitBytes());
-    boolean isOverLimit = sumUsage(logs, RetainedEntries::getSizeBytes) > limitBytes;
+    bestEffortAccount.setUsage(bestEffortBytes);
+    durationAccount.setUsage(sumUsage(logs, RetainedEntries::getSizeBytes) - bestEffortBytes);
+    fileAccount.setUsage(sumUsage(logs, RetainedEntries::getFileCount));
+    boolean isOverLimit =
+        bestEffortAccount.getTotalUsage() + durationAccount.getTotalUsage() > limitBytes;
     long bestEffortLimitBytes =
         isOverLimit
             ? limitBytes / BEST_EFFORT_DIVISOR
             : Math.max(0, store.budget.getSpillLimitBytes() / 2);
-    if (bestEffortBytes > bestEffortLimitBytes) {
+    if (bestEffortBytes > bestEffortAccount.getLimit(bestEffortLimitBytes)) {
       return findLargest(bestEffortLogs, RetainedEntries::getSizeBytes);
     }
-    if (isOverLimit) {
+    long keptBytes = Math.min(bestEffortAccount.getTotalUsage(), bestEffortLimitBytes);
+    if (isOverLimit
+        && durationAccount.getUsage() > durationAccount.getLimit(limitBytes - keptBytes)) {
       return findLargest(selectLogs(false), RetainedEntries::getSizeBytes);
     }
-    return sumUsage(logs, RetainedEntries::getFileCount) > MAX_FILE_COUNT
+    return fileAccount.getUsage() > fileAccount.getLimit(MAX_FILE_COUNT)
         ? findLargest(logs, RetainedEntries::getFileCount)
         : null;
   }

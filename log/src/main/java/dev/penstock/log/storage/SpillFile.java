@@ -109,6 +109,12 @@ final class SpillFile extends EntrySource {
     return spillFile;
   }
 
+  /** Returns the log of the file {@code name}, or null if that is not a spill file. */
+  static @Nullable Long parseLogId(String name) {
+    Matcher matcher = NAME.matcher(name);
+    return matcher.matches() ? Long.valueOf(matcher.group(1)) : null;
+  }
+
   String getName() {
     return "log-%s-%s-%s-%s-%s%s.v%s"
         .formatted(

@@ -54,7 +54,37 @@ final class StorageScan {
   private ByteBuffer window = ByteBuffer.allocate(0);
   private int windowPosition;
 
+  /** Receives the valid records of a write-ahead log, in order. */
+  interface RecordVisitor {
+    void visitRecord(Segment segment, int position, int size, DiskRecord record) throws IOException;
+  }
+
   private StorageScan() {}
+
+  /** Passes the records that a recovery would replay, with their payloads. */
+  static void readRecords(Disk disk, RecordVisitor visitor) throws IOException {
+    StorageScan scan = new StorageScan();
+    try {
+      for (String name : disk.listFiles()) {
+        if (name.startsWith(SegmentFile.NAME_PREFIX)) {
+          scan.openSegment(disk, name);
+        }
+      }
+      scan.replaySegments(true, visitor);
+    } finally {
+      scan.segments.forEach(segment -> scan.unusedFiles.add(segment.file));
+      for (SegmentFile file : scan.unusedFiles) {
+        file.getHandle().close();
+      }
+    }
+  }
+
+  private void replaySegments(boolean copiesPayloads, RecordVisitor visitor) throws IOException {
+    segments.sort(Comparator.comparingLong(segment -> segment.sequence));
+    for (Segment segment : segments) {
+      replaySegment(segment, copiesPayloads, visitor);
+    }
+  }
 
   static StorageScan scanDisk(SpillFile.Context files) throws IOException {
     Disk disk = files.disk();
@@ -62,10 +92,7 @@ final class StorageScan {
     for (String name : disk.listFiles()) {
       scan.openFile(files, name);
     }
-    scan.segments.sort(Comparator.comparingLong(segment -> segment.sequence));
-    for (Segment segment : scan.segments) {
-      scan.replaySegment(segment);
-    }
+    scan.replaySegments(false, scan::replayRecord);
     scan.logs.values().removeIf(log -> !log.hasState);
     scan.spillFiles.sort(Comparator.comparingLong(file -> file.sequence));
     for (SpillFile file : scan.spillFiles) {
@@ -106,6 +133,10 @@ final class StorageScan {
       }
       return;
     }
+    openSegment(disk, name);
+  }
+
+  private void openSegment(Disk disk, String name) throws IOException {
     Disk.File handle = disk.openFile(name);
     // The previous process may have left unsynced records, which this one will acknowledge.
     handle.sync();
@@ -120,7 +151,8 @@ final class StorageScan {
   }
 
   /** Replays until two consecutive invalid records, so one corrupt payload costs only itself. */
-  private void replaySegment(Segment segment) throws IOException {
+  private void replaySegment(Segment segment, boolean copiesPayloads, RecordVisitor visitor)
+      throws IOException {
     window.limit(0);
     windowPosition = 0;
     boolean isPreviousValid = true;
@@ -131,7 +163,7 @@ final class StorageScan {
         return;
       }
       int index = loadRange(segment, position, size);
-      DiskRecord record = DiskRecord.decode(window, index, segment.seed, false);
+      DiskRecord record = DiskRecord.decode(window, index, segment.seed, copiesPayloads);
       if (record == null && !isPreviousValid) {
         return;
       }
@@ -142,7 +174,7 @@ final class StorageScan {
               segment.file.getName(),
               position);
         }
-        replayRecord(segment, position, size, record);
+        visitor.visitRecord(segment, position, size, record);
       }
       isPreviousValid = record != null;
       position += size;

@@ -3,6 +3,7 @@ package dev.penstock.log.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.log.LogConfig;
+import dev.penstock.runtime.Shard;
 import org.junit.jupiter.api.Test;
 
 final class DiskBudgetTest {
@@ -17,7 +18,9 @@ final class DiskBudgetTest {
 
   private static long getLimitBytes(long budgetBytes, long externalBytes) {
     DiskBudget budget =
-        new DiskBudget(LogConfig.createDefault().withDiskBudgetBytes(budgetBytes).storage());
+        new DiskBudget(
+            LogConfig.createDefault().withDiskBudgetBytes(budgetBytes).storage(),
+            Shard.createSingle());
     budget.updateBudget(0, externalBytes, 100 * GIB);
     return budget.getSpillLimitBytes();
   }

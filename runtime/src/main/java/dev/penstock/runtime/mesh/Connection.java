@@ -3,6 +3,7 @@ package dev.penstock.runtime.mesh;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
+import dev.penstock.runtime.ShardAddresses;
 import dev.penstock.runtime.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -77,6 +78,11 @@ final class Connection extends ByteToMessageDecoder {
     return Objects.requireNonNull(channel);
   }
 
+  /** Returns the shard that an outbound connection dials. */
+  int getPeerShardIndex() {
+    return ShardAddresses.getShardIndex(Objects.requireNonNull(session).getPeerName());
+  }
+
   long getRetransmissionCount() {
     return channel instanceof EpollSocketChannel socket && socket.isActive()
         ? socket.tcpInfo().totalRetrans()
@@ -128,7 +134,7 @@ final class Connection extends ByteToMessageDecoder {
         && session != null
         && dialedLane != null) {
       // A hello that reached another server would replace this one's session with it.
-      if (!getCertifiedName().equals(session.getPeerName())) {
+      if (!getCertifiedName().equals(ShardAddresses.getServer(session.getPeerName()))) {
         throw new IllegalArgumentException(
             "Wrong peer: expectedName=%s, certifiedName=%s"
                 .formatted(session.getPeerName(), getCertifiedName()));
@@ -280,8 +286,8 @@ final class Connection extends ByteToMessageDecoder {
   private void verifyIdentity(Hello hello) throws IOException {
     String certifiedName = getCertifiedName();
     if (!hello.clusterId().equals(mesh.getClusterId())
-        || !certifiedName.equals(hello.name())
-        || certifiedName.equals(mesh.getLocalName())) {
+        || !certifiedName.equals(ShardAddresses.getServer(hello.name()))
+        || certifiedName.equals(ShardAddresses.getServer(mesh.getLocalName()))) {
       throw new IllegalArgumentException(
           "Wrong peer: name=%s, certifiedName=%s, clusterId=%s"
               .formatted(hello.name(), certifiedName, hello.clusterId()));

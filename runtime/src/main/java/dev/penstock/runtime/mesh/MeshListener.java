@@ -83,15 +83,18 @@ public final class MeshListener extends SimpleChannelInboundHandler<ByteBuf> {
     byte preamble = input.readByte();
     received.writeBytes(input);
     for (MeshNetwork mesh : meshes) {
-      if (mesh.plane.preamble == preamble) {
+      if (mesh.plane.getPreamble(mesh.loop.getShard().getIndex()) == preamble) {
         channel.pipeline().remove(ReadTimeoutHandler.class);
         channel.deregister().addListener(_ -> moveChannel(channel, mesh));
         return;
       }
     }
-    LOG.warn(
-        "Closing a peer connection from an incompatible release or another program: remote={}",
-        channel.remoteAddress());
+    // A peer may not know yet that this server has restarted with fewer shards.
+    if (!Plane.isShardPreamble(preamble)) {
+      LOG.warn(
+          "Closing a peer connection from an incompatible release or another program: remote={}",
+          channel.remoteAddress());
+    }
     channel.close();
   }
 

@@ -7,6 +7,7 @@ import dev.penstock.runtime.Network;
 import dev.penstock.runtime.Network.Endpoint;
 import dev.penstock.runtime.Network.Lane;
 import dev.penstock.runtime.Network.ResetCause;
+import dev.penstock.runtime.ShardAddresses;
 import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.TlsIdentity;
@@ -33,6 +34,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,6 +97,11 @@ public final class MeshNetwork implements Network {
   /** The sessions that were open when the identity changed, and have not been checked since. */
   private final SequencedSet<Session> uncheckedSessions = new LinkedHashSet<>();
 
+  private final String localName;
+  private final Map<String, SiblingLink> siblings = new ConcurrentHashMap<>();
+  private final Map<Integer, BiConsumer<String, Object>> receivers = new ConcurrentHashMap<>();
+  private final Map<String, HostPort> addressesByServer = new HashMap<>();
+  private final Map<String, List<Peer>> peersByServer = new HashMap<>();
   private final Worker resolver;
   private final Map<Integer, Decoder> decoders = new ConcurrentHashMap<>();
   private final Map<Lane, Worker> frameWorkers = new EnumMap<>(Lane.class);
@@ -121,9 +128,18 @@ public final class MeshNetwork implements Network {
     this.plane = plane;
     this.loop = loop;
     this.tls = new Tls(identity);
+    this.localName = ShardAddresses.formatAddress(identity.getName(), loop.getShard().getIndex());
     this.advertisedAddress = advertisedAddress;
     this.resolver = loop.createWorker("resolver");
     loop.execute(this::tick);
+  }
+
+  /** Lets the data meshes of one server's shards reach each other. Thread-safe. */
+  public static void linkShards(List<MeshNetwork> meshes) {
+    for (MeshNetwork source : meshes) {
+      meshes.forEach(
+          target -> source.siblings.put(target.localName, new SiblingLink(source, target)));
+    }
   }
 
   /**
@@ -159,7 +175,7 @@ public final class MeshNetwork implements Network {
 
   @Override
   public int getSlowdownFactor() {
-    return ClusterTiming.getSlowdownFactor(peers.size());
+    return ClusterTiming.getSlowdownFactor(peersByServer.size());
   }
 
   @Override
@@ -178,7 +194,9 @@ public final class MeshNetwork implements Network {
 
   @Override
   public boolean isConnected(String server) {
-    return server.equals(getLocalName()) || getPeer(server).isConnected();
+    return server.equals(getLocalName())
+        || siblings.containsKey(server)
+        || getPeer(server).isConnected();
   }
 
   @Override
@@ -199,12 +217,14 @@ public final class MeshNetwork implements Network {
 
   /** Sets where {@code server} accepts connections. */
   public void setAddress(String server, HostPort address) {
-    getPeer(server).setAddress(address);
+    addressesByServer.put(server, address);
+    var _ = getPeer(server);
+    listPeers(server).forEach(peer -> peer.setAddress(address));
   }
 
   @Override
   public String getLocalName() {
-    return tls.identity.getName();
+    return localName;
   }
 
   @Override
@@ -219,9 +239,13 @@ public final class MeshNetwork implements Network {
     if (decoders.putIfAbsent(protocolId, decoder) != null) {
       throw new IllegalStateException("Endpoint is already open: type=" + messageType.getName());
     }
+    receivers.put(protocolId, (peer, message) -> receiver.accept(peer, messageType.cast(message)));
     return (server, lane, message) -> {
+      SiblingLink sibling = siblings.get(server);
       if (server.equals(getLocalName())) {
         loop.execute(() -> receiver.accept(server, message));
+      } else if (sibling != null) {
+        sibling.sendMessage(protocolId, message);
       } else {
         List<byte[]> parts = codec.encodeParts(message, Connection.MAX_BUFFERED_FRAME_BYTES);
         sendPayload(getPeer(server).getOrOpenSession(), lane, protocolId, parts);
@@ -248,7 +272,27 @@ public final class MeshNetwork implements Network {
   }
 
   Peer getPeer(String name) {
-    return peers.computeIfAbsent(name, _ -> new Peer(this, name));
+    return peers.computeIfAbsent(name, this::createPeer);
+  }
+
+  /** Returns the shards of {@code server} that this mesh knows. */
+  List<Peer> listPeers(String server) {
+    return peersByServer.getOrDefault(server, List.of());
+  }
+
+  private Peer createPeer(String name) {
+    String server = ShardAddresses.getServer(name);
+    Peer peer = new Peer(this, name, addressesByServer.get(server));
+    peersByServer.computeIfAbsent(server, _ -> new ArrayList<>(1)).add(peer);
+    return peer;
+  }
+
+  /** Passes on a message from another shard of this process, if this one runs its protocol. */
+  void deliverMessage(String sender, int protocolId, Object message) {
+    BiConsumer<String, Object> receiver = receivers.get(protocolId);
+    if (receiver != null) {
+      receiver.accept(sender, message);
+    }
   }
 
   /** Returns the worker for the large frames of {@code lane}, so that no lane waits for another. */
@@ -320,7 +364,9 @@ public final class MeshNetwork implements Network {
             new ChannelInitializer<Channel>() {
               @Override
               protected void initChannel(Channel channel) {
-                channel.pipeline().addLast(new PreambleWriter());
+                channel
+                    .pipeline()
+                    .addLast(new PreambleWriter(plane.getPreamble(connection.getPeerShardIndex())));
                 initializeChannel(channel, tls.clientContext, connection);
               }
             })
@@ -395,10 +441,16 @@ public final class MeshNetwork implements Network {
   }
 
   /** Queues the plane's preamble, which leaves with the first message of the TLS handshake. */
-  private final class PreambleWriter extends ChannelInboundHandlerAdapter {
+  private static final class PreambleWriter extends ChannelInboundHandlerAdapter {
+    private final byte preamble;
+
+    PreambleWriter(byte preamble) {
+      this.preamble = preamble;
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      var _ = context.write(context.alloc().buffer(1).writeByte(plane.preamble));
+      var _ = context.write(context.alloc().buffer(1).writeByte(preamble));
       context.fireChannelActive();
       context.pipeline().remove(this);
     }

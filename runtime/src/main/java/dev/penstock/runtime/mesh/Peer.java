@@ -19,7 +19,8 @@ final class Peer {
   private long backoffNanos;
   private boolean recentlyConnected;
 
-  Peer(MeshNetwork mesh, String name) {
+  Peer(MeshNetwork mesh, String name, @Nullable HostPort address) {
+    this.address = address;
     this.mesh = mesh;
     this.name = name;
   }

@@ -2,6 +2,7 @@ package dev.penstock.runtime.system;
 
 import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Shard;
 import dev.penstock.runtime.Worker;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -35,6 +36,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final CyclicLoop nettyLoop;
   private final CycleClock clock;
+  private final Shard shard;
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final List<ExecutorService> workerExecutors = new CopyOnWriteArrayList<>();
@@ -43,10 +45,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Creates a loop that passes the first exception that escapes a task to the handler. */
   public NettyEventLoop(String name, Consumer<Throwable> failureHandler) {
-    this(name, new CycleClock(CycleClock.UNPACED), failureHandler);
+    this(name, Shard.createSingle(), new CycleClock(CycleClock.UNPACED), failureHandler);
   }
 
-  private NettyEventLoop(String name, CycleClock clock, Consumer<Throwable> failureHandler) {
+  private NettyEventLoop(
+      String name, Shard shard, CycleClock clock, Consumer<Throwable> failureHandler) {
+    this.shard = shard;
     this.failureHandler = failureHandler;
     this.clock = clock;
     nettyLoop =
@@ -57,7 +61,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Creates a loop whose cycles lengthen under load. */
   public static NettyEventLoop createShard(
       String name, Duration cycleScale, Consumer<Throwable> failureHandler) {
-    return new NettyEventLoop(name, new CycleClock(cycleScale), failureHandler);
+    return createShard(name, Shard.createSingle(), cycleScale, failureHandler);
+  }
+
+  /** Creates the loop of one of several shards. */
+  public static NettyEventLoop createShard(
+      String name, Shard shard, Duration cycleScale, Consumer<Throwable> failureHandler) {
+    return new NettyEventLoop(name, shard, new CycleClock(cycleScale), failureHandler);
+  }
+
+  @Override
+  public Shard getShard() {
+    return shard;
   }
 
   @Override

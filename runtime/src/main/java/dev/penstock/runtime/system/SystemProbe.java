@@ -10,6 +10,8 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,17 +29,17 @@ public final class SystemProbe implements MachineProbe {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final int coreCount = Runtime.getRuntime().availableProcessors();
-  private final NettyEventLoop shard;
+  private final List<ShardThread> shards;
   private final Disk disk;
   private final StallMeter stalls;
   private final CpuMeter cpu;
-  private volatile long shardThreadId;
 
-  private volatile RunQueueMeter runQueue = RunQueueMeter.UNAVAILABLE;
+  /** The sum, over all samples, of the times of the shard that was busiest in each. */
+  private ThreadTimes times = new ThreadTimes(0, 0, 0);
 
   /** Called on the loop of {@code supervisor}. */
-  public SystemProbe(EventLoop supervisor, NettyEventLoop shard, Disk disk) {
-    this.shard = shard;
+  public SystemProbe(EventLoop supervisor, List<NettyEventLoop> loops, Disk disk) {
+    this.shards = loops.stream().map(ShardThread::new).toList();
     this.disk = disk;
     stalls = new StallMeter(supervisor);
     Worker worker = supervisor.createWorker("cpu-probe");
@@ -49,7 +51,6 @@ public final class SystemProbe implements MachineProbe {
                     this::runLoadTest,
                     callback::accept,
                     failure -> LOG.warn("Cannot measure the processor", failure)));
-    shard.execute(this::identifyShardThread);
   }
 
   @Override
@@ -66,22 +67,24 @@ public final class SystemProbe implements MachineProbe {
   }
 
   private CpuMeter.Counters readCounters() {
+    times =
+        times.addScaled(
+            shards.stream()
+                .map(ShardThread::takeTimes)
+                .max(Comparator.comparingLong(ThreadTimes::busyNanos))
+                .orElseThrow(),
+            1);
     return new CpuMeter.Counters(
         System.nanoTime(),
         system.getProcessCpuTime() / coreCount,
-        shard.getStatistics().workNanos(),
-        shardThreadId == 0 ? 0 : threads.getThreadCpuTime(shardThreadId),
-        runQueue.readWaitNanos(),
+        times.busyNanos,
+        times.runNanos,
+        times.waitNanos,
         stalls.getStalledNanos(),
         TimeUnit.MILLISECONDS.toNanos(
             ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum()));
-  }
-
-  private void identifyShardThread() {
-    shardThreadId = Thread.currentThread().threadId();
-    runQueue = RunQueueMeter.forCurrentThread();
   }
 
   private double runLoadTest() {
@@ -97,5 +100,42 @@ public final class SystemProbe implements MachineProbe {
             threads.getCurrentThreadCpuTime() - startThreadNanos,
             (system.getProcessCpuTime() - startProcessNanos) / coreCount);
     return Math.min(1, (double) receivedNanos / elapsedNanos);
+  }
+
+  /** One shard's thread, with its counters at the previous sample. */
+  private final class ShardThread {
+    private final NettyEventLoop loop;
+    private volatile long shardThreadId;
+    private volatile RunQueueMeter runQueue = RunQueueMeter.UNAVAILABLE;
+    private ThreadTimes previous = new ThreadTimes(0, 0, 0);
+
+    ShardThread(NettyEventLoop loop) {
+      this.loop = loop;
+      loop.execute(this::identifyShardThread);
+    }
+
+    ThreadTimes takeTimes() {
+      ThreadTimes earlier = previous;
+      previous =
+          new ThreadTimes(
+              loop.getStatistics().workNanos(),
+              shardThreadId == 0 ? 0 : threads.getThreadCpuTime(shardThreadId),
+              runQueue.readWaitNanos());
+      return previous.addScaled(earlier, -1);
+    }
+
+    private void identifyShardThread() {
+      shardThreadId = Thread.currentThread().threadId();
+      runQueue = RunQueueMeter.forCurrentThread();
+    }
+  }
+
+  private record ThreadTimes(long busyNanos, long runNanos, long waitNanos) {
+    ThreadTimes addScaled(ThreadTimes other, int factor) {
+      return new ThreadTimes(
+          busyNanos + factor * other.busyNanos,
+          runNanos + factor * other.runNanos,
+          waitNanos + factor * other.waitNanos);
+    }
   }
 }

@@ -6,6 +6,7 @@ import dev.penstock.control.api.ArchivedState;
 import dev.penstock.control.api.CapturedState;
 import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.ServerInfo;
 import dev.penstock.log.LogCut;
 import dev.penstock.log.LogExporter;
 import dev.penstock.protocol.Release;
@@ -17,6 +18,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,7 +42,10 @@ public final class Backup implements AutoCloseable {
   private final Map<Long, String> serversByLogId = new HashMap<>();
   private final Thread renewer =
       Thread.ofVirtual().name("backup-lease").unstarted(this::renewLease);
+
+  /** The addresses of all shards. */
   private volatile List<String> servers = List.of();
+
   private List<String> tableHashes = List.of();
 
   public Backup(ControlClient control, BackupPeers peers, TableService tables) {
@@ -56,13 +61,16 @@ public final class Backup implements AutoCloseable {
   public ArchivePart.Manifest cutCluster(long maxPauseNanos) throws IOException {
     renewer.start();
     for (int attempt = 0; ; attempt++) {
+      Map<String, ServerInfo> serversByName = new LinkedHashMap<>();
+      awaitReply(control.getCluster()).servers().stream()
+          .filter(server -> server.info().data() && server.state() != ClusterView.State.DOWN)
+          .forEach(server -> serversByName.put(server.info().name(), server.info()));
       servers =
-          awaitReply(control.getCluster()).servers().stream()
-              .filter(server -> server.info().data() && server.state() != ClusterView.State.DOWN)
-              .map(server -> server.info().name())
+          serversByName.values().stream()
+              .flatMap(server -> server.listShardAddresses().stream())
               .toList();
       try {
-        return attemptCut(maxPauseNanos);
+        return attemptCut(serversByName, maxPauseNanos);
       } catch (IOException e) {
         if (attempt + 1 == MAX_ATTEMPT_COUNT) {
           throw e;
@@ -99,7 +107,8 @@ public final class Backup implements AutoCloseable {
     }
   }
 
-  private ArchivePart.Manifest attemptCut(long maxHoldNanos) throws IOException {
+  private ArchivePart.Manifest attemptCut(Map<String, ServerInfo> serversByName, long maxHoldNanos)
+      throws IOException {
     // This opens the connections, so that the hold does not wait for handshakes.
     peers.runStep(servers, id, new BackupStep.RenewBackup());
     long cutNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
@@ -113,7 +122,8 @@ public final class Backup implements AutoCloseable {
             .toList();
     List<LogCut> logs = new ArrayList<>();
     for (SliceItem.Location location : state.logs()) {
-      int index = servers.indexOf(location.primary());
+      ServerInfo primary = serversByName.get(location.primary());
+      int index = primary == null ? -1 : servers.indexOf(primary.getShardAddress(location.logId()));
       LogCut cut = index < 0 ? null : cutsByServer.get(index).get(location.logId());
       if (cut == null || cut.generation() != location.generation()) {
         throw new IOException(
@@ -121,7 +131,7 @@ public final class Backup implements AutoCloseable {
                 .formatted(location.logId(), location.primary()));
       }
       logs.add(cut);
-      serversByLogId.put(cut.logId(), location.primary());
+      serversByLogId.put(cut.logId(), servers.get(index));
     }
     ArchivedState archived = awaitReply(control.getBackups().readCapturedState(id));
     tableHashes = archived.tableHashes();

@@ -38,6 +38,7 @@ public final class Restore {
   private final TableService tables;
   private final long id = new SecureRandom().nextLong() | 1;
   private final Map<Long, RestoredInstance> instances = new LinkedHashMap<>();
+  private final Map<String, ServerInfo> serversByName = new LinkedHashMap<>();
   private final Map<Long, PartitionHead> partitions = new HashMap<>();
 
   public Restore(ControlClient control, BackupPeers peers, TableService tables) {
@@ -56,8 +57,13 @@ public final class Restore {
       awaitReply(control.getBackups().startRestore(id, state))
           .forEach(instance -> instances.put(instance.id(), instance));
       // Also a server that gets no replica must delete what an earlier restore has left.
+      control.listServers().stream()
+          .filter(ServerInfo::data)
+          .forEach(server -> serversByName.put(server.name(), server));
       servers =
-          control.listServers().stream().filter(ServerInfo::data).map(ServerInfo::name).toList();
+          serversByName.values().stream()
+              .flatMap(server -> server.listShardAddresses().stream())
+              .toList();
       peers.runStep(servers, id, new BackupStep.StartImport());
       cuts = importParts(archive);
       peers.runStep(servers, id, new BackupStep.CheckImport());
@@ -118,7 +124,8 @@ public final class Restore {
     BackupStep step =
         new BackupStep.ImportEntries(log.id(), log.generation() - 1, offset, payloads);
     long startNanos = System.nanoTime();
-    for (List<String> servers = log.replicas();
+    for (List<String> servers =
+            log.replicas().stream().map(name -> getShardAddress(name, log.id())).toList();
         ;
         LockSupport.parkNanos(BUSY_RETRY_DELAY.toNanos())) {
       List<BackupMessage.Reply> replies = peers.runStep(servers, id, step);
@@ -136,6 +143,11 @@ public final class Restore {
                 .formatted(servers, log.id(), log.nodeId()));
       }
     }
+  }
+
+  private String getShardAddress(String name, long logId) {
+    ServerInfo server = serversByName.get(name);
+    return server == null ? name : server.getShardAddress(logId);
   }
 
   private void abandonRestore(List<String> servers) {

@@ -1,6 +1,7 @@
 package dev.penstock.server.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.penstock.runtime.Shard;
 import dev.penstock.runtime.mesh.HostPort;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,13 +39,17 @@ public record ServerConfig(
     @Nullable String secretsDirectory,
     @Nullable Long diskBudgetMiB,
     @Nullable Long cacheMiB,
-    @Nullable Integer minDataServers) {
+    @Nullable Integer minDataServers,
+    @Nullable Integer shards) {
   public static final String CONTROL_ROLE = "control";
   public static final String DATA_ROLE = "data";
 
   /** The number of replicas of a log, which is the default and the limit of minDataServers. */
   public static final int REPLICA_COUNT = 3;
 
+  private static final int DEFAULT_SHARD_COUNT =
+      Math.clamp(Integer.getInteger("penstock.shards", 1), 1, Shard.MAX_COUNT);
+  private static final long MIN_DISK_MIB_PER_SHARD = 32;
   private static final long MAX_MIB = 1L << 32;
 
   private static final YAMLMapper MAPPER =
@@ -80,6 +86,13 @@ public record ServerConfig(
     checkArgument(
         minDataServers == null || (minDataServers >= 1 && minDataServers <= REPLICA_COUNT),
         "minDataServers must lie between 1 and " + REPLICA_COUNT);
+    checkArgument(
+        shards == null || (shards >= 1 && shards <= Shard.MAX_COUNT),
+        "shards=" + shards + " must lie between 1 and " + Shard.MAX_COUNT);
+    checkArgument(
+        shards == null || diskBudgetMiB == null || diskBudgetMiB >= shards * MIN_DISK_MIB_PER_SHARD,
+        "diskBudgetMiB=%d must be at least %d for each of shards=%d"
+            .formatted(diskBudgetMiB, MIN_DISK_MIB_PER_SHARD, shards));
     controlServers = Collections.unmodifiableMap(new TreeMap<>(controlServers));
     for (String address : controlServers.values()) {
       HostPort _ = HostPort.parse(String.valueOf(address));
@@ -129,6 +142,15 @@ public record ServerConfig(
     return minDataServers == null ? REPLICA_COUNT : minDataServers;
   }
 
+  /**
+   * Returns the number of shards. More let a server with many pipelines use more cores, so set them
+   * where one shard is saturated. The default is 1, because their cost for a single pipeline and
+   * for changes is not measured; see journal/several-shards.md.
+   */
+  public int resolveShardCount() {
+    return hasRole(DATA_ROLE) ? Objects.requireNonNullElse(shards, DEFAULT_SHARD_COUNT) : 1;
+  }
+
   public HostPort toPeerAddress() {
     return new HostPort(host, ports.peer);
   }
@@ -166,7 +188,8 @@ public record ServerConfig(
         secretsDirectory,
         diskBudgetMiB,
         cacheMiB,
-        minDataServers);
+        minDataServers,
+        shards);
   }
 
   private static void checkArgument(boolean condition, String message) {

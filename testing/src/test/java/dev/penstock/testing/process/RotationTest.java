@@ -430,7 +430,8 @@ final class RotationTest {
                 null,
                 null,
                 null,
-                SERVERS.size()))
+                SERVERS.size(),
+                null))
         .toList();
   }
 

@@ -256,7 +256,8 @@ final class TestCluster implements AutoCloseable {
               config.secretsDirectory(),
               config.diskBudgetMiB(),
               config.cacheMiB(),
-              config.minDataServers())
+              config.minDataServers(),
+              config.shards())
           .write(getConfigFile(config.name()));
     }
     setup.putServers(List.of(ServerConfig.read(getConfigFile(name))));

@@ -66,8 +66,18 @@ final class ClusterRun {
     return runWithFeatures(seed, Set.of(Feature.REPARTITIONING, Feature.REPLACEMENT_UNDER_LOAD));
   }
 
+  /** Runs a seed in which each start of a data server has one to four shards. */
+  static Summary runSeedWithShards(long seed) {
+    ClusterRun run = new ClusterRun(seed, Set.of());
+    run.cluster.maxShardCount = 4;
+    return runAndDescribe(run);
+  }
+
   private static Summary runWithFeatures(long seed, Set<Feature> addedFeatures) {
-    ClusterRun run = new ClusterRun(seed, addedFeatures);
+    return runAndDescribe(new ClusterRun(seed, addedFeatures));
+  }
+
+  private static Summary runAndDescribe(ClusterRun run) {
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {

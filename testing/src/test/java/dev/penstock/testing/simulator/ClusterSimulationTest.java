@@ -54,6 +54,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void keepsEveryGuaranteeWhileServersRestartWithOtherShardCounts() throws InterruptedException {
+    checkSeeds(ClusterRun::runSeedWithShards, 12);
+  }
+
+  @Test
   void computesExactTotalsOfRekeyedRecords() throws InterruptedException {
     checkSeeds(RekeyRun::runSeed, 60);
   }

@@ -22,8 +22,8 @@ final class SeedRunner {
 
   /**
    * Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. {@code
-   * -Dsimulation.run} selects {@code cluster} (the default), {@code sharedKeys}, {@code streams},
-   * {@code shuffledStreams}, {@code rollingStreams}, {@code repartition}, {@code
+   * -Dsimulation.run} selects {@code cluster} (the default), {@code shards}, {@code sharedKeys},
+   * {@code streams}, {@code shuffledStreams}, {@code rollingStreams}, {@code repartition}, {@code
    * repartitionedCluster} or {@code rekey}. A third of the seeds spill their keyed state, and with
    * {@code -Dsimulation.alwaysSpills=true} all that have small limits do.
    */
@@ -36,6 +36,7 @@ final class SeedRunner {
     LongFunction<ClusterRun.Summary> run =
         switch (System.getProperty("simulation.run", "cluster")) {
           case "cluster" -> ClusterRun::runSeed;
+          case "shards" -> ClusterRun::runSeedWithShards;
           case "sharedKeys" -> SharedKeyRun::runSeed;
           case "streams" -> StreamRun::runSeed;
           case "repartitionedCluster" -> ClusterRun::runSeedWithRepartitioning;

@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
 import dev.penstock.control.ControlAgent;
+import dev.penstock.control.agent.ShardRouter;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlClient;
@@ -11,6 +12,7 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
+import dev.penstock.engine.ShardInspector;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.api.ExecutionLimits;
 import dev.penstock.engine.api.Inspector;
@@ -21,21 +23,24 @@ import dev.penstock.log.LogConfig;
 import dev.penstock.log.ReplicaManager;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.step.JunctionCompiler;
-import dev.penstock.runtime.Network;
+import dev.penstock.runtime.ShardAddresses;
 import dev.penstock.server.guard.GuardService;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.simulation.SimulatedProcess;
+import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.SimulatedShard;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -69,7 +74,10 @@ final class SimulatedCluster {
 
   /** The current process of one server. {@code dataPlane} is null on a control server. */
   record Member(
-      SimulatedProcess process, ControlClient control, Inspector inspector, DataPlane dataPlane) {}
+      SimulatedProcess process,
+      ControlClient control,
+      Inspector inspector,
+      SimulatedDataPlanes dataPlane) {}
 
   final Simulation simulation;
   final RunHistory history = new RunHistory();
@@ -92,6 +100,9 @@ final class SimulatedCluster {
 
   /** Applies to the processes that start afterwards. */
   LogConfig logConfig = LogConfig.createSmall();
+
+  /** Each start of a data server draws its number of shards, up to this. */
+  int maxShardCount = Integer.getInteger("simulation.maxShards", 1);
 
   private final EngineLimits limits;
   private final Map<String, StoredTokens> storedTokens = new HashMap<>();
@@ -278,76 +289,140 @@ final class SimulatedCluster {
     simulation.schedule(Duration.ofMillis(500), () -> attemptCall(request, result, onSuccess));
   }
 
-  /** As in a real server, the supervisor never waits for the shard. */
+  /** Lets the listeners observe the slice, as the leader has rendered it. */
   private SliceConsumer passSlices(
-      String server, SimulatedShard shard, DataPlane dataPlane, Consumer<Report> reporter) {
+      String server, Queue<List<SliceItem>> unappliedSlices, ShardRouter router) {
     return new SliceConsumer() {
       @Override
       public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
         upserts.forEach(item -> receivedSliceListener.accept(server, item));
-        shard.execute(() -> {
-          dataPlane.applySlice(upserts, removals);
-          upserts.forEach(item -> sliceListener.accept(server, item));
-        });
+        unappliedSlices.add(upserts);
+        router.applySlice(upserts, removals);
       }
 
       @Override
       public void setFeatureLevel(int level) {
-        shard.execute(() -> dataPlane.setFeatureLevel(level));
+        router.setFeatureLevel(level);
       }
 
       @Override
       public List<Report> collectReports() {
-        shard.execute(() -> dataPlane.collectReports().forEach(reporter));
-        return List.of();
+        return router.collectReports();
       }
     };
   }
 
+  /** Calls {@link #sliceListener} in the task in which the first shard applies an update. */
+  private SliceConsumer observePlane(
+      String server, Queue<List<SliceItem>> unappliedSlices, DataPlane plane) {
+    return new SliceConsumer() {
+      @Override
+      public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
+        plane.applySlice(upserts, removals);
+        unappliedSlices.remove().forEach(item -> sliceListener.accept(server, item));
+      }
+
+      @Override
+      public void setFeatureLevel(int level) {
+        plane.setFeatureLevel(level);
+      }
+
+      @Override
+      public List<Report> collectReports() {
+        return plane.collectReports();
+      }
+    };
+  }
+
+  /** Draws the number of shards at each start, so that restarts convert the directory. */
+  private List<SimulatedShard> createShards(SimulatedProcess process, boolean hasDataRole) {
+    SimulatedServer server = simulation.getServer(process.getName());
+    if (hasDataRole && maxShardCount > 1) {
+      server.createShards(
+          SimulatedDataPlanes.convertDirectory(
+              process, process.getRandom().nextInt(maxShardCount) + 1));
+    }
+    return server.getShards();
+  }
+
+  private Connectors createSinks(SimulatedShard shard) {
+    return new SimulatedSinks(
+        shard,
+        simulation::getNowNanos,
+        history,
+        id -> stalledDestinations.contains(id) || deadDestinations.contains(id));
+  }
+
   private void startMember(SimulatedProcess process, boolean hasDataRole, String zone) {
     long incarnation = process.getRandom().nextLong();
-    SimulatedShard shard = simulation.getServer(process.getName()).getShard();
-    Network network = shard.getNetwork();
-    Connectors sinks =
-        new SimulatedSinks(
-            shard,
-            simulation::getNowNanos,
-            history,
-            id -> stalledDestinations.contains(id) || deadDestinations.contains(id));
+    List<SimulatedShard> shards = createShards(process, hasDataRole);
+    SimulatedShard shard = shards.getFirst();
+    Connectors sinks = createSinks(shard);
     ControlAgent[] agent = new ControlAgent[1];
-    Consumer<Report> reporter = report -> process.execute(() -> agent[0].report(report));
     SimulatedStateDisk stateDisk = new SimulatedStateDisk(stateDisks);
-    DataPlane dataPlane =
-        hasDataRole
-            ? new DataPlane(
-                shard,
-                network,
-                listener -> {
-                  ReplicaManager logs =
-                      new ReplicaManager(
-                          shard, network, process.getDisk(), incarnation, logConfig, listener);
-                  logs.chargeExternalFiles(stateDisk::getSizeBytes);
-                  process.execute(() ->
-                      agent[0].startHealthMonitor(
-                          process.createMachineProbe(), logs::getWriteAgeNanos));
-                  return logs;
-                },
-                sinks,
-                COMPILER,
-                reporter,
-                limits,
-                stateDisk)
-            : null;
-    ServerInfo info = new ServerInfo(process.getName(), !hasDataRole, hasDataRole, zone, Map.of());
+    ShardRouter router =
+        new ShardRouter(
+            process.getName(),
+            name -> agent[0].findServer(name),
+            process,
+            report -> agent[0].report(report));
+    Queue<List<SliceItem>> unappliedSlices = new ArrayDeque<>();
+    List<DataPlane> planes = new ArrayList<>();
+    List<ReplicaManager> logs = new ArrayList<>();
+    for (SimulatedShard loop : hasDataRole ? shards : List.<SimulatedShard>of()) {
+      DataPlane plane =
+          new DataPlane(
+              loop,
+              loop.getNetwork(),
+              listener -> {
+                logs.add(
+                    new ReplicaManager(
+                        loop,
+                        loop.getNetwork(),
+                        process.getDisk(),
+                        incarnation,
+                        logConfig,
+                        listener));
+                logs.getLast().chargeExternalFiles(stateDisk::getSizeBytes);
+                return logs.getLast();
+              },
+              planes.isEmpty() ? sinks : createSinks(loop),
+              COMPILER,
+              router.createReporter(planes.size()),
+              limits,
+              stateDisk);
+      router.addShard(
+          new ShardRouter.Target(
+              loop,
+              planes.isEmpty() ? observePlane(process.getName(), unappliedSlices, plane) : plane));
+      if (!planes.isEmpty()) {
+        var _ = new InspectorClient(loop, loop.getNetwork(), plane);
+      }
+      planes.add(plane);
+    }
+    if (hasDataRole) {
+      process.execute(() ->
+          agent[0].startHealthMonitor(
+              process.createMachineProbe(),
+              () -> logs.stream().mapToLong(ReplicaManager::getWriteAgeNanos).max().orElseThrow()));
+    }
+    SimulatedDataPlanes dataPlane = hasDataRole ? new SimulatedDataPlanes(shards, planes) : null;
+    ServerInfo info =
+        new ServerInfo(process.getName(), !hasDataRole, hasDataRole, zone, Map.of())
+            .withShardCount(shards.size());
     agent[0] =
         new ControlAgent(
             process,
             process.getNetwork(),
             new ControlAgent.Options(info, incarnation, CONTROL_SERVERS, "token"),
-            dataPlane == null ? null : passSlices(process.getName(), shard, dataPlane, reporter),
+            hasDataRole ? passSlices(process.getName(), unappliedSlices, router) : null,
             _ -> {});
-    network.addPeerListener(
-        (server, cause) -> process.execute(() -> agent[0].handleDataReset(server, cause)));
+    for (SimulatedShard loop : shards) {
+      loop.getNetwork()
+          .addPeerListener((address, cause) ->
+              process.execute(
+                  () -> agent[0].handleDataReset(ShardAddresses.getServer(address), cause)));
+    }
     if (!hasDataRole) {
       agent[0].startController(
           process.getConsensus(), new Planner(COMPILER, sinks), Math.min(3, dataServers.size()));
@@ -355,7 +430,10 @@ final class SimulatedCluster {
     agent[0].setTokenStore(
         storedTokens.getOrDefault(process.getName(), StoredTokens.NONE),
         tokens -> storedTokens.put(process.getName(), tokens));
-    Inspector inspector = new InspectorClient(shard, network, dataPlane);
+    Inspector inspector =
+        new ShardInspector(
+            new InspectorClient(shard, shard.getNetwork(), hasDataRole ? planes.getFirst() : null),
+            name -> agent[0].getShardCount(name));
     GuardService guards =
         new GuardService(
             new ClusterServices(agent[0].getClient(), inspector, COMPILER, sinks),

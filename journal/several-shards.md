@@ -1,0 +1,48 @@
+# Several shards on one server
+
+## Problem
+
+With 349 pipelines, a server with eight cores used 2.4 of them. It carried 1.8M readings/s in large requests, or 24,000 requests/s of one
+reading each. In the second case its only shard was 93% busy. The goal was 2.5 times both figures.
+
+## Decision
+
+A server runs `shards` data planes. Each has its own loop, write-ahead log and connections, and an address such as `data-1#2`.
+All share each budget through per-shard counters (`Shard`).
+
+| Question | Chosen | Alternative, not built |
+| --- | --- | --- |
+| Which shard runs a log? | A function of its id and the server's count | A shard in each `Assignment`. It could balance load, but changes placement, failover and the stored control state, and a move between shards would copy the log |
+| How does a pipeline stay on one shard? | A new node copies 8 bits of its key from its input, once any server has several shards | A hash of the pipeline's name. Messages and stored records carry only ids |
+| What happens when the count changes? | The start rewrites the write-ahead log, and a marker file names the valid copy. Spill files keep their names | Discarding the replicas and catching up. It loses data with one replica, or when all servers restart together |
+| Who may change a replica's address? | A registration with another count starts a new generation for each of the server's logs | Redirects between shards. Messages of one generation could then overtake each other |
+
+The id function cannot separate two busy pipelines that share a shard, and a single partition gains nothing.
+
+## What was checked
+
+| Check | Result |
+| --- | --- |
+| One shard, 16 seeds of `cluster` before and after | The same numbers of readings, outputs, changes and faults |
+| 200 seeds of `shards`, where each start draws 1 to 4 shards | 199 pass, two of them only with the corrected window checker (see below) |
+| `bench faults` with 3 shards | Passes, with 6.2M readings |
+| `ShardsTest`: all servers restart with other counts, with a backlog and state | Passes |
+| `BackupTest`, `SiteTokenTest`, `StatefulCanaryTest`, `RebuiltStateTest` and `StoredFormatTest` with 3 shards | Pass |
+
+Seed 220 of `shards` exceeds the 2 s that `LastingFaults` allows for every log to serve while a server loses packets. The unserved logs had
+generation 1 and no replica on that server. The check reads the statuses before the list of nodes, while changes continue, so the node was
+probably created between the two reads. With a longer timeout, the next poll and the rest of the seed pass. The check is unchanged.
+
+## What went wrong
+
+- The first version always copied the 8 bits. That would have changed every node key, and so every simulator schedule, on servers with one shard.
+- It also stored a count of 1 in each server's record and digest. The record now has the number of *extra* shards, which is absent for one.
+- Four of the first 50 seeds restarted a server with another count on a full disk. The rewrite failed, and its partial copy kept the disk full.
+  The copy is now deleted, and the error names the count that still works. The simulator then starts with that count.
+- Two seeds failed with a window's id from a replaced ingestor's successor. The guess was that the successor had overtaken it on another shard.
+  It had not: the checker lacked the rule that the lowest partition names a window, and seeds with one shard failed in the same way.
+
+## Why the default is 1
+
+The goal is not shown to be met, and the cost for a single pipeline, for changes and for a large cluster is not measured. Connections between two
+servers grow with the product of their shard counts. Most process tests have not run with several shards.
