@@ -18,3 +18,17 @@ The only timer was a window of ten years with `idleTimeout`. An edit upstream sp
 | `countDistinct` | Exact, in the window's entry, at most 1 MiB | A sketch, since the threshold is 3; a table entry for each value, which a transfer and a split would have to follow |
 
 Each batch rewrites the values of its keys' windows, so `countDistinct` suits sets of up to some thousands.
+
+## Measurements
+
+`TimeSeriesBenchmark` with 1M uniform keys and 6M rows, on one thread without a log, while other cores were busy. Each run has all steps in turn.
+
+| Step | CPU ns per row | Rate against `window` |
+| --- | --- | --- |
+| `window` with `sum` | 1588, 1681 | 1.00, 1.00 |
+| `countDistinct` | 3010, 2870 | 0.53, 0.59 |
+| Sessions | 1795, 1197 | 0.88, 1.40 |
+| `silence` | 1175, 999 | 1.35, 1.68 |
+| `window` with `correctFor` | 2524, 1755 | 0.63, 0.96 |
+| `resample` | 1874, 1318 | 0.85, 1.28 |
+| `lookup` with `asOf` | 942, 785 | 1.69, 2.14 |
