@@ -31,7 +31,10 @@ class StoreTasksTest {
 
     @Override
     public void undo() {
-      assertThat(stored.removeLast()).isEqualTo(value);
+      // A cancelled task has not run. The final comparison fails if it runs later.
+      if (stored.contains(value)) {
+        assertThat(stored.removeLast()).isEqualTo(value);
+      }
     }
   }
 
