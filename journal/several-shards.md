@@ -24,7 +24,7 @@ The id function cannot separate two busy pipelines that share a shard, and a sin
 | Check | Result |
 | --- | --- |
 | One shard, 16 seeds of `cluster` before and after | The same numbers of readings, outputs, changes and faults |
-| 200 seeds of `shards`, where each start draws 1 to 4 shards | 199 pass, two of them only with the corrected window checker (see below) |
+| 240 seeds of `shards`, where each start draws 1 to 4 shards | 238 pass, two of them only with the corrected window checker (see below) |
 | `bench faults` with 3 shards | Passes, with 6.2M readings |
 | `ShardsTest`: all servers restart with other counts, with a backlog and state | Passes |
 | `BackupTest`, `SiteTokenTest`, `StatefulCanaryTest`, `RebuiltStateTest` and `StoredFormatTest` with 3 shards | Pass |
@@ -32,6 +32,25 @@ The id function cannot separate two busy pipelines that share a shard, and a sin
 Seed 220 of `shards` exceeds the 2 s that `LastingFaults` allows for every log to serve while a server loses packets. The unserved logs had
 generation 1 and no replica on that server. The check reads the statuses before the list of nodes, while changes continue, so the node was
 probably created between the two reads. With a longer timeout, the next poll and the rest of the seed pass. The check is unchanged.
+
+Seed 337 exceeds the 90 s that it allows for a slow disk's recovery: one write, begun on the slow disk, took more than 91 s. The simulator
+charges all syncs of a write when it starts, and four shards have smaller segments, so this write probably had dozens. With a timeout of 400 s
+the seed passes. That check is unchanged too.
+
+## Speed
+
+No gain is shown. One server with 349 pipelines got 32,000 readings/s, nearly one in each request, for 8 s after a warm-up of 10 s. It shared
+eight cores with the load generator and the sink, and the machine's other load fell throughout. The runs alternated, and every finished run passed the checker.
+
+| Run | One shard: p50, p99 in ms | Readings per CPU-second | Four shards: p50, p99 in ms | Readings per CPU-second |
+| --- | --- | --- | --- | --- |
+| 1 | 504, 6,586 | 16,786 | 565, 3,064 | 15,338 |
+| 2 | 639, 3,883 | 20,744 | 73, 436 | 11,657 |
+| 3 | 39, 154 | 15,421 | Not finished | |
+
+The runs of one version differ more than the versions do. Four shards used more CPU in both pairs, probably because each has its own cycles and syncs.
+One run of four shards at 1.5M readings/s, under the same conditions, was overloaded: its median latency was 8 s. Measure next on a quiet machine, with the
+load generator on other cores.
 
 ## What went wrong
 
