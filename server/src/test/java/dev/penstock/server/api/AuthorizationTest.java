@@ -141,6 +141,9 @@ class AuthorizationTest {
             .isEqualTo(403);
       }
     }
+    String metricsPath = "/v1/nodes/south.billing/metrics?seconds=0";
+    assertThat(api.send("operator", "GET", metricsPath, "").status()).isEqualTo(400);
+    assertThat(api.send("producer", "GET", metricsPath, "").status()).isEqualTo(403);
     assertThat(
             api.send("operator", "POST", "/v1/previews", CHANGE.replace("north", "south")).status())
         .isEqualTo(403);

@@ -176,27 +176,23 @@ final class StalledSinkTest extends ClusterFixture {
     String name = allocatePipelineName();
     String emitterId = name + ".out";
     sink.setMode(emitterId, RecordingSink.Mode.STALL);
+    // A primary that balancing moves would fill its buffers again on another server.
+    String pin = ", server: data-1";
     createChange()
-        .putNode(name + ".in", "kind: ingestor, key: key, schema: {key: string, padding: string}")
-        .putNode(emitterId, formatEmitter("in", emitterId, "json"))
+        .putNode(
+            name + ".in", "kind: ingestor, key: key, schema: {key: string, padding: string}" + pin)
+        .putNode(emitterId, formatEmitter("in", emitterId, "json") + pin)
         .commit();
 
     postMebibytes(name + ".in", 0, BUFFERED_MIB);
-    long postedMib = BUFFERED_MIB;
-    HeapSample before;
+    HeapSample before = sampleHeaps(name);
+    postMebibytes(name + ".in", BUFFERED_MIB, BUFFERED_MIB + MEASURED_MIB);
     HeapSample after = sampleHeaps(name);
-    // A moved primary fills its buffers on another server, so such a period is measured again.
-    do {
-      before = after;
-      postMebibytes(name + ".in", postedMib, postedMib + MEASURED_MIB);
-      postedMib += MEASURED_MIB;
-      after = sampleHeaps(name);
-    } while (!after.primaries.equals(before.primaries) && postedMib < 3 * MEASURED_MIB);
     assertThat(after.sumBytes() - before.sumBytes())
         .as("before=%s, after=%s", before, after)
         .isLessThan((MEASURED_MIB << 20) / 8);
     assertThat(cluster.getNode(emitterId).path("backlogRecords").asLong())
-        .isEqualTo(postedMib * RECORDS_PER_MIB);
+        .isEqualTo((BUFFERED_MIB + MEASURED_MIB) * RECORDS_PER_MIB);
 
     createChange().deleteNode(emitterId).commit();
     cluster.runConfirmed("backlog discard " + emitterId);

@@ -98,6 +98,8 @@ final class ReprocessChecker {
     return coversOutput(output)
         && !hasOutput(versionsByRecord.get(key).get(0L), output)
         && !coversOutput(earlier)
+        // A window gives its output another id, so exactly one of the two has passed a sort.
+        && key.aggregates.isEmpty() != getKey(earlier).aggregates.isEmpty()
         && key.withoutAggregates().equals(getKey(earlier).withoutAggregates());
   }
 
