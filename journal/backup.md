@@ -37,8 +37,19 @@ not two clusters that run side by side: at a million records a second, a range t
 17 minutes. New partition ids would need a rewrite of every entry and of window state, and the backlog would lose its ids. So
 the numbers move to a random point above the clock's range.
 
-The first version appended an entry with the new numbers, which meant rebuilding the partition's stream state outside the engine. Now a restore raises each generation to the next
-multiple of 2^20, and the partition's writer derives the band from that. No entry is written.
+The first version appended an entry with the new numbers, which meant rebuilding the partition's stream state outside the engine. Now a restore raises all generations to one
+epoch above 2^20, and the partition's writer derives the band from that. No entry is written.
+
+New record numbers were wrongly thought to be enough. A window that was open at the cut kept the id of its first record, so a sink that
+drops repeated ids counted 2 or 8 of 5 records. Totals behind a sort or several ingestors had the same fault.
+
+| Option | Result |
+| --- | --- |
+| Tag every output of a restored junction | A replay computes ids without the log, so its corrections would miss their rows. A backlog with determined content would be delivered twice. |
+| Tag the windows that are in the restored state | Misses those that the backlog opens. |
+| Tag an undetermined output if its record number is below the epoch's band | Chosen. A log that is created later inherits the epoch, so exactly the records of the backup are below the band. The epoch has 20 random bits, which separate two restores of one backup. |
+
+No choice of ids lets a sink sum both histories, because the restored cluster cannot know what the original delivered after the cut.
 
 ## The control state
 

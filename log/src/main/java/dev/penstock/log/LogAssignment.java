@@ -31,9 +31,6 @@ public record LogAssignment(
     List<String> learners,
     Map<String, Long> founders,
     List<String> lostServers) {
-  /** A restore raises each generation to the next multiple of this. */
-  public static final long GENERATIONS_PER_RESTORE = 1 << 20;
-
   /** Returns a copy in which {@code mapper} has replaced each server's name. */
   public LogAssignment mapServers(UnaryOperator<String> mapper) {
     Map<String, Long> mappedFounders = new TreeMap<>();

@@ -3,6 +3,7 @@ package dev.penstock.operator;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateStore;
@@ -123,6 +124,7 @@ public interface Junction {
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
    * @param streamPartitionId the partition that a {@link Holder} emits to
    * @param lineage what has become of the partitions that a key has come from
+   * @param restoreEpoch tags the ids of outputs whose content a backup does not determine
    */
   record StateContext(
       StateStore store,
@@ -133,7 +135,8 @@ public interface Junction {
       Set<Long> inputPartitionIds,
       long otherIngestorsNanos,
       long streamPartitionId,
-      InputLineage lineage) {
+      InputLineage lineage,
+      RestoreEpoch restoreEpoch) {
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {
@@ -146,7 +149,8 @@ public interface Junction {
           Set.of(),
           Long.MAX_VALUE,
           0L,
-          InputLineage.NONE);
+          InputLineage.NONE,
+          RestoreEpoch.NONE);
     }
   }
 

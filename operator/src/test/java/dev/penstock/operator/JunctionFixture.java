@@ -8,6 +8,7 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
@@ -195,7 +196,8 @@ final class JunctionFixture {
             Set.of(),
             Long.MAX_VALUE,
             0,
-            InputLineage.NONE);
+            InputLineage.NONE,
+            RestoreEpoch.NONE);
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -223,7 +225,8 @@ final class JunctionFixture {
         otherIngestorsNanos == Long.MAX_VALUE ? Set.of() : Set.of(1L, 2L),
         otherIngestorsNanos,
         9,
-        InputLineage.NONE);
+        InputLineage.NONE,
+        RestoreEpoch.NONE);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

@@ -15,10 +15,10 @@ import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.RestoreEntry;
 import dev.penstock.control.state.StoredSnapshot;
 import dev.penstock.control.state.TableReferences;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeKind;
-import dev.penstock.log.LogAssignment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -154,6 +154,9 @@ final class BackupCalls {
           GraphNode node = findDefinition(archived, old);
           return node == null ? 0 : node.depth();
         }));
+    long maxGeneration = ordered.stream().mapToLong(Assignment::generation).max().orElse(0);
+    RestoreEpoch epoch =
+        RestoreEpoch.fromGeneration(maxGeneration).createSuccessor(context.generateId());
     List<RestoredInstance> instances = new ArrayList<>();
     for (Assignment old : ordered) {
       GraphNode node = findDefinition(archived, old);
@@ -167,8 +170,7 @@ final class BackupCalls {
               old.id(),
               node == null ? "" : node.nodeId(),
               node != null && node.kind() == NodeKind.INGESTOR && old.isLog(),
-              (old.generation() / LogAssignment.GENERATIONS_PER_RESTORE + 1)
-                  * LogAssignment.GENERATIONS_PER_RESTORE,
+              epoch.getFirstGeneration(),
               placed.primary(),
               placed.members().replicas(),
               placed.preferred(),

@@ -164,7 +164,9 @@ final class Placer {
     boolean follows = !isLog && anchor != null && anchor.primary().equals(primary);
     List<String> replicas = isLog ? chooseReplicas(draft, primary) : List.of();
     String preferred = pin != null || follows ? pin : primary;
-    draft.put(Assignment.create(id, primary, replicas, preferred, anchorId));
+    draft.put(
+        Assignment.create(id, primary, replicas, preferred, anchorId)
+            .withGeneration(state.getAssignments().getRestoreEpoch().getFirstGeneration()));
     return true;
   }
 

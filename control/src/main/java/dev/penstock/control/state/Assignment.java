@@ -83,7 +83,7 @@ public record Assignment(
     return new Assignment(id, version, generation, primary, members, server, anchorId);
   }
 
-  Assignment withGeneration(long newGeneration) {
+  public Assignment withGeneration(long newGeneration) {
     return new Assignment(id, version, newGeneration, primary, members, preferred, anchorId);
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.core.data.RestoreEpoch;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -33,6 +34,13 @@ public final class AssignmentTable {
 
   public Collection<Assignment> getAll() {
     return Collections.unmodifiableCollection(byId.values());
+  }
+
+  /** Every assignment has the same epoch, because a new one inherits it. */
+  public RestoreEpoch getRestoreEpoch() {
+    return byId.isEmpty()
+        ? RestoreEpoch.NONE
+        : RestoreEpoch.fromGeneration(byId.values().iterator().next().generation());
   }
 
   public Set<Long> getIdsByPrimary(String server) {

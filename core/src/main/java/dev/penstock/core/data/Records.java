@@ -69,9 +69,12 @@ public record Records(
     return suffixes == null ? "" : suffixes.getString(row);
   }
 
-  /** Returns the part of the suffix that follows the last window, or all of it without a window. */
+  /**
+   * Returns the part of the suffix that follows the last window, or all of it without a window. It
+   * has no restore tag.
+   */
   public String getPathSuffix(int row) {
-    String suffix = getSuffix(row);
+    String suffix = RestoreEpoch.removeTags(getSuffix(row));
     int start = suffix.indexOf('/', suffix.lastIndexOf(WINDOW_SEPARATOR));
     return start < 0 ? "" : suffix.substring(start);
   }

@@ -1,6 +1,6 @@
 package dev.penstock.engine.partition;
 
-import dev.penstock.log.LogAssignment;
+import dev.penstock.core.data.RestoreEpoch;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,12 +17,9 @@ import java.util.random.RandomGenerator;
  */
 final class RecordNumbers {
   /** Leaves room for millions of further generations after a clock step into the far future. */
-  private static final long MAX_CLOCK_NANOS = 1L << 62;
+  private static final long MAX_CLOCK_NANOS = RestoreEpoch.MIN_RESTORED_NUMBER;
 
   private static final long MAX_RANDOM_DISTANCE = 1L << 40;
-
-  private static final long BAND_WIDTH = 1L << 56;
-  private static final int MAX_BAND_INDEX = 62;
 
   private RecordNumbers() {}
 
@@ -32,10 +29,9 @@ final class RecordNumbers {
     if (generation <= 1) {
       return nextNumber;
     }
-    long restoreCount = generation / LogAssignment.GENERATIONS_PER_RESTORE;
-    long bandStart = MAX_CLOCK_NANOS + Math.min(restoreCount, MAX_BAND_INDEX) * BAND_WIDTH;
-    if (restoreCount > 0 && nextNumber < bandStart) {
-      return bandStart + random.nextLong(BAND_WIDTH / 2);
+    long bandStart = RestoreEpoch.fromGeneration(generation).getMinRecordNumber();
+    if (nextNumber < bandStart) {
+      return bandStart + random.nextLong(RestoreEpoch.BAND_WIDTH / 2);
     }
     long clockNumber = Math.min(epochNanos, MAX_CLOCK_NANOS);
     return clockNumber > nextNumber

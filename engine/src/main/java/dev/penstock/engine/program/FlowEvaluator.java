@@ -7,6 +7,7 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
@@ -394,7 +395,8 @@ public final class FlowEvaluator implements AutoCloseable {
             Set.of(),
             otherIngestorsNanos,
             0,
-            lineage);
+            lineage,
+            RestoreEpoch.NONE);
     return restoreWindowIds(
         node, runWithUndoLog(store, () -> junction.process(input.records(), state)));
   }

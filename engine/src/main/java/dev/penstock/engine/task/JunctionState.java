@@ -2,6 +2,7 @@ package dev.penstock.engine.task;
 
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.feed.FeedEntry;
@@ -35,6 +36,7 @@ final class JunctionState {
   private final InputWatermark watermark;
   private final StateHandover handover;
   private final Runnable onProgramReady;
+  private final RestoreEpoch restoreEpoch;
 
   /** Usable only in a store task, or while there is none. */
   private final StateStore store;
@@ -50,6 +52,7 @@ final class JunctionState {
     programs = context.programs();
     state = log.getWriter().getState();
     store = state.getStore();
+    restoreEpoch = RestoreEpoch.fromGeneration(log.getWriter().getGeneration());
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
   }
 
@@ -65,7 +68,8 @@ final class JunctionState {
             watermark.getInputPartitionIds(),
             watermark.getOtherIngestorsNanos(input),
             log.getLogId(),
-            watermark.getLineage());
+            watermark.getLineage(),
+            restoreEpoch);
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
@@ -79,7 +83,8 @@ final class JunctionState {
         watermark.listInputPartitionIds(),
         Long.MAX_VALUE,
         log.getLogId(),
-        InputLineage.NONE);
+        InputLineage.NONE,
+        restoreEpoch);
   }
 
   /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
@@ -69,7 +70,8 @@ final class StateEvictor {
             Set.of(),
             Long.MAX_VALUE,
             log.getLogId(),
-            InputLineage.NONE);
+            InputLineage.NONE,
+            RestoreEpoch.NONE);
     Junction junction = Objects.requireNonNull(program.getJunction());
     state.callStore(
         log.getStateAccount().getStoreWorker(),

@@ -2,7 +2,7 @@ package dev.penstock.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.log.LogAssignment;
+import dev.penstock.core.data.RestoreEpoch;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -16,9 +16,11 @@ final class RecordNumbersTest {
   void givesEachRestoreItsOwnNumbers() {
     long originalNumber = selectNumber(2, 40);
     assertThat(originalNumber).isEqualTo(NOW_NANOS);
+    RestoreEpoch epoch = RestoreEpoch.NONE;
     for (int restoreCount = 1; restoreCount <= 50; restoreCount++) {
+      epoch = epoch.createSuccessor(random.nextLong());
       // The first generation after a restore may fail before it appends a record.
-      long generation = restoreCount * LogAssignment.GENERATIONS_PER_RESTORE + restoreCount % 2;
+      long generation = epoch.getFirstGeneration() + restoreCount % 2;
       long number = selectNumber(generation, originalNumber);
       long siblingNumber = selectNumber(generation, originalNumber);
       assertThat(number - originalNumber).isGreaterThan(1L << 54);

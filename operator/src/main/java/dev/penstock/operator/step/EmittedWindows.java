@@ -169,13 +169,18 @@ final class EmittedWindows {
     }
     columns.add(fields.build());
     columns.add(aggregates.build());
-    return new Records(
-        origin,
-        new Batch(SCHEMA, rowCount, columns),
-        Ints.toArray(originRows),
-        buildKeys(),
-        buildSuffixes(),
-        Provenance.fromRows(provenance));
+    Records records =
+        new Records(
+            origin,
+            new Batch(SCHEMA, rowCount, columns),
+            Ints.toArray(originRows),
+            buildKeys(),
+            buildSuffixes(),
+            Provenance.fromRows(provenance));
+    // A sort changes no content.
+    return step.timing().isSort()
+        ? records
+        : RestoreTags.tagRows(records, state.restoreEpoch(), i -> rows.get(i).window.recordNumber);
   }
 
   private long hashKey(byte[] key) {

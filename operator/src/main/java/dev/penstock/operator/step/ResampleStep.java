@@ -155,6 +155,7 @@ record ResampleStep(
 
   @Override
   public Records applyStep(Records input, Attempt attempt) {
-    return new ResampleBatch(this, input, attempt).processRows();
+    return new ResampleBatch(this, RestoreTags.tagUnorderedRows(input, attempt), attempt)
+        .processRows();
   }
 }

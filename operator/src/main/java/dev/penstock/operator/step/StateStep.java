@@ -73,7 +73,8 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
       columns.add(batch.update.getResult().toColumn(rowCount));
       attempt.deferWrite(() -> batch.storeValues(lastRows, attempt.getEvictionTimeNanos()));
     }
-    return input.withBatch(new Batch(outputSchema, rowCount, columns));
+    return RestoreTags.tagUnorderedRows(
+        input.withBatch(new Batch(outputSchema, rowCount, columns)), attempt);
   }
 
   /** One variable's values for one batch. */
