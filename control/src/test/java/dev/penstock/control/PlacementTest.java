@@ -187,6 +187,24 @@ class PlacementTest {
   }
 
   @Test
+  void repartitionsTheInputOfANodeWithAPinToADecommissionedServer() {
+    cluster.submitChange(createPipeline("p"));
+    String server = cluster.getPrimary("p.in");
+    cluster.submitChange(
+        ControlCluster.createNode(
+            "p.count",
+            "'kind':'junction','inputs':['in'],'server':'%s','steps':[{'state':{'n':{'initial':0,'update':'state.n + 1'}}}]"
+                .formatted(server)));
+    long nodeKey = cluster.getNode("p.count").nodeKey();
+    cluster.simulation.getServer(server).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(35));
+    cluster.runCommand(new AdminCommand.DecommissionServer(server));
+
+    assertThat(cluster.submitChange(createIngestor("p.in", ",'partitions':2")).refusal()).isNull();
+    assertThat(cluster.getNode("p.count").nodeKey()).isNotEqualTo(nodeKey);
+  }
+
+  @Test
   void drainsHandsOverAndMovesOnRequest() {
     cluster.submitChange(createPipeline("p"));
     String drained = cluster.getPrimary("p.in");

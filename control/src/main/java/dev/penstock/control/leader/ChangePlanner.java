@@ -226,6 +226,10 @@ final class ChangePlanner {
     for (GraphNode node : plan.delta().upserts()) {
       String pin = node.server();
       NodeRecord old = context.state.findNode(node.nodeKey());
+      if (old == null && !node.formerKeys().isEmpty()) {
+        // An edit of partitions upstream gives an unedited node a new key.
+        old = context.state.findNode(node.formerKeys().getFirst());
+      }
       if (pin != null && (old == null || !pin.equals(old.definition().server()))) {
         ServerRecord server = context.state.findServer(pin);
         // A rollback restores a pin also if its server has been decommissioned since.
