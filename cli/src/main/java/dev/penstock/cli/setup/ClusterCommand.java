@@ -4,9 +4,11 @@ import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.runtime.mesh.HostPort;
 import dev.penstock.server.config.ServerConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,7 +75,7 @@ public final class ClusterCommand {
     private String dataDirectory;
 
     /** Creates the configurations of the listed servers, beside the {@code existing} ones. */
-    List<ServerConfig> createConfigs(List<ServerConfig> existing) {
+    List<ServerConfig> createConfigs(List<ServerConfig> existing) throws IOException {
       List<Placement> placements =
           Stream.concat(controlServers.stream(), dataServers.stream())
               .distinct()
@@ -88,7 +90,16 @@ public final class ClusterCommand {
         }
       }
       Map<String, Integer> ports = new HashMap<>();
+      Set<String> dataNames = new HashSet<>();
       for (Placement placement : placements) {
+        // A revoked server is not in existing, but its configuration remains.
+        Path formerFile = new ClusterSetup(directory).getConfigFile(placement.name);
+        if (dataServers.contains(placement.text)
+            || (!existing.isEmpty()
+                && Files.exists(formerFile)
+                && ServerConfig.read(formerFile).hasRole(ServerConfig.DATA_ROLE))) {
+          dataNames.add(placement.name);
+        }
         int port = Math.max(firstPort, nextPorts.getOrDefault(placement.host, 0));
         nextPorts.put(placement.host, port + 3);
         if (ports.put(placement.name, port) != null) {
@@ -103,23 +114,28 @@ public final class ClusterCommand {
       return placements.stream()
           .map(p ->
               createConfig(
-                  p, Objects.requireNonNull(ports.get(p.name)), controlAddresses, existing))
+                  p,
+                  Objects.requireNonNull(ports.get(p.name)),
+                  controlAddresses,
+                  dataNames,
+                  existing))
           .toList();
     }
 
     /** A replacement keeps its roles, since its replicas and its vote remain assigned to it. */
     private ServerConfig createConfig(
-        Placement placement, int port, Map<String, String> control, List<ServerConfig> existing) {
+        Placement placement,
+        int port,
+        Map<String, String> control,
+        Set<String> dataNames,
+        List<ServerConfig> existing) {
       // Clients use one scheme for all servers.
       ServerConfig sibling = existing.isEmpty() ? null : existing.getFirst();
       List<String> roles = new ArrayList<>();
       if (control.containsKey(placement.name)) {
         roles.add(ServerConfig.CONTROL_ROLE);
       }
-      if (dataServers.contains(placement.text)
-          || existing.stream()
-              .anyMatch(config ->
-                  config.name().equals(placement.name) && config.hasRole(ServerConfig.DATA_ROLE))) {
+      if (dataNames.contains(placement.name)) {
         roles.add(ServerConfig.DATA_ROLE);
       }
       return new ServerConfig(
