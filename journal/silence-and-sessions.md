@@ -32,3 +32,9 @@ Each batch rewrites the values of its keys' windows, so `countDistinct` suits se
 | `window` with `correctFor` | 2524, 1755 | 0.63, 0.96 |
 | `resample` | 1874, 1318 | 0.85, 1.28 |
 | `lookup` with `asOf` | 942, 785 | 1.69, 2.14 |
+
+## A primary without a quorum
+
+An independent test killed two of three servers. The surviving primary kept appending heartbeats, which committed later, so the log had no gap and 7 of 12 healthy meters were silent.
+A log that cannot commit now gets one heartbeat. Requests that it still appends hide the gap in the same way (all-2). Stopping the ingest time meanwhile would cover that, but could put
+good records beyond a window's `maxClockSkew`. The next design to try is an entry that states for how long the log could not commit.

@@ -3,8 +3,10 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +20,9 @@ final class SilenceTimingTest {
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
-  @BeforeEach
+  private long nextSequence;
+
+@BeforeEach
   void startGraph() {
     cluster.applyChange(
         List.of(
@@ -57,7 +61,32 @@ final class SilenceTimingTest {
   }
 
   @Test
-  void raisesNoAlertWhenItsStateIsResetOrItIsRemoved() {
+void doesNotCountAPeriodWithoutAQuorum() { checkPeriodWithoutAQuorum(() -> {}); }
+
+@Test
+void doesNotCountAPeriodWithoutAQuorumInWhichOtherKeysSend() {
+long partitionId = cluster.getNode("p.in").nodeKey();
+expectFailure("all-2", () -> checkPeriodWithoutAQuorum(() -> submitWithoutWaiting(partitionId)));
+}
+
+private void submitWithoutWaiting(long partitionId) {
+AppendRequest request = new AppendRequest(partitionId, "other", nextSequence++, -1, 0, ScriptedCluster.createBatch(List.of("k1")));
+cluster.members.runOn("data-1", member -> member.dataPlane().getPartitions().append(request, _ -> {}));
+}
+
+private void checkPeriodWithoutAQuorum(Runnable eachSecond) {
+sendHeartbeats(KEYS, 2);
+List<SimulatedServer> followers = cluster.getNode("p.in").instances().getFirst().replicas().stream().filter(name -> !name.equals("data-1")).map(cluster.simulation::getServer).toList();
+followers.forEach(SimulatedServer::kill);
+for (int second = 0; second < 20; second++) { eachSecond.run(); cluster.simulation.runFor(Duration.ofSeconds(1)); }
+cluster.simulation.startAll();
+
+sendHeartbeats(KEYS.subList(1, KEYS.size()), 10);
+
+assertThat(listEvents()).containsExactly("k0 true");
+}
+
+@Test void raisesNoAlertWhenItsStateIsResetOrItIsRemoved() {
     Operation.Put put = (Operation.Put) createSilence("{'filter': 'true'}, ");
     cluster.applyChange(List.of(new Operation.Put(put.nodeId(), put.definitionJson(), true)));
     sendHeartbeats(KEYS, 2);
