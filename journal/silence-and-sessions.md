@@ -38,3 +38,9 @@ Each batch rewrites the values of its keys' windows, so `countDistinct` suits se
 An independent test killed two of three servers. The surviving primary kept appending heartbeats, which committed later, so the log had no gap and 7 of 12 healthy meters were silent.
 A log that cannot commit now gets one heartbeat. Requests that it still appends hide the gap in the same way (all-2). Stopping the ingest time meanwhile would cover that, but could put
 good records beyond a window's `maxClockSkew`. The next design to try is an entry that states for how long the log could not commit.
+
+## Time that the step has not seen
+
+The same test found two more faults. An outage right after an edit of `partitions` counted as silence, because a child's first entry has no predecessor. Unobserved time now never counts,
+so an alert can be up to `after` late once after such an edit. And a key that returned while another ingestor lagged lost both events, because its one stored record was replaced before the gap was certain.
+Trusting the key's own gap would give a false pair when it has moved to the lagging ingestor, and an exact answer needs a list of undecided gaps. So a `silence` takes one ingestor, and the plan refuses more.

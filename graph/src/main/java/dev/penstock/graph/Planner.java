@@ -203,8 +203,8 @@ public final class Planner {
           new WindowSplits(
               graph, redirectedGraph, transition, states::keepsWindows, effects::isOnlyRenamed);
       boolean restores = isRestoration(graph, resolved);
-      problems.addAll(
-          CorrectionCheck.findProblems(
+      problems.addAll(SilenceCheck.findProblems(delta, transition));
+problems.addAll(CorrectionCheck.findProblems(
               delta,
               transition,
               node ->

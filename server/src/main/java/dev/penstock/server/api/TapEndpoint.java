@@ -170,7 +170,7 @@ final class TapEndpoint {
     return document;
   }
 
-  private static long getMicros(Origin origin) {
-    return TimeUnit.NANOSECONDS.toMicros(origin.ingestTimeNanos());
+  /** A keyed relay's time is 0 until all its inputs have reported, and 0 precedes every record. */
+private static long getMicros(Origin origin) { return Math.max(1, TimeUnit.NANOSECONDS.toMicros(origin.ingestTimeNanos()));
   }
 }

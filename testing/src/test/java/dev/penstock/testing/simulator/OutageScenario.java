@@ -137,8 +137,7 @@ final class OutageScenario {
   private Operation putSilence() {
     return RepartitionGraph.put(
         "p.silence",
-        "'kind': 'junction', 'inputs': ['between'], 'steps': [{'filter': 'index + %d > 0'}, {'silence': {'after': '%ds'}}]"
-            .formatted(++version, TIMEOUT.toSeconds() + random.nextInt(2)));
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'index + %d > 0'}, {'silence': {'after': '%ds'}}]".formatted(hasKeyedRelay ? "unique" : "between", ++version, TIMEOUT.toSeconds() + random.nextInt(2)));
   }
 
   private Operation putSessions() {

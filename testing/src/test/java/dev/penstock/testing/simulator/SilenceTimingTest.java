@@ -61,7 +61,19 @@ final class SilenceTimingTest {
   }
 
   @Test
-void doesNotCountAPeriodWithoutAQuorum() { checkPeriodWithoutAQuorum(() -> {}); }
+void doesNotCountAnOutageRightAfterARepartitioning() {
+cluster.applyChange(List.of(createNode("p.in", "data-1", ScriptedCluster.INGESTOR + ", 'partitions': 4")));
+cluster.simulation.getServers().forEach(SimulatedServer::kill);
+cluster.simulation.runFor(Duration.ofMinutes(1));
+cluster.simulation.startAll();
+
+cluster.simulation.runFor(Duration.ofSeconds(6));
+assertThat(listEvents()).isEmpty();
+cluster.simulation.runFor(Duration.ofSeconds(15));
+assertThat(listEvents()).hasSize(KEYS.size());
+}
+
+@Test void doesNotCountAPeriodWithoutAQuorum() { checkPeriodWithoutAQuorum(() -> {}); }
 
 @Test
 void doesNotCountAPeriodWithoutAQuorumInWhichOtherKeysSend() {
