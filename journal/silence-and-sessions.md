@@ -37,7 +37,8 @@ Each batch rewrites the values of its keys' windows, so `countDistinct` suits se
 
 An independent test killed two of three servers. The surviving primary kept appending heartbeats, which committed later, so the log had no gap and 7 of 12 healthy meters were silent.
 A log that cannot commit now gets one heartbeat. Requests that it still appends hide the gap in the same way (all-2). Stopping the ingest time meanwhile would cover that, but could put
-good records beyond a window's `maxClockSkew`. The next design to try is an entry that states for how long the log could not commit.
+good records beyond a window's `maxClockSkew`. An entry that states the outage would follow the entries that raise the alerts. The next design to try is to
+refuse requests while the log cannot commit, which changes what every source sees during a fault.
 
 ## Time that the step has not seen
 

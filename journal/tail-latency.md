@@ -121,3 +121,14 @@ A profile of three local servers at this load is flat: the shard has 69%, the lo
 The interval between cycles is 24 ms times the shard's utilization, up to 10 ms. These servers are all near that limit, so one that loses processor time cannot batch more.
 What do 36 ms times the utilization, up to 24 ms, save in the server and in the machine's network, and what do they do to the median and the tail? One machine has no
 tunnels and no contended hosts. Ten servers have both, and three pairs of runs alternate on them.
+
+The build was `172129b0` with the two constants as properties. Times are in ms, and the runs are in order.
+
+| Interval | Thousand readings per CPU-second | Idle cores of a machine | Most cores taken by a host | Latency p50 | Latency p99 | Stall p99 | Stall maximum |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 24, up to 10 | 33.1, 32.5, 33.9 | 0.61, 0.59, 0.63 | 0.22, 0.25, 0.30 | 16.4, 16.9, 17.5 | 83, 69, 68 | 177, 74, 96 | 256, 102, 152 |
+| 36, up to 24 | 36.3, 36.6, 37.1 | 0.70, 0.75, 0.79 | 0.53, 0.16, 0.05 | 19.7, 17.7, 17.7 | 100, 52, 49 | 227, 67, 70 | 322, 123, 77 |
+
+The longer interval gives 10% more readings per CPU-second and a tenth fewer packets, for 0.2 to 3.3 ms at the median. The tail follows the hosts more than the interval, so no gain is shown there.
+It is not adopted yet: two wrong answers are open, and its cost for containment and overload, where the interval would reach 24 ms, is not measured. It is the first change to try,
+for servers with fewer than four cores. The next ones are one sync for each cycle on a follower (17% of the process is the log writer), and retention's compression on one replica instead of three (7%).

@@ -204,7 +204,8 @@ public final class Planner {
               graph, redirectedGraph, transition, states::keepsWindows, effects::isOnlyRenamed);
       boolean restores = isRestoration(graph, resolved);
       problems.addAll(SilenceCheck.findProblems(delta, transition));
-problems.addAll(CorrectionCheck.findProblems(
+      problems.addAll(
+          CorrectionCheck.findProblems(
               delta,
               transition,
               node ->

@@ -14,12 +14,19 @@ final class SilenceCheck {
   /** Returns the problems of the edited nodes and of those in scope. */
   static List<NodeProblem> findProblems(GraphDelta delta, Graph.Transition transition) {
     Graph graph = transition.graph();
-    return Stream.concat(delta.upserts().stream().map(GraphNode::nodeId), transition.flowChanges().stream().map(FlowChange::nodeId))
+    return Stream.concat(
+            delta.upserts().stream().map(GraphNode::nodeId),
+            transition.flowChanges().stream().map(FlowChange::nodeId))
         .distinct()
         .map(graph::findNode)
         .filter(Objects::nonNull)
-        .filter(node -> node.state() != null && node.getLogic().hasSilence() && !hasOneStream(graph, node))
-        .map(node -> new NodeProblem(node.nodeId(), "inputs", "A silence must get its records from one ingestor, and through no keyed relay, window or sort; give each ingestor its own silence"))
+        .filter(node ->
+            node.state() != null && node.getLogic().hasSilence() && !hasOneStream(graph, node))
+        .map(node ->
+            new NodeProblem(
+                node.nodeId(),
+                "inputs",
+                "A silence must get its records from one ingestor, and through no keyed relay, window or sort; give each ingestor its own silence"))
         .toList();
   }
 

@@ -42,7 +42,7 @@ public final class PartitionWriter {
   private static final long MAX_MERGED_BYTES = 128 << 10;
   private static final long MIN_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-private static final long MAX_FAILURE_LENGTH = 16 << 20;
+  private static final long MAX_FAILURE_LENGTH = 16 << 20;
 
   /** An ingest time that is ahead of the clock runs slower by this fraction, until they agree. */
   private static final int SLEW_DIVISOR = 100;
@@ -68,10 +68,10 @@ private static final long MAX_FAILURE_LENGTH = 16 << 20;
   private long queuedBytes;
   private byte[] bodyPrefix = EntryFormat.NO_BYTES;
   private boolean isReplacement;
-private int uncommittedHeartbeatCount;
+  private int uncommittedHeartbeatCount;
 
-/** When a heartbeat last committed, or was appended with no other one uncommitted. */
-private long lastHeartbeatNanos;
+  /** When a heartbeat last committed, or was appended with no other one uncommitted. */
+  private long lastHeartbeatNanos;
 
   PartitionWriter(
       EventLoop loop,
@@ -260,10 +260,15 @@ private long lastHeartbeatNanos;
   }
 
   /**
- * Appends an entry without records. Later records have at least its ingest time. A log that cannot commit gets only one, because a {@code silence} takes a heartbeat for proof that sources could send.
- */
-public void appendHeartbeat() {
-if (uncommittedHeartbeatCount > 0 && loop.getMonotonicNanos() - lastHeartbeatNanos > MAX_COMMIT_NANOS) { return; }
+   * Appends an entry without records. Later records have at least its ingest time. A log that
+   * cannot commit gets only one, because a {@code silence} takes a heartbeat for proof that sources
+   * could send.
+   */
+  public void appendHeartbeat() {
+    if (uncommittedHeartbeatCount > 0
+        && loop.getMonotonicNanos() - lastHeartbeatNanos > MAX_COMMIT_NANOS) {
+      return;
+    }
     Origin origin = createOrigin();
     long idleNanos =
         origin.ingestTimeNanos() - state.getStream(partitionId).head().ingestTimeNanos();
@@ -273,8 +278,14 @@ if (uncommittedHeartbeatCount > 0 && loop.getMonotonicNanos() - lastHeartbeatNan
         && !log.isLogFull()) {
       writer.appendRecords(
           origin, getNextPosition(), origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
-if (uncommittedHeartbeatCount++ == 0) { lastHeartbeatNanos = loop.getMonotonicNanos(); }
-writer.runAfterCommit(() -> { uncommittedHeartbeatCount--; lastHeartbeatNanos = loop.getMonotonicNanos(); }); }
+      if (uncommittedHeartbeatCount++ == 0) {
+        lastHeartbeatNanos = loop.getMonotonicNanos();
+      }
+      writer.runAfterCommit(() -> {
+        uncommittedHeartbeatCount--;
+        lastHeartbeatNanos = loop.getMonotonicNanos();
+      });
+    }
   }
 
   /**

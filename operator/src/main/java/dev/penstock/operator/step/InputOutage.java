@@ -57,11 +57,16 @@ record InputOutage(long endNanos, long lengthNanos) {
   static void observeEntry(WindowStep step, Junction.StateContext state, Origin origin) {
     long nowNanos = origin.ingestTimeNanos();
     long idleNanos = step.timing().idleNanos();
-byte[] clockKey = Longs.toByteArray(origin.partitionId());
-// Nothing is known of the time before a partition's first entry, as after a repartitioning.
-boolean isFirstEntry = !state.inputPartitionIds().isEmpty() && step.declaration().openHorizonTable(state).findAddress(clockKey) == StateTable.ABSENT;
-long elapsedNanos = advanceClock(step, state, clockKey, nowNanos);
-if (isFirstEntry) { elapsedNanos = Math.max(idleNanos, MAX_INTERVAL_COUNT * Junction.getHeartbeatIntervalNanos(idleNanos) + 1); }
+    byte[] clockKey = Longs.toByteArray(origin.partitionId());
+    // Nothing is known of the time before a partition's first entry, as after a repartitioning.
+    boolean isFirstEntry =
+        !state.inputPartitionIds().isEmpty()
+            && step.declaration().openHorizonTable(state).findAddress(clockKey)
+                == StateTable.ABSENT;
+    long elapsedNanos = advanceClock(step, state, clockKey, nowNanos);
+    if (isFirstEntry) {
+      elapsedNanos = nowNanos;
+    }
     if (elapsedNanos > MAX_INTERVAL_COUNT * Junction.getHeartbeatIntervalNanos(idleNanos)) {
       InputOutage previous = read(step, state);
       long startNanos = nowNanos - elapsedNanos;

@@ -171,6 +171,7 @@ final class TapEndpoint {
   }
 
   /** A keyed relay's time is 0 until all its inputs have reported, and 0 precedes every record. */
-private static long getMicros(Origin origin) { return Math.max(1, TimeUnit.NANOSECONDS.toMicros(origin.ingestTimeNanos()));
+  private static long getMicros(Origin origin) {
+    return Math.max(1, TimeUnit.NANOSECONDS.toMicros(origin.ingestTimeNanos()));
   }
 }

@@ -45,7 +45,7 @@ final class ClusterSimulationTest {
 
   @Test
   void raisesNoFalseAlertThroughEditsAndFaults() throws InterruptedException {
-    checkSeeds(RepartitionRun::runSeedWithOutages, 2);
+    checkSeeds(RepartitionRun::runSeedWithOutages, 6);
   }
 
   @Test

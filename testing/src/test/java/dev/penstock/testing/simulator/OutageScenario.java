@@ -30,9 +30,11 @@ final class OutageScenario {
 
   private final RandomGenerator random;
   private final boolean hasKeyedRelay;
+  private final boolean hasSilence;
   private int version;
 
-  OutageScenario(RandomGenerator random) {
+  OutageScenario(RandomGenerator random, int ingestorCount) {
+    hasSilence = ingestorCount == 1;
     this.random = random;
     hasKeyedRelay = random.nextInt(3) == 0;
   }
@@ -45,12 +47,14 @@ final class OutageScenario {
   }
 
   List<Operation> createNodes() {
-    return List.of(
-        putRelay(),
-        putSilence(),
-        putSessions(),
-        RepartitionGraph.putEmitter("silence", SILENCE_SINK),
-        RepartitionGraph.putEmitter("sessions", SESSION_SINK));
+    List<Operation> nodes =
+        new ArrayList<>(
+            List.of(
+                putRelay(), putSessions(), RepartitionGraph.putEmitter("sessions", SESSION_SINK)));
+    if (hasSilence) {
+      nodes.addAll(List.of(putSilence(), RepartitionGraph.putEmitter("silence", SILENCE_SINK)));
+    }
+    return nodes;
   }
 
   /** Returns a change that alters no result. */
@@ -58,13 +62,16 @@ final class OutageScenario {
     return List.of(
         switch (random.nextInt(3)) {
           case 0 -> putRelay();
-          case 1 -> putSilence();
+          case 1 -> hasSilence ? putSilence() : putSessions();
           default -> putSessions();
         });
   }
 
   /** Returns by key what {@link #describeAlert} must give, once every key has been silent. */
   Map<Object, List<List<Object>>> computeAlerts(List<RepartitionSource> sources) {
+    if (!hasSilence) {
+      return Map.of();
+    }
     JsonNode argument = readDefinition(putSilence()).at("/steps/1/silence");
     Map<Object, List<List<Object>>> alerts = new LinkedHashMap<>();
     groupRows(sources)
@@ -137,7 +144,11 @@ final class OutageScenario {
   private Operation putSilence() {
     return RepartitionGraph.put(
         "p.silence",
-        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'index + %d > 0'}, {'silence': {'after': '%ds'}}]".formatted(hasKeyedRelay ? "unique" : "between", ++version, TIMEOUT.toSeconds() + random.nextInt(2)));
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'index + %d > 0'}, {'silence': {'after': '%ds'}}]"
+            .formatted(
+                hasKeyedRelay ? "unique" : "between",
+                ++version,
+                TIMEOUT.toSeconds() + random.nextInt(2)));
   }
 
   private Operation putSessions() {

@@ -66,7 +66,8 @@ final class RepartitionRun {
     faults = new FaultSchedule(cluster);
     graph = new RepartitionGraph(random, job != Job.COUNTERS);
     corrections = job == Job.CORRECTIONS ? new CorrectionScenario(random) : null;
-    outages = job == Job.OUTAGES ? new OutageScenario(random) : null;
+    outages =
+        job == Job.OUTAGES ? new OutageScenario(random, graph.listIngestorIds().size()) : null;
     keyCount = random.nextBoolean() ? 8 : 200;
   }
 

@@ -102,9 +102,12 @@ final class ScriptedCluster {
 
   /** Submits one batch, and returns the partition's answer. */
   AppendResult submitRecords(NodePlacement node, List<String> keys) {
-    return submitBatch(node, createBatch(keys)); }
+    return submitBatch(node, createBatch(keys));
+  }
 
-static Batch createBatch(List<String> keys) { return Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList()); }
+  static Batch createBatch(List<String> keys) {
+    return Batch.fromRows(SCHEMA, keys.stream().map(key -> List.<Object>of(key, 0L)).toList());
+  }
 
   AppendResult submitBatch(NodePlacement node, Batch batch) {
     AppendRequest request =

@@ -1,12 +1,12 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +22,7 @@ final class SilenceTimingTest {
 
   private long nextSequence;
 
-@BeforeEach
+  @BeforeEach
   void startGraph() {
     cluster.applyChange(
         List.of(
@@ -61,44 +61,65 @@ final class SilenceTimingTest {
   }
 
   @Test
-void doesNotCountAnOutageRightAfterARepartitioning() {
-cluster.applyChange(List.of(createNode("p.in", "data-1", ScriptedCluster.INGESTOR + ", 'partitions': 4")));
-cluster.simulation.getServers().forEach(SimulatedServer::kill);
-cluster.simulation.runFor(Duration.ofMinutes(1));
-cluster.simulation.startAll();
+  void doesNotCountAnOutageRightAfterARepartitioning() {
+    cluster.applyChange(
+        List.of(createNode("p.in", "data-1", ScriptedCluster.INGESTOR + ", 'partitions': 4")));
+    cluster.simulation.getServers().forEach(SimulatedServer::kill);
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    cluster.simulation.startAll();
 
-cluster.simulation.runFor(Duration.ofSeconds(6));
-assertThat(listEvents()).isEmpty();
-cluster.simulation.runFor(Duration.ofSeconds(15));
-assertThat(listEvents()).hasSize(KEYS.size());
-}
+    cluster.simulation.runFor(Duration.ofSeconds(6));
+    assertThat(listEvents()).isEmpty();
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(listEvents()).hasSize(KEYS.size());
+  }
 
-@Test void doesNotCountAPeriodWithoutAQuorum() { checkPeriodWithoutAQuorum(() -> {}); }
+  @Test
+  void doesNotCountAPeriodWithoutAQuorum() {
+    checkPeriodWithoutAQuorum(() -> {});
+  }
 
-@Test
-void doesNotCountAPeriodWithoutAQuorumInWhichOtherKeysSend() {
-long partitionId = cluster.getNode("p.in").nodeKey();
-expectFailure("all-2", () -> checkPeriodWithoutAQuorum(() -> submitWithoutWaiting(partitionId)));
-}
+  @Test
+  void doesNotCountAPeriodWithoutAQuorumInWhichOtherKeysSend() {
+    long partitionId = cluster.getNode("p.in").nodeKey();
+    expectFailure(
+        "all-2", () -> checkPeriodWithoutAQuorum(() -> submitWithoutWaiting(partitionId)));
+  }
 
-private void submitWithoutWaiting(long partitionId) {
-AppendRequest request = new AppendRequest(partitionId, "other", nextSequence++, -1, 0, ScriptedCluster.createBatch(List.of("k1")));
-cluster.members.runOn("data-1", member -> member.dataPlane().getPartitions().append(request, _ -> {}));
-}
+  private void submitWithoutWaiting(long partitionId) {
+    AppendRequest request =
+        new AppendRequest(
+            partitionId,
+            "other",
+            nextSequence++,
+            -1,
+            0,
+            ScriptedCluster.createBatch(List.of("k1")));
+    cluster.members.runOn(
+        "data-1", member -> member.dataPlane().getPartitions().append(request, _ -> {}));
+  }
 
-private void checkPeriodWithoutAQuorum(Runnable eachSecond) {
-sendHeartbeats(KEYS, 2);
-List<SimulatedServer> followers = cluster.getNode("p.in").instances().getFirst().replicas().stream().filter(name -> !name.equals("data-1")).map(cluster.simulation::getServer).toList();
-followers.forEach(SimulatedServer::kill);
-for (int second = 0; second < 20; second++) { eachSecond.run(); cluster.simulation.runFor(Duration.ofSeconds(1)); }
-cluster.simulation.startAll();
+  private void checkPeriodWithoutAQuorum(Runnable eachSecond) {
+    sendHeartbeats(KEYS, 2);
+    List<SimulatedServer> followers =
+        cluster.getNode("p.in").instances().getFirst().replicas().stream()
+            .filter(name -> !name.equals("data-1"))
+            .map(cluster.simulation::getServer)
+            .toList();
+    followers.forEach(SimulatedServer::kill);
+    for (int second = 0; second < 20; second++) {
+      eachSecond.run();
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    cluster.simulation.startAll();
 
-sendHeartbeats(KEYS.subList(1, KEYS.size()), 10);
+    sendHeartbeats(KEYS.subList(1, KEYS.size()), 10);
 
-assertThat(listEvents()).containsExactly("k0 true");
-}
+    assertThat(listEvents()).containsExactly("k0 true");
+  }
 
-@Test void raisesNoAlertWhenItsStateIsResetOrItIsRemoved() {
+  @Test
+  void raisesNoAlertWhenItsStateIsResetOrItIsRemoved() {
     Operation.Put put = (Operation.Put) createSilence("{'filter': 'true'}, ");
     cluster.applyChange(List.of(new Operation.Put(put.nodeId(), put.definitionJson(), true)));
     sendHeartbeats(KEYS, 2);
