@@ -2,6 +2,7 @@ package dev.penstock.testing.process;
 
 import static dev.penstock.testing.process.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,7 +53,7 @@ final class RestoredIdTest {
       try (TestCluster restored = TestCluster.start(directory.resolve("first"), 1, 1)) {
         restored.runConfirmed("restore " + archive);
         completeWindows(restored, sink, 10, 11);
-      }
+assertThatThrownBy(() -> restored.runConfirmed("replay p.window-out --from-revision 1 --rebuild-state")).hasMessageContaining("before the cluster was restored"); }
       try (TestCluster restored = TestCluster.start(directory.resolve("second"), 1, 1)) {
         restored.runConfirmed("restore " + archive);
         completeWindows(restored, sink, 10, 11, 12);
