@@ -20,3 +20,5 @@ simulation also reported a split window that was not `partial`, whose cause is u
 
 **Next.** At the load of `eighth`, one of seven servers exchanges 5,300 segments a second with sources and sinks, and 810 with
 peers. So batching between servers can remove at most an eighth of the packets.
+
+The code is commit `74f0c0d7`. Seed 11 was a fault of the main line: a deleted ingestor whose windows were kept was forgotten.

@@ -168,9 +168,10 @@ final class WarmUpPlanner {
         || (first != null
             && first.getOffset() < oldest.getOffset()
             && !request.hasStarted(first.getOrigin()))) {
-      first = oldest; }
-checkRestore(partition, reader, bounds, first);
-return new Range(
+      first = oldest;
+    }
+    checkRestore(partition, reader, bounds, first);
+    return new Range(
         partition.getId(),
         first == null ? endOffset : first.getOffset(),
         endOffset,
@@ -178,17 +179,31 @@ return new Range(
         0);
   }
 
-  /** A restored cluster tags the ids of some outputs of the backup's records, and a replay does not. */
-private void checkRestore(ReplayedPartition partition, LogReader reader, Inspector.EntryPage bounds, LogReader.@Nullable Entry first) {
-RestoreEpoch epoch = RestoreEpoch.fromGeneration(partition.partition().log().generation());
-boolean canTagIds = context.flows.flows().size() > 1 || context.listNodes().stream().anyMatch(node -> node.holdsRows() || node.getLogic().relayKey() != null);
-LogReader.Entry records = first != null && epoch.isRestored() && canTagIds ? reader.searchRecordsFrom(bounds, first) : null;
-if (records != null && records.getOrigin().firstRecordNumber() < epoch.getMinRecordNumber()) {
-context.reportGap("The replay reads records of %s from before the cluster was restored, so an output that was open at the backup can get a second id".formatted(partition.getIngestorId()));
-}
-}
+  /**
+   * A restored cluster tags the ids of some outputs of the backup's records, and a replay does not.
+   */
+  private void checkRestore(
+      ReplayedPartition partition,
+      LogReader reader,
+      Inspector.EntryPage bounds,
+      LogReader.@Nullable Entry first) {
+    RestoreEpoch epoch = RestoreEpoch.fromGeneration(partition.partition().log().generation());
+    boolean canTagIds =
+        context.flows.flows().size() > 1
+            || context.listNodes().stream()
+                .anyMatch(node -> node.holdsRows() || node.getLogic().relayKey() != null);
+    LogReader.Entry records =
+        first != null && epoch.isRestored() && canTagIds
+            ? reader.searchRecordsFrom(bounds, first)
+            : null;
+    if (records != null && records.getOrigin().firstRecordNumber() < epoch.getMinRecordNumber()) {
+      context.reportGap(
+          "The replay reads records of %s from before the cluster was restored, so an output that was open at the backup can get a second id"
+              .formatted(partition.getIngestorId()));
+    }
+  }
 
-/** Returns whether records of {@code revision} or a later one can precede {@code entry}. */
+  /** Returns whether records of {@code revision} or a later one can precede {@code entry}. */
   private static boolean followsRevision(LogReader.Entry entry, long revision) {
     Barrier barrier = EntryFormat.readBarrier(entry.payload());
     return barrier == null

@@ -53,7 +53,10 @@ final class RestoredIdTest {
       try (TestCluster restored = TestCluster.start(directory.resolve("first"), 1, 1)) {
         restored.runConfirmed("restore " + archive);
         completeWindows(restored, sink, 10, 11);
-assertThatThrownBy(() -> restored.runConfirmed("replay p.window-out --from-revision 1 --rebuild-state")).hasMessageContaining("before the cluster was restored"); }
+        assertThatThrownBy(() ->
+                restored.runConfirmed("replay p.window-out --from-revision 1 --rebuild-state"))
+            .hasMessageContaining("before the cluster was restored");
+      }
       try (TestCluster restored = TestCluster.start(directory.resolve("second"), 1, 1)) {
         restored.runConfirmed("restore " + archive);
         completeWindows(restored, sink, 10, 11, 12);
