@@ -36,8 +36,7 @@ final class Timeline {
     slotCount = Math.toIntExact(Math.ceilDiv(control.endNanos(), slotNanos) - firstSlot);
     quiet.set(0, slotCount);
     for (ControlHistory.Fault fault : control.faults()) {
-      Window window = getWindow(fault);
-      faulted.set(window.start, window.end);
+      if (!fault.kind().equals(ControlHistory.Fault.DEGRADED)) { Window window = getWindow(fault); faulted.set(window.start, window.end); }
     }
     quiet.andNot(faulted);
     for (ControlHistory.Change change : control.changes()) {

@@ -91,11 +91,13 @@ public record ControlHistory(
 
   /** A period in which a server was faulted or still recovering. */
   public record Fault(String kind, String server, long startNanos, long endNanos) {
-    /** The kind of a fault that the cluster reported and that the workload did not schedule. */
+    /** The kind of a period in which the cluster reported a server as down, with no fault scheduled. */
     public static final String UNPLANNED = "unplanned fault";
 
-    public boolean wasObserved() {
-      return kind.equals(UNPLANNED);
+    /** Like {@link #UNPLANNED}, for a server that was slow or recovering. It excuses no delay. */
+public static final String DEGRADED = "degradation";
+
+public boolean wasObserved() { return kind.equals(UNPLANNED) || kind.equals(DEGRADED);
     }
 
     public boolean overlaps(long fromNanos, long toNanos) {

@@ -139,11 +139,11 @@ final class FaultInjector {
       if (!faulted.isEmpty()) {
         var fault =
             new ControlHistory.Fault(
-                ControlHistory.Fault.UNPLANNED,
+                states.containsValue("down") ? ControlHistory.Fault.UNPLANNED : ControlHistory.Fault.DEGRADED,
                 String.join(" ", faulted),
                 requestNanos - DETECTION_NANOS,
                 clock.getNanos() + DETECTION_NANOS);
-        if (!observed.isEmpty() && observed.getLast().endNanos() >= fault.startNanos()) {
+        if (!observed.isEmpty() && observed.getLast().kind().equals(fault.kind()) && observed.getLast().endNanos() >= fault.startNanos()) {
           ControlHistory.Fault first = observed.removeLast();
           fault =
               new ControlHistory.Fault(

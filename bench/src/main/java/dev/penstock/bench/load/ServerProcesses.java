@@ -3,6 +3,7 @@ package dev.penstock.bench.load;
 import dev.penstock.bench.history.ControlHistory;
 import dev.penstock.bench.workload.LoadPlan;
 import dev.penstock.client.cluster.ClusterFile;
+import dev.penstock.runtime.system.ResidentMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,10 +87,10 @@ final class ServerProcesses {
   }
 
   private static Sample readProcess(ProcessHandle process) {
-    double residentKibibytes = findNumber(readProcessFile(process, "status"), "VmRSS:");
+    
     return new Sample(
         process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9,
-        (long) residentKibibytes << 10);
+        ResidentMemory.readBytes(process).orElse(0));
   }
 
   private Optional<Sample> scrapeServer(ClusterFile.Server server) {

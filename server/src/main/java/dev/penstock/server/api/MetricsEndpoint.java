@@ -7,6 +7,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.RetentionUsage;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
+import dev.penstock.runtime.system.ResidentMemory;
 import io.netty.util.internal.PlatformDependent;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
@@ -159,7 +160,7 @@ final class MetricsEndpoint {
         "process_cpu_seconds_total",
         "CPU time of this process.",
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3);
-  }
+ResidentMemory.readBytes(ProcessHandle.current()).ifPresent(byteCount -> appendValue(text, "process_resident_memory_bytes", "Resident memory of this process.", (double) byteCount)); }
 
   private static void appendTaskMetrics(NodeMetrics<Inspector.TaskStatus> tasks) {
     tasks.append(
