@@ -48,8 +48,18 @@ class SlowServerTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void movesPrimariesOffASlowZone(Cause cause) {
+@CsvSource({"0.45, 0.1, true", "0.25, 0, false", "0.45, 0.3, false"})
+void movesPrimariesOffAMachineWhoseHostTakesFarMoreThanItsPeers(double stolenShare, double peerShare, boolean isSlow) {
+  ControlCluster cluster = createCluster(1, 6);
+  int primaryCount = cluster.getServer("d1").primaryCount();
+  IntStream.range(0, 6).forEach(index -> cluster.simulation.getServer("d" + index).setStolenShare(index == 1 ? stolenShare : peerShare));
+  cluster.simulation.runFor(Duration.ofSeconds(5));
+
+  assertThat(listSlowServers(cluster)).isEqualTo(isSlow ? List.of("d1") : List.of());
+  assertThat(cluster.getServer("d1").primaryCount()).isEqualTo(isSlow ? 0 : primaryCount);
+}
+
+@ParameterizedTest @EnumSource void movesPrimariesOffASlowZone(Cause cause) {
     ControlCluster cluster = createCluster(1, 9);
     List<String> zone = List.of("d0", "d3", "d6");
     zone.forEach(server -> setSlow(cluster, server, cause, true));

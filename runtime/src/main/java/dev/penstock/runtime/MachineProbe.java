@@ -18,6 +18,11 @@ public interface MachineProbe {
   /** Returns the use since the previous call. Called on the supervisor's loop. */
   CpuUsage takeCpuUsage();
 
-  /** Writes one block to the logs' disk and syncs it. It blocks, so it belongs on a worker. */
+  /**
+ * Returns the share of the virtual machine's demand for processor time, since the previous call, that its host gave to others. Called on the supervisor's loop.
+ */
+double takeStolenShare();
+
+/** Writes one block to the logs' disk and syncs it. It blocks, so it belongs on a worker. */
   void syncDisk() throws IOException;
 }

@@ -24,8 +24,9 @@ final class SimulatedProbe implements MachineProbe {
         Math.min(1, busyShare + 1 - server.getCpuShare()), server.getCpuShare(), true);
   }
 
-  @Override
-  public void syncDisk() {
+  @Override public double takeStolenShare() { return server.getStolenShare(); }
+
+@Override public void syncDisk() {
     server.getDisk().chargeSync();
   }
 }

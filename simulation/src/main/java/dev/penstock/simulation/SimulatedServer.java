@@ -20,6 +20,7 @@ public final class SimulatedServer {
   private boolean powered = true;
   private long clockOffsetNanos;
   private double cpuShare = 1;
+private double stolenShare;
   private boolean isThrottling;
 
   SimulatedServer(Simulation simulation, String name, Consumer<SimulatedProcess> main) {
@@ -120,7 +121,12 @@ public final class SimulatedServer {
     }
   }
 
-  double getCpuShare() {
+  /** Like {@link #setCpuShare}, but the machine's host takes {@code share} and reports that. */
+public void setStolenShare(double share) { stolenShare = share; setCpuShare(1 - share); }
+
+double getStolenShare() { return stolenShare; }
+
+double getCpuShare() {
     return cpuShare;
   }
 

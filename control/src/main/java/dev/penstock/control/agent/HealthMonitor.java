@@ -98,8 +98,9 @@ public final class HealthMonitor {
   private void takeSample() {
     MachineProbe.CpuUsage cpu = probe.takeCpuUsage();
     load.recordSample(cpu.load());
-    addSample(samples, createSample(cpu.isConclusive() ? cpu.share() : 1), CURRENT_SAMPLE_COUNT);
-    addSample(estimates, createSample(cpu.share()), CURRENT_SAMPLE_COUNT);
+    double stolenShare = probe.takeStolenShare();
+addSample(samples, createSample(cpu.isConclusive() ? cpu.share() : 1, stolenShare), CURRENT_SAMPLE_COUNT);
+    addSample(estimates, createSample(cpu.share(), stolenShare), CURRENT_SAMPLE_COUNT);
     if (samples.size() == CURRENT_SAMPLE_COUNT) {
       addSample(history, computeMedian(estimates), HISTORY_SAMPLE_COUNT);
       HealthReport next =
@@ -114,7 +115,7 @@ public final class HealthMonitor {
     startSampling();
   }
 
-  private Sample createSample(double cpuShare) {
+  private Sample createSample(double cpuShare, double stolenShare) {
     long writeAgeNanos = writeAge.getAsLong();
     long pendingNanos =
         Math.max(
@@ -124,7 +125,7 @@ public final class HealthMonitor {
         (int) Math.round(100 * cpuShare),
         Math.max(lastSyncNanos, pendingNanos) / 1000,
         links.getLossPercent(),
-        links.getRoundTripNanos() / 1000);
+        links.getRoundTripNanos() / 1000, (int) Math.round(100 * stolenShare));
   }
 
   /** The loss already covers several seconds, so its latest value stands. */
@@ -134,7 +135,7 @@ public final class HealthMonitor {
         median.cpuPercent(),
         median.syncMicros(),
         window.getLast().lossPercent(),
-        median.roundTripMicros());
+        median.roundTripMicros(), median.stolenPercent());
   }
 
   /** Returns each signal's value at {@code rank}, where 0 is the best. */
@@ -143,7 +144,7 @@ public final class HealthMonitor {
         (int) selectValue(window, Sample::cpuPercent, window.size() - 1 - rank),
         selectValue(window, Sample::syncMicros, rank),
         (int) selectValue(window, Sample::lossPercent, rank),
-        selectValue(window, Sample::roundTripMicros, rank));
+        selectValue(window, Sample::roundTripMicros, rank), (int) selectValue(window, Sample::stolenPercent, rank));
   }
 
   private static long selectValue(

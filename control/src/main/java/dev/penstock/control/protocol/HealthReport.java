@@ -13,6 +13,7 @@ public record HealthReport(Sample current, Sample worst) {
    * @param cpuPercent how much of the processor time that the server asks for it gets
    * @param lossPercent the share of pings that needed a retransmission, on the server's best link
    * @param roundTripMicros the time of a ping on the server's best link
-   */
-  public record Sample(int cpuPercent, long syncMicros, int lossPercent, long roundTripMicros) {}
+   * @param stolenPercent how much of the virtual machine's demand for processor time its host gives to others
+ */
+ public record Sample(int cpuPercent, long syncMicros, int lossPercent, long roundTripMicros, int stolenPercent) {}
 }

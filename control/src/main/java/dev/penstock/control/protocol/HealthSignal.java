@@ -6,6 +6,7 @@ import dev.penstock.control.api.ClusterView.Slowness;
 public enum HealthSignal {
   // A stopped process also syncs and answers late, so the order is that of the likeliest cause.
   CPU(Slowness.Cause.CPU, 2.8, 2.5),
+ STEAL(Slowness.Cause.CPU, 30, 2),
   DISK(Slowness.Cause.DISK, 100_000, 5),
   PACKET_LOSS(Slowness.Cause.NETWORK, 5, 10),
   ROUND_TRIP(Slowness.Cause.NETWORK, 100_000, 5);
@@ -25,7 +26,8 @@ public enum HealthSignal {
     double value =
         switch (this) {
           case CPU -> 100.0 / Math.max(1, sample.cpuPercent());
-          case DISK -> (double) sample.syncMicros();
+          case STEAL -> sample.stolenPercent();
+ case DISK -> (double) sample.syncMicros();
           case PACKET_LOSS -> sample.lossPercent();
           case ROUND_TRIP -> (double) sample.roundTripMicros();
         };
@@ -45,8 +47,8 @@ public enum HealthSignal {
           case CPU ->
               "It gets %d%% of the processor time that it needs, and its peers get %d%%"
                   .formatted(sample.cpuPercent(), reference.cpuPercent());
-          case DISK ->
-              "A write to its disk takes %d ms, and %d ms on its peers"
+          case STEAL -> "The host of its virtual machine takes %d%% of its processor time, and %d%% of its peers'".formatted(sample.stolenPercent(), reference.stolenPercent());
+case DISK -> "A write to its disk takes %d ms, and %d ms on its peers"
                   .formatted(
                       sample.syncMicros() / 1000, Math.ceilDiv(reference.syncMicros(), 1000));
           case PACKET_LOSS ->

@@ -31,6 +31,7 @@ public final class SystemProbe implements MachineProbe {
   private final Disk disk;
   private final StallMeter stalls;
   private final CpuMeter cpu;
+private final StealMeter steal = new StealMeter(StealMeter.STATISTICS_FILE);
   private volatile long shardThreadId;
 
   private volatile RunQueueMeter runQueue = RunQueueMeter.UNAVAILABLE;
@@ -57,8 +58,9 @@ public final class SystemProbe implements MachineProbe {
     return cpu.computeUsage(readCounters());
   }
 
-  @Override
-  public void syncDisk() throws IOException {
+  @Override public double takeStolenShare() { return steal.takeStolenShare(); }
+
+@Override public void syncDisk() throws IOException {
     try (Disk.File file = disk.openFile(FILE_NAME)) {
       file.write(0, ByteBuffer.allocate(BLOCK_BYTES));
       file.sync();
