@@ -15,7 +15,7 @@ final class FlushScheduler {
   private final EventLoop loop;
   private final Runnable flushAction;
   private final ArrayDeque<Runnable> actionsBeforeFlush = new ArrayDeque<>();
-  private boolean isRequested;
+  private final ArrayDeque<Runnable> lazyActions = new ArrayDeque<>(); private boolean isRequested;
   private boolean isImmediate;
   private boolean isLazy;
 
@@ -48,13 +48,15 @@ final class FlushScheduler {
     }
   }
 
-  void requestLazyFlush() {
+  void runBeforeLazyFlush(Runnable action) { lazyActions.add(action); requestLazyFlush(); }
+
+void requestLazyFlush() {
     if (!isLazy) {
       isLazy = true;
       loop.schedule(
           LAZY_DELAY_NANOS,
           () -> {
-            isLazy = false;
+            isLazy = false; actionsBeforeFlush.addAll(lazyActions); lazyActions.clear();
             requestFlush();
           });
     }

@@ -54,7 +54,7 @@ final class Follower {
   }
 
   void close() {
-    isClosed = true;
+    isClosed = true; primary.pings.advanceLocalEpoch();
   }
 
   /** Tells the primary that this session is over. */

@@ -61,6 +61,9 @@ final class FollowerLink {
   private OffsetRanges sentReleasedRanges = OffsetRanges.EMPTY;
   private long answeredPingNumber;
 
+/** The last epoch in which the follower had this session, or 0; see {@link PingBatcher}. */
+private long sessionEpoch;
+
   FollowerLink(ServerContext context, Primary primary, StoredLog log, String server) {
     this.context = context;
     this.primary = primary;
@@ -110,6 +113,19 @@ final class FollowerLink {
   }
 
   void sendPing(long number) {
+if (sessionEpoch == 0) { sendLogPing(number); } else { peer.pings.requestPing(this, number); }
+}
+
+void handleServerPong(long senderIncarnation, long senderEpoch, long number) {
+if (senderIncarnation == incarnation && senderEpoch == sessionEpoch) { confirmPing(number); } else { sessionEpoch = 0; sendLogPing(number); }
+}
+
+private void confirmPing(long number) {
+answeredPingNumber = Math.max(answeredPingNumber, number);
+primary.runConfirmedActions();
+}
+
+private void sendLogPing(long number) {
     if (sealed != null) {
       peer.sendMessage(new Ping(log.getLogId(), sealed.session(), number));
     }
@@ -157,8 +173,7 @@ final class FollowerLink {
         }
       }
       case Pong pong -> {
-        answeredPingNumber = pong.number();
-        primary.runConfirmedActions();
+        sessionEpoch = senderIncarnation == incarnation ? pong.sessionEpoch() : 0; confirmPing(pong.number());
       }
       case Refuse _ -> reopenLater();
     }
@@ -372,8 +387,7 @@ final class FollowerLink {
     inFlight.forEach(message -> message.channel.releaseWindow(message.byteCount));
     inFlight.clear();
     session = null;
-    sealed = null;
-    isReplicating = isReading = isCaughtUp = isOutOfSpace = isSpaceCritical = false;
+    sealed = null; sessionEpoch = 0; isReplicating = isReading = isCaughtUp = isOutOfSpace = isSpaceCritical = false;
     syncedOffset = sentCommitOffset = sentReleaseOffset = 0;
     sentReleasedRanges = OffsetRanges.EMPTY;
   }

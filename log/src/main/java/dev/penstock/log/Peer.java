@@ -14,7 +14,9 @@ final class Peer {
   /** The catch-up window is this fraction of the live one. */
   private static final int CATCH_UP_WINDOW_DIVISOR = 4;
 
-  private final String name;
+  final PingBatcher pings = new PingBatcher(this);
+
+private final String name;
   private final Transport transport;
   private final Set<FollowerLink> links = new LinkedHashSet<>();
   private final Channel live;
@@ -75,7 +77,7 @@ final class Peer {
       if (!queued.isEmpty()) {
         List<ReplicationMessage> messages = queued;
         queued = new ArrayList<>();
-        queuedBytes = 0;
+        queuedBytes = 0; if (lane == Network.Lane.LIVE) { pings.handleFrameSent(); }
         transport.sendFrame(name, lane, false, messages);
       }
     }
@@ -132,7 +134,7 @@ final class Peer {
   }
 
   /** Closes the sessions. Until the peer answers, one probe stands in for all its logs. */
-  void handleReset() {
+  void handleReset() { pings.handleReset();
     boolean wasReachable = isReachable;
     isReachable = links.isEmpty();
     if (!isReachable) {

@@ -53,7 +53,7 @@ final class Primary {
   private @Nullable Adoption adoption;
   private boolean isLocallySealed;
   private boolean hasLoggedEmptiedReplicas;
-  private boolean isQuorumOutOfSpace;
+  private boolean isQuorumOutOfSpace; private boolean isCommitAnnouncementDue;
   private long firstOwnOffset;
   private long syncedOffset;
   private long uncommittedBytes;
@@ -175,7 +175,7 @@ final class Primary {
     }
   }
 
-  /** Tells the followers about new offsets, with the next frame to each. */
+  /** Tells the followers about new offsets, with the next flush. */
   void announceOffsets() {
     links.values().forEach(FollowerLink::markReady);
     context.transport().flushScheduler.requestLazyFlush();
@@ -246,9 +246,12 @@ final class Primary {
     progressNanos = nowNanos;
     log.advanceCommit(offset);
     while (uncommittedSizes.size() > log.getEndOffset() - offset) {
-      uncommittedBytes -= uncommittedSizes.removeFirst();
-    }
-    announceOffsets();
+      uncommittedBytes -= uncommittedSizes.removeFirst(); }
+// The log's next entries usually carry the offset, which saves a frame to each follower.
+if (!isCommitAnnouncementDue) {
+isCommitAnnouncementDue = true;
+context.transport().flushScheduler.runBeforeLazyFlush(() -> { isCommitAnnouncementDue = false; links.values().forEach(FollowerLink::markReady); });
+}
   }
 
   /**

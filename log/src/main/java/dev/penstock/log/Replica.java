@@ -294,7 +294,7 @@ final class Replica implements ReplicatedLog {
           refuseRequest(sender, request);
       case Align align -> Objects.requireNonNull(follower).handleAlign(align);
       case Append append -> Objects.requireNonNull(follower).handleAppend(append);
-      case Ping ping -> sender.sendMessage(new Pong(getLogId(), ping.session(), ping.number()));
+      case Ping ping -> sender.sendMessage(new Pong(getLogId(), ping.session(), ping.number(), sender.pings.getLocalEpoch()));
       case Refuse refusal when refusal.sealedGeneration() > getGeneration() ->
           sealGeneration(refusal.sealedGeneration());
       case Response response -> {
@@ -309,7 +309,9 @@ final class Replica implements ReplicatedLog {
       }
       // The replica manager passes these to the backfiller.
       case ReplicationMessage.FetchRetained _, ReplicationMessage.FetchedRetained _ -> {}
-      case Fetch fetch -> handleFetch(sender, fetch);
+      // The transport handles these.
+case ReplicationMessage.PingServer _, ReplicationMessage.PongServer _ -> {}
+case Fetch fetch -> handleFetch(sender, fetch);
       case Fetched fetched -> {
         repairer.handleFetched(fetched.entries());
         if (primary != null) {

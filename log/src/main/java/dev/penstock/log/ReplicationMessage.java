@@ -149,8 +149,22 @@ sealed interface ReplicationMessage {
   /** Asks whether the follower still has the session, and so no newer seal. */
   record Ping(long logId, Session session, long number) implements Request {}
 
-  /** The positive answer to {@link Ping}. */
-  record Pong(long logId, Session session, long number) implements Response {}
+  /**
+ * The positive answer to {@link Ping}.
+ *
+ * @param sessionEpoch see {@link PingBatcher}; 0 from a release without {@link PingServer}
+ */
+record Pong(long logId, Session session, long number, long sessionEpoch) implements Response {}
+
+/** Asks for the session epoch, on behalf of all logs. */
+record PingServer(long number) implements ReplicationMessage {
+@Override public long logId() { return 0; }
+}
+
+/** The answer to the {@link PingServer} of the process {@code primaryIncarnation}. */
+record PongServer(long primaryIncarnation, long number, long sessionEpoch) implements ReplicationMessage {
+@Override public long logId() { return 0; }
+}
 
   /** The follower has no such session, because of a newer seal or because it is not admitted. */
   record Refuse(long logId, Session session, long sealedGeneration) implements Response {}

@@ -120,7 +120,11 @@ final class Transport {
       sendFrame(server, Network.Lane.LIVE, false, List.of());
     }
     for (ReplicationMessage message : frame.messages()) {
-      receiver.receiveMessage(peer, frame.incarnation(), message);
+      switch (message) {
+case ReplicationMessage.PingServer ping -> peer.pings.handlePing(ping, frame.incarnation());
+case ReplicationMessage.PongServer pong -> { if (pong.primaryIncarnation() == incarnation) { peer.pings.handlePong(pong, frame.incarnation()); } }
+default -> receiver.receiveMessage(peer, frame.incarnation(), message);
+}
     }
   }
 }
