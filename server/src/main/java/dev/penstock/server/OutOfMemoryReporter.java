@@ -40,6 +40,10 @@ final class OutOfMemoryReporter {
   private static final String FILE_VARIABLE = "PENSTOCK_ALLOCATOR_FILE";
   private static final String REPORT_SUFFIX = ".out-of-memory";
   private static final long SAMPLE_INTERVAL_MILLIS = 20;
+
+/** The time in which 2 GiB/s fill half of the heap, up to 250 ms. */
+private static final long IDLE_SAMPLE_INTERVAL_MILLIS = Math.clamp(HeapBudget.HEAP_BYTES >> 22, SAMPLE_INTERVAL_MILLIS, 250);
+
   private static final long RETRY_SECONDS = 1;
   private static final long SAMPLE_TIMEOUT_SECONDS = 1;
   private static final long WORKER_SAMPLE_INTERVAL_BYTES = HeapBudget.HEAP_BYTES / 8;
@@ -84,13 +88,23 @@ final class OutOfMemoryReporter {
       List<String> nodeIds = Files.readAllLines(reportFile, StandardCharsets.ISO_8859_1);
       sendReports(reporter, nodeIds.stream().filter(line -> !line.isEmpty()).toList(), reportFile);
     }
-    var _ =
-        executor.scheduleWithFixedDelay(
-            this::takeSample, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    scheduleSample(SAMPLE_INTERVAL_MILLIS);
     plane.setWorkerProgressListener(this::awaitSampleIfDue);
   }
 
-  /** Runs on a worker, which could otherwise fill the heap between two periodic samples. */
+  /** Samples often only while the heap is nearly full, or fills quickly. */
+private void scheduleSample(long delayMillis) {
+long startBytes = trackedBytes + untrackedBytes;
+var _ = executor.schedule(() -> {
+takeSample();
+long bytesPerSecond = (trackedBytes + untrackedBytes - startBytes) * 1000 / delayMillis;
+long usedBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+boolean hasPressure = bytesPerSecond > HeapBudget.HEAP_BYTES / 4 || usedBytes > HeapBudget.HEAP_BYTES / 4 * 3;
+scheduleSample(hasPressure ? SAMPLE_INTERVAL_MILLIS : IDLE_SAMPLE_INTERVAL_MILLIS);
+}, delayMillis, TimeUnit.MILLISECONDS);
+}
+
+/** Runs on a worker, which could otherwise fill the heap between two periodic samples. */
   private void awaitSampleIfDue() {
     long bytes = threads.getCurrentThreadAllocatedBytes();
     if (bytes - SAMPLED_BYTES.get() >= WORKER_SAMPLE_INTERVAL_BYTES) {
