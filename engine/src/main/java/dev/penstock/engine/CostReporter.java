@@ -1,4 +1,5 @@
 package dev.penstock.engine;
+import java.util.Iterator;
 
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Cost;
@@ -25,8 +26,10 @@ final class CostReporter {
   private static final double MIN_REPORTED_SHARE = 0.08;
   private static final double MIN_REPORTED_NANOS = 10e6;
 
-  private static final class Series {
-    int sampleCount;
+  private static final int MAX_PRIMARIES_PER_STEP = 256;
+
+private static final class Series {
+    int sampleCount; long sampledNanos;
     Cost average = Cost.ZERO;
     Cost reported = Cost.ZERO;
 
@@ -35,16 +38,19 @@ final class CostReporter {
   }
 
   private final EventLoop loop;
-  private final Supplier<Map<Long, Cost>> sampler;
+  private final Supplier<Iterator<Map<Long, Cost>>> sampler;
   private final Consumer<Report> reports;
   private final Map<Long, Series> seriesById = new HashMap<>();
   private long sampleNanos;
 
-  /** {@code sampler} returns what each primary has cost since its previous call. */
-  CostReporter(EventLoop loop, Supplier<Map<Long, Cost>> sampler, Consumer<Report> reports) {
+// The totals of the sample in progress.
+private long totalNanos; private long changeNanos; private int sampledCount; private boolean isFirstReportDue;
+
+  /** {@code sampler} returns what each primary has cost since its previous call, in small parts that it measures on demand. Each id is in one part. */
+  CostReporter(EventLoop loop, Supplier<Iterator<Map<Long, Cost>>> sampler, Consumer<Report> reports) {
     this.loop = loop;
     this.sampler = sampler;
-    this.reports = reports;
+    this.reports = reports; sampleNanos = loop.getMonotonicNanos();
     scheduleSample();
   }
 
@@ -61,37 +67,43 @@ final class CostReporter {
   }
 
   private void scheduleSample() {
-    sampleNanos = loop.getMonotonicNanos();
     loop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
   }
 
-  private void takeSample() {
-    double seconds = (loop.getMonotonicNanos() - sampleNanos) / 1e9;
-    Map<Long, Cost> samples = sampler.get();
-    seriesById.keySet().retainAll(samples.keySet());
-    long totalNanos = 0;
-    long changeNanos = 0;
-    for (Map.Entry<Long, Cost> sample : samples.entrySet()) {
-      Series series = seriesById.computeIfAbsent(sample.getKey(), _ -> new Series());
-      if (series.sampleCount >= IGNORED_SAMPLE_COUNT) {
-        series.isFirstReportDue = series.sampleCount == IGNORED_SAMPLE_COUNT;
-        double weight = series.isFirstReportDue ? 1 : SAMPLE_WEIGHT;
-        series.average =
-            series
-                .average
-                .addScaled(series.average, -weight)
-                .addScaled(sample.getValue(), weight / seconds);
-      }
-      series.sampleCount = Math.min(series.sampleCount, IGNORED_SAMPLE_COUNT) + 1;
-      totalNanos += series.average.getMagnitudeNanos();
-      changeNanos += series.average.addScaled(series.reported, -1).getMagnitudeNanos();
-    }
-    if (changeNanos >= Math.max(MIN_REPORTED_NANOS, MIN_REPORTED_SHARE * totalNanos)
-        || seriesById.values().stream().anyMatch(series -> series.isFirstReportDue)) {
-      reportChanges();
-    }
-    scheduleSample();
-  }
+private void takeSample() {
+long previousNanos = sampleNanos;
+sampleNanos = loop.getMonotonicNanos();
+totalNanos = changeNanos = 0; sampledCount = 0; isFirstReportDue = false;
+continueSample(sampler.get(), (sampleNanos - previousNanos) / 1e9);
+}
+
+private void continueSample(Iterator<Map<Long, Cost>> parts, double seconds) {
+int endCount = sampledCount + MAX_PRIMARIES_PER_STEP;
+while (parts.hasNext()) {
+if (sampledCount >= endCount) {
+// Unlike a queued task, a timer lets the loop read its sockets first.
+loop.schedule(0, () -> continueSample(parts, seconds)); return; }
+parts.next().forEach((id, cost) -> addSample(id, cost, seconds));
+}
+if (seriesById.size() > sampledCount) { seriesById.values().removeIf(series -> series.sampledNanos != sampleNanos); }
+if (isFirstReportDue || changeNanos >= Math.max(MIN_REPORTED_NANOS, MIN_REPORTED_SHARE * totalNanos)) { reportChanges(); }
+scheduleSample();
+}
+
+private void addSample(long id, Cost cost, double seconds) {
+Series series = seriesById.computeIfAbsent(id, _ -> new Series());
+if (series.sampleCount >= IGNORED_SAMPLE_COUNT) {
+series.isFirstReportDue = series.sampleCount == IGNORED_SAMPLE_COUNT;
+double weight = series.isFirstReportDue ? 1 : SAMPLE_WEIGHT;
+series.average = series.average.addScaled(series.average, -weight).addScaled(cost, weight / seconds);
+}
+series.sampleCount = Math.min(series.sampleCount, IGNORED_SAMPLE_COUNT) + 1;
+series.sampledNanos = sampleNanos;
+sampledCount++;
+isFirstReportDue |= series.isFirstReportDue;
+totalNanos += series.average.getMagnitudeNanos();
+changeNanos += series.average.addScaled(series.reported, -1).getMagnitudeNanos();
+}
 
   private void reportChanges() {
     Map<Long, Cost> costs = new TreeMap<>();

@@ -117,7 +117,7 @@ public final class DataPlane implements SliceConsumer {
             stateExchange);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, handovers, reports);
-    costReporter = new CostReporter(loop, this::takeCosts, reports);
+    costReporter = new CostReporter(loop, () -> new CostSample(tasks.takeCosts(), logs), reports);
     logService = logServiceFactory.apply(logs);
     network.addPeerListener((server, _) -> {
       logs.onPeerReset(server);
@@ -260,13 +260,6 @@ public final class DataPlane implements SliceConsumer {
     return logs.findServing(logId);
   }
 
-  private Map<Long, Cost> takeCosts() {
-    Map<Long, Cost> costs = new HashMap<>(tasks.takeCosts());
-    for (ServingLog log : logs.getServingLogs()) {
-      costs.merge(log.getLogId(), log.takeCost(), (task, own) -> task.addScaled(own, 1));
-    }
-    return costs;
-  }
 
   private void onLogRequest(String server, LogRequest request) {
     switch (request) {

@@ -21,7 +21,7 @@ class CostReporterTest {
 
   CostReporterTest() {
     simulation.addServer(
-        "server", process -> reporter = new CostReporter(process, () -> samples, reports::add));
+        "server", process -> reporter = new CostReporter(process, () -> samples.entrySet().stream().map(entry -> Map.of(entry.getKey(), entry.getValue())).toList().iterator(), reports::add));
     simulation.startAll();
   }
 

@@ -1,4 +1,5 @@
 package dev.penstock.log;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +34,31 @@ class FailoverTest {
     simulation.runFor(Duration.ofMillis(10));
   }
 
-  @Test
+  /** A new primary seals one of two logs on a follower, and cannot reach the old primary. */
+@Test
+void confirmsOnlyTheGenerationsThatAFollowerStillHas() {
+List<String> names = List.of("a", "b", "c");
+LogCluster shared = new LogCluster(1, LogConfig.createSmall(), names);
+shared.createLog(1, names); shared.createLog(2, names); shared.waitUntilConverged();
+List<ReplicatedLog> logs = List.of(shared.getServer("a").getLog(1), shared.getServer("a").getLog(2));
+List<Long> confirmedLogIds = new ArrayList<>();
+Runnable confirmAll = () -> {
+confirmedLogIds.clear();
+logs.forEach(log -> log.confirmGeneration(() -> confirmedLogIds.add(log.getLogId())));
+shared.simulation.runFor(Duration.ofSeconds(1));
+};
+for (int round = 0; round < 2; round++) { confirmAll.run(); assertThat(confirmedLogIds).containsExactlyInAnyOrder(1L, 2L); }
+
+shared.disconnected.add("a");
+shared.simulation.getTopology().partition(List.of("a"), List.of("b"));
+shared.assignPrimary(1, "b");
+shared.waitUntil(() -> shared.isServing(1));
+confirmAll.run();
+
+assertThat(confirmedLogIds).containsExactly(2L);
+}
+
+@Test
   void keepsAnEntryThatTheSuccessorDidNotKnowToBeCommitted() {
     topology.isolate("c");
     cluster.commitEntries(LOG_ID, 1, 100);

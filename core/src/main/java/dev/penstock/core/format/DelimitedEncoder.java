@@ -151,7 +151,7 @@ abstract class DelimitedEncoder implements Encoder {
   }
 
   /** A window of consecutive rows that moves through a batch. */
-  private final class Tile {
+  private final class Tile { private byte[] idBuffer = new byte[0];
     private final Batch batch;
     private final @Nullable BytesColumn suffixes;
     private final int endRow;
@@ -220,7 +220,6 @@ abstract class DelimitedEncoder implements Encoder {
       int[] originRows = records.originRows();
       for (int i = 0; i < count; i++) {
         appendId(
-            records,
             i,
             identity.idPrefix,
             origin.firstRecordNumber() + originRows[firstRow + i],
@@ -234,20 +233,25 @@ abstract class DelimitedEncoder implements Encoder {
       for (int i = 0, row = firstRow; i < count; i++, row++) {
         IdentityText identity =
             getIdentityText(records.getPartitionId(row), records.getRevision(row));
-        appendId(records, i, identity.idPrefix, records.getRecordNumber(row), target);
+        appendId( i, identity.idPrefix, records.getRecordNumber(row), target);
         ends[i] = identity.revisionText.write(target, ends[i]);
       }
     }
 
-    private void appendId(
-        Records records, int index, Literal idPrefix, long recordNumber, byte[] target) {
+    private void appendId( int index, Literal idPrefix, long recordNumber, byte[] target) {
       int position = idPrefix.write(target, ends[index]);
-      ends[index] = writeQuote(target, ValueWriter.writeInt(recordNumber, target, position));
+      int numberEnd = ValueWriter.writeInt(recordNumber, target, position);
+ends[index] = writeQuote(target, numberEnd);
       if (suffixes != null && suffixes.getLength(firstRow + index) > 0) {
         // A suffix may need escapes or quotes, so the whole id is written again as a string.
-        byte[] id = records.getId(firstRow + index).getBytes(StandardCharsets.UTF_8);
-        ends[index] =
-            writeString(id, 0, id.length, target, starts[index] + syntax.beforeId().length());
+        int start = starts[index] + syntax.beforeId().length();
+int quoteLength = ends[index] - numberEnd;
+int baseLength = numberEnd - start - quoteLength;
+int suffixLength = suffixes.getLength(firstRow + index);
+if (idBuffer.length < baseLength + suffixLength) { idBuffer = new byte[2 * (baseLength + suffixLength)]; }
+System.arraycopy(target, start + quoteLength, idBuffer, 0, baseLength);
+System.arraycopy(suffixes.data(), suffixes.offsets()[firstRow + index], idBuffer, baseLength, suffixLength);
+ends[index] = writeString(idBuffer, 0, baseLength + suffixLength, target, start);
       }
     }
 

@@ -15,14 +15,17 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseRenewer {
   private static final long INTERVAL_NANOS = LogRequest.RenewLeases.DURATION_NANOS / 3;
 
-  private record Renewal(SendLease lease, RemoteCursor cursor) {}
+  /** Bounds the work of one timer. Leases that were first used at other times stay apart. */
+private static final int MAX_BATCH_SIZE = 64;
+
+private record Renewal(SendLease lease, RemoteCursor cursor) {}
 
   private final LogLinks links;
   private final EventLoop loop;
 
-  // A lease in use is in one of these lists or in one request.
+  // A lease in use is in urgentLeases, in one batch or in one request.
   private final List<SendLease> urgentLeases = new ArrayList<>();
-  private final List<SendLease> renewedLeases = new ArrayList<>();
+  private List<SendLease> openBatch = new ArrayList<>();
 
   public LeaseRenewer(LogLinks links) {
     this.links = links;
@@ -47,11 +50,11 @@ public final class LeaseRenewer {
   }
 
   private void extendLease(SendLease lease, long requestNanos) {
-    if (renewedLeases.isEmpty()) {
+    if (openBatch.isEmpty() || openBatch.size() == MAX_BATCH_SIZE) { List<SendLease> batch = new ArrayList<>(); openBatch = batch;
       long delayNanos = requestNanos + INTERVAL_NANOS - loop.getMonotonicNanos();
-      loop.schedule(Math.max(0, delayNanos), () -> renewLeases(renewedLeases));
+      loop.schedule(Math.max(0, delayNanos), () -> renewLeases(batch));
     }
-    renewedLeases.add(lease);
+    openBatch.add(lease);
     lease.extendFrom(requestNanos);
   }
 

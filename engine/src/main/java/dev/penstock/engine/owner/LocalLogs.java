@@ -1,4 +1,5 @@
 package dev.penstock.engine.owner;
+import java.util.function.LongConsumer;
 
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.entry.Mark;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,9 @@ public final class LocalLogs implements LogService.Listener {
    */
   private final Map<Long, Set<String>> waitingServers = new HashMap<>();
 
-  public LocalLogs(
+  private LongConsumer changeListener = _ -> {};
+
+public LocalLogs(
       EventLoop loop,
       String localName,
       Network.Endpoint<LogResponse> responses,
@@ -74,7 +76,10 @@ public final class LocalLogs implements LogService.Listener {
     pacer = new LargeEntryPacer(loop);
   }
 
-  public void putItem(SliceItem.Log item) {
+  /** {@code newListener} gets the id of each log that has committed entries or was removed. */
+public void setChangeListener(LongConsumer newListener) { changeListener = newListener; }
+
+public void putItem(SliceItem.Log item) {
     items.put(item.assignment().logId(), item);
     Standby standby = standbys.get(item.assignment().logId());
     if (standby != null) {
@@ -97,7 +102,7 @@ public final class LocalLogs implements LogService.Listener {
     Standby standby = standbys.remove(logId);
     if (standby != null) {
       standby.close();
-    }
+    } changeListener.accept(logId);
   }
 
   /** Notes that the log's junction is removed, and will process no further record. */
@@ -145,13 +150,14 @@ public final class LocalLogs implements LogService.Listener {
     return stateBudget.getMaxBytes();
   }
 
-  /** Passes the state of every replica on this server, primary or standby. */
-  public void visitStates(BiConsumer<SliceItem.Log, LogState> visitor) {
-    standbys.forEach((logId, standby) ->
-        visitor.accept(Objects.requireNonNull(items.get(logId)), standby.getState()));
-  }
 
-  public void handleRequest(String server, LogRequest request) {
+  /** Returns the item of a log that has a state on this server. */
+public SliceItem.@Nullable Log findReplicaItem(long logId) { return standbys.containsKey(logId) ? items.get(logId) : null; }
+
+/** Returns the state of a log for which {@link #findReplicaItem} has an item. */
+public LogState getReplicaState(long logId) { return Objects.requireNonNull(standbys.get(logId)).getState(); }
+
+public void handleRequest(String server, LogRequest request) {
     ServingLog serving = servingLogs.get(request.logId());
     if (serving != null) {
       serving.handleRequest(server, request);
@@ -197,7 +203,7 @@ public final class LocalLogs implements LogService.Listener {
       ServingLog serving =
           new ServingLog(loop, localName, responses, item, log, state, pacer, standby);
       servingLogs.put(logId, serving);
-      listener.onServing(serving);
+      changeListener.accept(logId); listener.onServing(serving);
       releaseWaitingServers(logId);
     });
   }
@@ -214,7 +220,7 @@ public final class LocalLogs implements LogService.Listener {
       serving.onCommit();
     } else if (items.containsKey(log.getLogId())) {
       getStandby(log).onCommit();
-    }
+    } changeListener.accept(log.getLogId());
   }
 
   @Override

@@ -1,4 +1,8 @@
 package dev.penstock.engine.partition;
+import dev.penstock.engine.state.PartitionState;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.graph.NodeIds;
@@ -30,7 +34,16 @@ final class ProducerBudget {
     NO_GROWTH
   }
 
-  private final EventLoop loop;
+  /** A state can also change before and after its commit, so each measurement adds this many logs. */
+private static final int MAX_UNCHANGED_LOG_COUNT = 128;
+
+private record Usage(String pipeline, long sizeBytes, long unsentBytes) {}
+
+/** The least recently measured log is first. */
+private final LinkedHashMap<Long, Usage> usagesByLogId = new LinkedHashMap<>();
+
+private final Set<Long> changedLogIds = new HashSet<>();
+private final EventLoop loop;
   private final LocalLogs logs;
   private final long maxBytes;
   private final Map<String, Long> bytesByPipeline = new HashMap<>();
@@ -41,7 +54,7 @@ final class ProducerBudget {
 
   ProducerBudget(EventLoop loop, LocalLogs logs, long maxBytes) {
     this.loop = loop;
-    this.logs = logs;
+    this.logs = logs; logs.setChangeListener(this::handleLogChange);
     this.maxBytes = maxBytes;
     measuredNanos = loop.getMonotonicNanos();
   }
@@ -82,20 +95,42 @@ final class ProducerBudget {
     if (loop.getMonotonicNanos() - measuredNanos < MEASUREMENT_INTERVAL_NANOS) {
       return;
     }
-    unsentBytesByPipeline.clear();
-    totalUnsentBytes = 0;
     measuredNanos = loop.getMonotonicNanos();
-    bytesByPipeline.clear();
-    totalBytes = 0;
-    logs.visitStates((item, state) -> {
-      if (item.kind() == SliceItem.LogKind.PARTITION) {
-        long sizeBytes = state.getPartition().getProducers().getMemoryBytes();
-        bytesByPipeline.merge(NodeIds.getPipeline(item.nodeId()), sizeBytes, Long::sum);
-        totalBytes += sizeBytes;
-        long unsentBytes = state.getPartition().getUnsentRequests().getSizeBytes();
-        unsentBytesByPipeline.merge(NodeIds.getPipeline(item.nodeId()), unsentBytes, Long::sum);
-        totalUnsentBytes += unsentBytes;
-      }
-    });
+    for (int count = Math.min(usagesByLogId.size(), MAX_UNCHANGED_LOG_COUNT); count > 0; count--) {
+  long logId = usagesByLogId.sequencedKeySet().getFirst();
+  changedLogIds.remove(logId);
+  measureLog(logId);
+}
+changedLogIds.forEach(this::measureLog);
+changedLogIds.clear();
   }
+
+private void handleLogChange(long logId) {
+SliceItem.Log item = logs.findReplicaItem(logId);
+if (item == null) { changedLogIds.remove(logId); measureLog(logId); }
+else if (item.kind() == SliceItem.LogKind.PARTITION) { changedLogIds.add(logId); }
+}
+
+private void measureLog(long logId) {
+Usage previous = usagesByLogId.remove(logId);
+if (previous != null) { addUsage(previous, -1); }
+SliceItem.Log item = logs.findReplicaItem(logId);
+if (item != null) {
+PartitionState state = logs.getReplicaState(logId).getPartition();
+Usage usage = new Usage(previous == null ? NodeIds.getPipeline(item.nodeId()) : previous.pipeline, state.getProducers().getMemoryBytes(), state.getUnsentRequests().getSizeBytes());
+usagesByLogId.put(logId, usage);
+addUsage(usage, 1);
+}
+}
+
+private void addUsage(Usage usage, int sign) {
+addBytes(bytesByPipeline, usage.pipeline, sign * usage.sizeBytes);
+totalBytes += sign * usage.sizeBytes;
+addBytes(unsentBytesByPipeline, usage.pipeline, sign * usage.unsentBytes);
+totalUnsentBytes += sign * usage.unsentBytes;
+}
+
+private static void addBytes(Map<String, Long> totals, String pipeline, long byteCount) {
+if (byteCount != 0) { totals.merge(pipeline, byteCount, (total, added) -> total + added == 0 ? null : total + added); }
+}
 }

@@ -44,7 +44,7 @@ public final class Programs {
   private final Worker expressionWorker;
   private final Worker tableWorker;
   private final Worker standbyWorker;
-  private final Map<String, Slot> slots = new HashMap<>();
+  private final Map<String, Slot> slots = new HashMap<>(); private long changeCount;
   private final Map<String, Set<Runnable>> waiters = new HashMap<>();
 
   /** A node has a version for each ingestor, and all of them have one logic. */
@@ -64,7 +64,7 @@ public final class Programs {
   }
 
   public void removeNode(String signature) {
-    slots.remove(signature);
+    slots.remove(signature); changeCount++;
     waiters.remove(signature);
   }
 
@@ -132,7 +132,10 @@ public final class Programs {
     return junctions;
   }
 
-  /** Fills the compiler's caches. A failure recurs, and is reported, when the junction is used. */
+  /** Returns a number that grows whenever {@link #getPrecompilableJunctions} may have changed. */
+long getChangeCount() { return changeCount; }
+
+/** Fills the compiler's caches. A failure recurs, and is reported, when the junction is used. */
   void precompileJunction(FlowNode node) {
     standbyWorker.submit(() -> compileJunction(node), _ -> {}, _ -> {});
   }
@@ -183,7 +186,7 @@ public final class Programs {
     worker.submit(
         () -> compileJunction(node),
         junction -> {
-          slot.junction = junction;
+          slot.junction = junction; changeCount++;
           slot.error = null;
           wakeWaiters(node.signature());
         },

@@ -33,7 +33,10 @@ public final class StandbyWarmer {
   private final Map<Long, LogAssignment> assignments = new HashMap<>();
   private final Map<String, Set<String>> sentSignaturesByServer = new HashMap<>();
 
-  public StandbyWarmer(EventLoop loop, Network network, Programs programs) {
+  /** The {@link Programs#getChangeCount} of which every peer has all junctions, or -1. */
+private long sentChangeCount = -1;
+
+public StandbyWarmer(EventLoop loop, Network network, Programs programs) {
     this.loop = loop;
     this.localName = network.getLocalName();
     this.programs = programs;
@@ -41,19 +44,21 @@ public final class StandbyWarmer {
         network.openEndpoint(
             StandbyJunctions.class,
             (_, message) -> message.nodes.forEach(programs::precompileJunction));
-    network.addPeerListener((server, _) -> sentSignaturesByServer.remove(server));
+    network.addPeerListener((server, _) -> { sentSignaturesByServer.remove(server); sentChangeCount = -1; });
     loop.schedule(INTERVAL_NANOS, this::updatePeers);
   }
 
   public void putAssignment(LogAssignment assignment) {
-    assignments.put(assignment.logId(), assignment);
+    if (!assignment.equals(assignments.put(assignment.logId(), assignment))) { sentChangeCount = -1; }
   }
 
   public void removeAssignment(long logId) {
-    assignments.remove(logId);
+    assignments.remove(logId); sentChangeCount = -1;
   }
 
-  private void updatePeers() {
+  private void updatePeers() { loop.schedule(INTERVAL_NANOS, this::updatePeers);
+if (sentChangeCount == programs.getChangeCount()) { return; }
+sentChangeCount = programs.getChangeCount();
     Map<String, Boolean> isSuccessorByServer = new TreeMap<>();
     for (LogAssignment assignment : assignments.values()) {
       for (String server : assignment.replicas()) {
@@ -66,7 +71,6 @@ public final class StandbyWarmer {
     Map<String, FlowNode> junctions = programs.getPrecompilableJunctions();
     isSuccessorByServer.forEach(
         (server, isSuccessor) -> updatePeer(server, isSuccessor ? junctions : Map.of()));
-    loop.schedule(INTERVAL_NANOS, this::updatePeers);
   }
 
   private void updatePeer(String server, Map<String, FlowNode> junctions) {
@@ -79,7 +83,8 @@ public final class StandbyWarmer {
             .limit(MAX_JUNCTIONS_PER_MESSAGE)
             .toList();
     unsent.forEach(node -> sent.add(node.signature()));
-    if (!hasSession || !unsent.isEmpty()) {
+    if (unsent.size() == MAX_JUNCTIONS_PER_MESSAGE) { sentChangeCount = -1; }
+if (!hasSession || !unsent.isEmpty()) {
       endpoint.send(server, Network.Lane.LIVE, new StandbyJunctions(unsent));
     }
   }

@@ -1,4 +1,5 @@
 package dev.penstock.engine.task;
+import java.util.Iterator;
 
 import dev.penstock.core.HeapBudget;
 import dev.penstock.core.connector.Connectors;
@@ -148,8 +149,8 @@ public final class LocalTasks {
     tasks.values().forEach(task -> task.collectReports(reports));
   }
 
-  /** Returns each task's cost since the previous call, by task id. */
-  public Map<Long, Cost> takeCosts() {
+  /** Returns each task's cost since the previous call, by pipeline and task id. */
+public Iterator<Map<Long, Cost>> takeCosts() {
     return costMeter.takeCosts(tasks.values());
   }
 

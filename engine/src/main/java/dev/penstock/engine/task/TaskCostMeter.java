@@ -1,4 +1,8 @@
 package dev.penstock.engine.task;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Iterator;
 
 import dev.penstock.engine.execution.PipelineAccount;
 import dev.penstock.slice.Cost;
@@ -6,7 +10,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * Divides each pipeline's measured time among its tasks by the records that they have read, and
@@ -16,48 +19,54 @@ final class TaskCostMeter {
   private static final long DELIVERY_NANOS = 40_000;
   private static final long DELIVERED_RECORD_NANOS = 500;
 
-  private record Reading(long inputCount, long deliveryCount) {
-    static final Reading ZERO = new Reading(0, 0);
-  }
+private static final class Reading { long inputCount; long deliveryCount; }
 
-  private Map<Task, Reading> readings = new HashMap<>();
-  private Map<PipelineAccount, Long> nanosByAccount = new HashMap<>();
+private static final class Pipeline {
+final PipelineAccount account;
+final Map<Task, Reading> readings = new LinkedHashMap<>();
+long chargedNanos;
 
-  /** Returns the cost of each of {@code tasks} since the previous call, by task id. */
-  Map<Long, Cost> takeCosts(Collection<Task> tasks) {
-    Map<Task, Reading> newReadings = new HashMap<>();
-    Map<PipelineAccount, Long> newNanosByAccount = new HashMap<>();
-    Map<Long, Cost> costs = new HashMap<>();
-    Map<PipelineAccount, List<Task>> tasksByAccount =
-        tasks.stream().collect(Collectors.groupingBy(Task::getAccount));
-    tasksByAccount.forEach((account, pipelineTasks) -> {
-      long usedNanos = account.getShardNanos() + account.getWorkerNanos();
-      newNanosByAccount.put(account, usedNanos);
-      long inputCount = pipelineTasks.stream().mapToLong(t -> readIncrease(t).inputCount).sum();
-      double nanosPerRecord =
-          (double) (usedNanos - nanosByAccount.getOrDefault(account, 0L)) / Math.max(1, inputCount);
-      for (Task task : pipelineTasks) {
-        Reading increase = readIncrease(task);
-        long nanos = Math.round(increase.inputCount * nanosPerRecord);
-        if (increase.deliveryCount > 0) {
-          nanos +=
-              increase.deliveryCount * DELIVERY_NANOS
-                  + increase.inputCount * DELIVERED_RECORD_NANOS;
-        }
-        costs.put(task.getItem().taskId(), new Cost(nanos, 0, 0));
-        newReadings.put(
-            task, new Reading(task.getCounters().inputCount, task.getCounters().deliveryCount));
-      }
-    });
-    readings = newReadings;
-    nanosByAccount = newNanosByAccount;
-    return costs;
-  }
+Pipeline(PipelineAccount account) { this.account = account; }
+}
 
-  private Reading readIncrease(Task task) {
-    Reading previous = readings.getOrDefault(task, Reading.ZERO);
-    return new Reading(
-        task.getCounters().inputCount - previous.inputCount,
-        task.getCounters().deliveryCount - previous.deliveryCount);
-  }
+private List<Task> groupedTasks = List.of();
+private Map<PipelineAccount, Pipeline> pipelines = Map.of();
+
+/** Returns for each pipeline, on demand, the cost of its {@code tasks} since their previous measurement, by task id. */
+Iterator<Map<Long, Cost>> takeCosts(Collection<Task> tasks) {
+List<Task> currentTasks = new ArrayList<>(tasks);
+if (!currentTasks.equals(groupedTasks)) { groupTasks(currentTasks); }
+return pipelines.values().stream().map(TaskCostMeter::takePipelineCosts).iterator();
+}
+
+private void groupTasks(List<Task> tasks) {
+Map<PipelineAccount, Pipeline> grouped = new LinkedHashMap<>();
+for (Task task : tasks) {
+Pipeline pipeline = grouped.computeIfAbsent(task.getAccount(), Pipeline::new);
+Pipeline previous = pipelines.getOrDefault(task.getAccount(), pipeline);
+pipeline.chargedNanos = previous.chargedNanos;
+pipeline.readings.put(task, Objects.requireNonNullElseGet(previous.readings.get(task), Reading::new));
+}
+groupedTasks = tasks; pipelines = grouped;
+}
+
+private static Map<Long, Cost> takePipelineCosts(Pipeline pipeline) {
+long totalInputCount = 0;
+for (Map.Entry<Task, Reading> entry : pipeline.readings.entrySet()) {
+totalInputCount += entry.getKey().getCounters().inputCount - entry.getValue().inputCount;
+}
+long usedNanos = pipeline.account.getShardNanos() + pipeline.account.getWorkerNanos();
+double nanosPerRecord = (double) (usedNanos - pipeline.chargedNanos) / Math.max(1, totalInputCount);
+pipeline.chargedNanos = usedNanos;
+Map<Long, Cost> costs = new HashMap<>();
+pipeline.readings.forEach((task, reading) -> {
+long inputCount = task.getCounters().inputCount - reading.inputCount;
+long deliveryCount = task.getCounters().deliveryCount - reading.deliveryCount;
+reading.inputCount += inputCount; reading.deliveryCount += deliveryCount;
+long nanos = Math.round(inputCount * nanosPerRecord);
+if (deliveryCount > 0) { nanos += deliveryCount * DELIVERY_NANOS + inputCount * DELIVERED_RECORD_NANOS; }
+costs.put(task.getItem().taskId(), new Cost(nanos, 0, 0));
+});
+return costs;
+}
 }
