@@ -45,3 +45,6 @@ refuse requests while the log cannot commit, which changes what every source see
 The same test found two more faults. An outage right after an edit of `partitions` counted as silence, because a child's first entry has no predecessor. Unobserved time now never counts,
 so an alert can be up to `after` late once after such an edit. And a key that returned while another ingestor lagged lost both events, because its one stored record was replaced before the gap was certain.
 Trusting the key's own gap would give a false pair when it has moved to the lagging ingestor, and an exact answer needs a list of undecided gaps. So a `silence` takes one ingestor, and the plan refuses more.
+
+Seed 770005 of `outages` (silence-1) steps a clock and repartitions. `SilenceBatch` ignores a record whose ingest time precedes the stored one, which is the probable cause.
+Removing that check would let a disconnected ingestor's backlog replace a newer record, so it must instead apply only between different ingestors. That is not tried.

@@ -119,6 +119,11 @@ final class SilenceTimingTest {
   }
 
   @Test
+  void emitsTheLastRecordOnTimeAfterAClockStepAndARepartitioning() {
+    expectFailure("silence-1", () -> RepartitionRun.runSeedWithOutages(770005));
+  }
+
+  @Test
   void raisesNoAlertWhenItsStateIsResetOrItIsRemoved() {
     Operation.Put put = (Operation.Put) createSilence("{'filter': 'true'}, ");
     cluster.applyChange(List.of(new Operation.Put(put.nodeId(), put.definitionJson(), true)));
