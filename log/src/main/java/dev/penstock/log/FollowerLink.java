@@ -243,7 +243,8 @@ final class FollowerLink {
       return;
     }
     List<byte[]> payloads =
-        log.readCached(nextOffset, log.getEndOf(generation), context.config().chunkBytes());
+        log.getReader()
+            .readCached(nextOffset, log.getEndOf(generation), context.config().chunkBytes());
     if (payloads.isEmpty()) {
       isLagging = true;
     } else {
@@ -357,7 +358,8 @@ final class FollowerLink {
   private boolean isNearCommit() {
     long commitOffset = log.getCommitOffset();
     int chunkBytes = context.config().chunkBytes();
-    return nextOffset + log.readCached(nextOffset, commitOffset, chunkBytes).size() >= commitOffset;
+    return nextOffset + log.getReader().readCached(nextOffset, commitOffset, chunkBytes).size()
+        >= commitOffset;
   }
 
   private Peer.Channel getChannel() {

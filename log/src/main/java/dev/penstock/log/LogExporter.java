@@ -66,7 +66,7 @@ public final class LogExporter {
     for (Replica replica : replicas.values()) {
       Primary primary = replica.findServingPrimary();
       if (primary != null) {
-        LogCut cut = replica.pinEntries();
+        LogCut cut = replica.getHandle().pinEntries();
         primary.setCommitLimit(cut.endOffset());
         uncopiedLogIds.add(cut.logId());
         logs.add(new HeldLog(cut, replica, primary));
@@ -95,11 +95,11 @@ public final class LogExporter {
   public void readEntries(long logId, long offset, int maxBytes, Consumer<List<byte[]>> callback) {
     Replica replica = removedReplicas.getOrDefault(logId, replicas.get(logId));
     if (replica == null
-        || replica.findUnreleasedOffset(offset) != offset
-        || offset >= replica.getCommitOffset()) {
+        || replica.getHandle().findUnreleasedOffset(offset) != offset
+        || offset >= replica.getHandle().getCommitOffset()) {
       callback.accept(List.of());
     } else {
-      replica.read(offset, maxBytes, callback);
+      replica.getHandle().read(offset, maxBytes, callback);
     }
   }
 
@@ -107,7 +107,9 @@ public final class LogExporter {
   public void finishLog(long id, long logId) {
     if (id == backupId && uncopiedLogIds.remove(logId)) {
       deleteRemovedLog(logId);
-      Optional.ofNullable(replicas.get(logId)).ifPresent(Replica::unpinEntries);
+      Optional.ofNullable(replicas.get(logId))
+          .map(Replica::getHandle)
+          .ifPresent(LogHandle::unpinEntries);
     }
   }
 
@@ -122,7 +124,7 @@ public final class LogExporter {
 
   /** Deletes the entries of a closed replica, once no backup needs them. */
   void deleteAfterCopy(Replica replica) {
-    if (uncopiedLogIds.contains(replica.getLogId()) && !replica.isOutOfSpace()) {
+    if (uncopiedLogIds.contains(replica.getLogId()) && !replica.getHandle().isOutOfSpace()) {
       removedReplicas.put(replica.getLogId(), replica);
     } else {
       replica.deleteEntries();
@@ -136,7 +138,8 @@ public final class LogExporter {
 
   /** A backup fails rather than keep a removed log on a disk that is short of space. */
   void handleSpaceChange() {
-    if (!removedReplicas.isEmpty() && replicas.values().stream().anyMatch(Replica::isOutOfSpace)) {
+    if (!removedReplicas.isEmpty()
+        && replicas.values().stream().map(Replica::getHandle).anyMatch(LogHandle::isOutOfSpace)) {
       deleteRemovedLogs();
     }
   }
@@ -147,7 +150,8 @@ public final class LogExporter {
 
   private void awaitCommits(List<HeldLog> logs, Consumer<List<LogCut>> callback) {
     List<HeldLog> serving = logs.stream().filter(log -> log.primary.isServing()).toList();
-    if (serving.stream().allMatch(log -> log.replica.getCommitOffset() >= log.cut.endOffset())) {
+    if (serving.stream()
+        .allMatch(log -> log.replica.getHandle().getCommitOffset() >= log.cut.endOffset())) {
       callback.accept(serving.stream().map(HeldLog::cut).toList());
     } else if (logs.equals(heldLogs)) {
       loop.schedule(COMMIT_POLL_NANOS, () -> awaitCommits(logs, callback));
@@ -162,7 +166,7 @@ public final class LogExporter {
 
   private void releaseLogs() {
     endHold();
-    heldLogs.forEach(log -> log.replica.unpinEntries());
+    heldLogs.forEach(log -> log.replica.getHandle().unpinEntries());
     heldLogs = List.of();
     uncopiedLogIds.clear();
     deleteRemovedLogs();

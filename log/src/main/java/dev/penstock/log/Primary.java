@@ -212,7 +212,7 @@ final class Primary {
       isQuorumOutOfSpace =
           links.values().stream().anyMatch(FollowerLink::isOutOfSpace)
               && !hasQuorumOf(link -> link.isReplicating() && !link.isOutOfSpace());
-      replica.unpinIfOutOfSpace();
+      replica.getHandle().unpinIfOutOfSpace();
       announceOffsets();
     }
     replica.markStatusChanged();

@@ -13,7 +13,6 @@ import dev.penstock.log.ReplicationMessage.ReportSeal;
 import dev.penstock.log.ReplicationMessage.Request;
 import dev.penstock.log.ReplicationMessage.Response;
 import dev.penstock.log.ReplicationMessage.Seal;
-import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.StoredLog;
 import java.util.HashSet;
 import java.util.List;
@@ -33,14 +32,14 @@ import org.slf4j.LoggerFactory;
  * part again, once it has learned the current generation from the control plane or from all other
  * replicas. It is <em>trusted</em>, and vouches for its entries, once it has caught up.
  */
-final class Replica implements ReplicatedLog {
+final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   private final ServerContext context;
   private final StoredLog log;
   private final Repairer repairer;
   private final ReplicaRetention retention;
-  private final ReleasePin pin;
+  private final LogHandle handle;
 
   /**
    * Entries of this generation may exist that this replica has lost, so it must not append more.
@@ -68,188 +67,36 @@ final class Replica implements ReplicatedLog {
     this.isTrusted = isTrusted;
     this.repairer = new Repairer(context, log, this::handleRepair);
     this.retention = new ReplicaRetention(context, this, log);
-    this.pin = new ReleasePin(log);
+    this.handle = new LogHandle(context, this, log);
     this.spentGeneration = log.getSealedGeneration();
   }
 
-  @Override
-  public long getLogId() {
+  long getLogId() {
     return log.getLogId();
   }
 
-  @Override
-  public long getGeneration() {
+  private long getGeneration() {
     return log.getSealedGeneration();
   }
 
-  @Override
-  public long getStartOffset() {
-    return log.getStartOffset();
+  LogHandle getHandle() {
+    return handle;
   }
 
-  @Override
-  public long getReleaseOffset() {
-    return log.getReleaseOffset();
-  }
-
-  @Override
-  public long getReplayOffset() {
-    OffsetRanges released = log.getReleasedRanges();
-    return released.isEmpty() ? getReleaseOffset() : released.ranges().getLast().end();
-  }
-
-  @Override
-  public long findUnreleasedOffset(long offset) {
-    return log.findUnreleasedOffset(offset);
-  }
-
-  @Override
-  public OffsetRanges findDeletedOffsets() {
-    return log.findDeletedOffsets();
-  }
-
-  @Override
-  public ReplicaRetention getRetention() {
+  ReplicaRetention getRetention() {
     return retention;
   }
 
-  @Override
-  public long getCommitOffset() {
-    return log.getCommitOffset();
+  @Nullable Primary findPrimary() {
+    return primary;
   }
 
-  @Override
-  public long getEndOffset() {
-    return log.getEndOffset();
-  }
-
-  @Override
-  public long append(byte[] payload, boolean urgent) {
-    if (payload.length == 0 || payload.length > MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "payloadBytes=%d must be from 1 to %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
-    }
-    return getServingPrimary().appendEntry(payload, urgent);
-  }
-
-  @Override
-  public void runBeforeFlush(Runnable action) {
-    context.transport().flushScheduler.runBeforeFlush(action);
-  }
-
-  @Override
-  public void confirmGeneration(Runnable action) {
-    getServingPrimary().confirmGeneration(action);
-  }
-
-  @Override
-  public boolean isFull() {
-    return primary == null || primary.isFull();
-  }
-
-  @Override
-  public long estimateLimitBytes() {
-    return log.getSpace().estimateLimitBytes();
-  }
-
-  @Override
-  public long getDiskCapacityBytes() {
-    return log.getSpace().getDiskCapacityBytes();
-  }
-
-  @Override
-  public long getDiskReserveBytes(long checkpointBytes) {
-    return primary == null || primary.isCongested()
-        ? 0
-        : log.getSpace().getDiskReserveBytes(checkpointBytes);
-  }
-
-  @Override
-  public boolean hasFreeSpace(long byteCount) {
-    return log.getSpace().hasFreeSpace(byteCount);
-  }
-
-  @Override
-  public boolean isOutOfSpace() {
-    return log.getSpace().isOutOfSpace() || (primary != null && primary.isQuorumOutOfSpace());
-  }
-
-  @Override
-  public void read(long offset, int maxBytes, Consumer<List<byte[]>> callback) {
-    if (offset >= getCommitOffset()) {
-      throw new IllegalArgumentException(
-          "Cannot read an uncommitted entry: logId=%d, offset=%d, commitOffset=%d"
-              .formatted(getLogId(), offset, getCommitOffset()));
-    }
-    log.readEntries(
-        offset,
-        getCommitOffset(),
-        maxBytes,
-        payloads -> {
-          if (payloads.isEmpty() && !isRemoved && findUnreleasedOffset(offset) == offset) {
-            context
-                .loop()
-                .schedule(
-                    Repairer.RETRY_NANOS,
-                    () -> {
-                      if (offset < getCommitOffset()) {
-                        read(offset, maxBytes, callback);
-                      } else {
-                        callback.accept(List.of());
-                      }
-                    });
-          } else {
-            callback.accept(payloads);
-          }
-        });
-  }
-
-  @Override
-  public void releaseBefore(long offset) {
-    Primary serving = getServingPrimary();
-    if (offset > getCommitOffset()) {
-      throw new IllegalArgumentException(
-          "Cannot release uncommitted entries: logId=%d, offset=%d, commitOffset=%d"
-              .formatted(getLogId(), offset, getCommitOffset()));
-    }
-    unpinIfOutOfSpace();
-    if (pin.releaseBefore(offset)) {
-      serving.announceOffsets();
-    }
-  }
-
-  @Override
-  public void releaseRanges(OffsetRanges ranges) {
-    Primary serving = getServingPrimary();
-    unpinIfOutOfSpace();
-    pin.releaseRanges(ranges);
-    serving.announceOffsets();
+  boolean isRemoved() {
+    return isRemoved;
   }
 
   @Nullable Primary findServingPrimary() {
     return primary != null && primary.isServing() ? primary : null;
-  }
-
-  /** Returns the unreleased entries, and keeps them until {@link #unpinEntries}. */
-  LogCut pinEntries() {
-    pin.pinEntries();
-    return new LogCut(
-        getLogId(), getGeneration(), getReleaseOffset(), getEndOffset(), log.getReleasedRanges());
-  }
-
-  void unpinEntries() {
-    Primary serving = pin.isPinned() ? findServingPrimary() : null;
-    pin.unpinEntries(serving != null);
-    if (serving != null) {
-      serving.announceOffsets();
-    }
-  }
-
-  /** A backup fails rather than fill the log. */
-  void unpinIfOutOfSpace() {
-    if (pin.isPinned() && isOutOfSpace()) {
-      unpinEntries();
-    }
   }
 
   boolean isAssigned() {
@@ -359,7 +206,7 @@ final class Replica implements ReplicatedLog {
   }
 
   void handleSpaceChange() {
-    unpinIfOutOfSpace();
+    handle.unpinIfOutOfSpace();
     repairer.repairIfNeeded();
     reportToPrimary();
   }
@@ -376,8 +223,7 @@ final class Replica implements ReplicatedLog {
     }
   }
 
-  @Override
-  public void setReplaying(boolean newIsReplaying) {
+  void setReplaying(boolean newIsReplaying) {
     if (isReplaying != newIsReplaying) {
       isReplaying = newIsReplaying;
       reportToPrimary();
@@ -392,13 +238,13 @@ final class Replica implements ReplicatedLog {
     retention.checkMissingEntries();
     isTrusted = true;
     markStatusChanged();
-    context.listener().onServing(this);
+    context.listener().onServing(handle);
   }
 
   void notifyCommit() {
-    if (assignment != null && !isRemoved && getCommitOffset() > notifiedCommitOffset) {
-      notifiedCommitOffset = getCommitOffset();
-      context.listener().onCommit(this);
+    if (assignment != null && !isRemoved && log.getCommitOffset() > notifiedCommitOffset) {
+      notifiedCommitOffset = log.getCommitOffset();
+      context.listener().onCommit(handle);
     }
   }
 
@@ -436,7 +282,7 @@ final class Replica implements ReplicatedLog {
    * like one that was restored from an older disk: without the suffix, and untrusted.
    */
   private void discardUnreadableSuffix() {
-    long offset = log.findCorruptOffset(getCommitOffset());
+    long offset = log.findCorruptOffset(log.getCommitOffset());
     if (offset < 0 || !repairer.hasSources()) {
       return;
     }
@@ -515,7 +361,7 @@ final class Replica implements ReplicatedLog {
             sender
                 .getLiveChannel()
                 .sendMessage(new Fetched(getLogId(), entries), entries.getByteCount());
-    if (fetch.offset() < getEndOffset() && log.getGenerationAt(fetch.offset()) == generation) {
+    if (fetch.offset() < log.getEndOffset() && log.getGenerationAt(fetch.offset()) == generation) {
       if (log.isDeferred(fetch.offset())) {
         repairer.requireDeferredEntries();
       }
@@ -543,19 +389,10 @@ final class Replica implements ReplicatedLog {
       boolean wasServing = primary.isServing();
       primary.close();
       primary = null;
-      unpinEntries();
+      handle.unpinEntries();
       if (wasServing) {
-        context.listener().onDeposed(this);
+        context.listener().onDeposed(handle);
       }
     }
-  }
-
-  private Primary getServingPrimary() {
-    if (primary == null || !primary.isServing()) {
-      throw new IllegalStateException(
-          "Not the serving primary: logId=%d, generation=%d, server=%s"
-              .formatted(getLogId(), getGeneration(), context.name()));
-    }
-    return primary;
   }
 }

@@ -47,16 +47,18 @@ final class ReplicaRetention implements LogRetention {
       reader.readEntries(offset, log.getCommitOffset(), maxBytes, callback);
       return;
     }
-    replica.read(
-        offset,
-        maxBytes,
-        payloads -> {
-          if (payloads.isEmpty() && log.findUnreleasedOffset(offset) > offset) {
-            readEntries(offset, maxBytes, callback);
-          } else {
-            callback.accept(payloads);
-          }
-        });
+    replica
+        .getHandle()
+        .read(
+            offset,
+            maxBytes,
+            payloads -> {
+              if (payloads.isEmpty() && log.findUnreleasedOffset(offset) > offset) {
+                readEntries(offset, maxBytes, callback);
+              } else {
+                callback.accept(payloads);
+              }
+            });
   }
 
   @Override

@@ -77,11 +77,12 @@ sealed interface ReplicationMessage {
       if (releasedCount > 0) {
         callback.accept(new Entries(generation, offset, List.of(), releasedCount, 0));
       } else {
-        log.readEntries(
-            offset,
-            log.getEndOf(generation),
-            maxBytes,
-            payloads -> callback.accept(new Entries(generation, offset, payloads)));
+        log.getReader()
+            .readEntries(
+                offset,
+                log.getEndOf(generation),
+                maxBytes,
+                payloads -> callback.accept(new Entries(generation, offset, payloads)));
       }
     }
 

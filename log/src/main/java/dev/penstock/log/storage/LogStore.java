@@ -94,7 +94,7 @@ public final class LogStore {
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());
     nextSpillSequence = scan.getNextSpillSequence();
     scan.getLogs()
-        .forEach((logId, found) -> logs.put(logId, StoredLog.restore(this, logId, found)));
+        .forEach((logId, found) -> logs.put(logId, LogRestorer.restoreLog(this, logId, found)));
     logCount.setUsage(logs.size());
     budget.updateBudget(wal.getDiskBytes(), 0, disk.getUsableBytes());
     committer.scheduleFlush();

@@ -28,25 +28,26 @@ public final class RetainedReader {
     retained = log.getRetained();
   }
 
-  /** Reads like {@link StoredLog#readEntries}. */
+  /** Reads like {@link StoredLogReader#readEntries}. */
   public void readEntries(
       long offset, long limitOffset, int maxBytes, Consumer<List<byte[]>> callback) {
     ExtentMap.Extent extent = retained.extents.findExtent(offset);
     if (extent == null) {
-      log.readEntries(
-          offset,
-          limitOffset,
-          maxBytes,
-          payloads -> {
-            if (payloads.isEmpty()) {
-              log.retainReleasedEntries();
-            }
-            if (payloads.isEmpty() && retained.extents.findExtent(offset) != null) {
-              readEntries(offset, limitOffset, maxBytes, callback);
-            } else {
-              callback.accept(payloads);
-            }
-          });
+      log.getReader()
+          .readEntries(
+              offset,
+              limitOffset,
+              maxBytes,
+              payloads -> {
+                if (payloads.isEmpty()) {
+                  log.retainReleasedEntries();
+                }
+                if (payloads.isEmpty() && retained.extents.findExtent(offset) != null) {
+                  readEntries(offset, limitOffset, maxBytes, callback);
+                } else {
+                  callback.accept(payloads);
+                }
+              });
       return;
     }
     EntrySource.Reader reader = extent.source.createReader();

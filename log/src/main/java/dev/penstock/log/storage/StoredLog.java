@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +30,7 @@ public final class StoredLog {
   private final List<SpillFile> discardedFiles = new ArrayList<>();
   private final RetainedEntries retained;
   private final LogSpace space;
+  private final StoredLogReader reader;
   private long sealedGeneration;
   private long startOffset;
   private long releaseOffset;
@@ -55,27 +55,10 @@ public final class StoredLog {
     this.endOffset = state.endOffset();
     this.deferredEndOffset = state.deferredEndOffset();
     this.history = state.history().retainRange(startOffset, endOffset);
+    this.reader = new StoredLogReader(store, this);
     this.space = new LogSpace(store, this);
     this.retained = new RetainedEntries(store, this, state.getRetention());
     store.shares.countLog(retained.getPolicy(), 0, 1);
-  }
-
-  static StoredLog restore(LogStore store, long logId, StorageScan.FoundLog found) {
-    StoredLog log = new StoredLog(store, logId, found.state);
-    List<EntryRange> retainedRanges = found.state.getRetention().ranges();
-    found.runs.forEach(run -> log.retained.restoreSource(run, retainedRanges));
-    found.files.forEach(file -> log.retained.restoreSource(file, retainedRanges));
-    for (SegmentRun run : found.runs) {
-      run.segment.logs.add(log);
-      log.addSource(run);
-    }
-    found.files.forEach(log::addSpillFile);
-    log.resolveGaps();
-    log.dropReleasedFiles();
-    log.writeState();
-    // The scan has synced the state, so these can be evicted even if the disk takes no write.
-    found.files.forEach(file -> file.isReleaseDurable = file.isRetained);
-    return log;
   }
 
   public long getLogId() {
@@ -119,6 +102,10 @@ public final class StoredLog {
       offset = retained.findContiguousOffset(extent.firstOffset);
     }
     return offset;
+  }
+
+  public StoredLogReader getReader() {
+    return reader;
   }
 
   public LogSpace getSpace() {
@@ -220,6 +207,10 @@ public final class StoredLog {
     writeState();
   }
 
+  long getDeferredEndOffset() {
+    return deferredEndOffset;
+  }
+
   public boolean isDeferred(long offset) {
     return offset < deferredEndOffset
         && findUnreleasedOffset(offset) == offset
@@ -314,74 +305,6 @@ public final class StoredLog {
     }
     dropReleasedFiles();
     writeState();
-  }
-
-  /** Returns the cached entries from {@code offset}, up to about {@code maxBytes}. */
-  public List<byte[]> readCached(long offset, long limitOffset, int maxBytes) {
-    List<byte[]> payloads = new ArrayList<>();
-    for (long bytes = 0; offset + payloads.size() < limitOffset; ) {
-      long next = offset + payloads.size();
-      ExtentMap.Extent extent = extents.findExtent(next);
-      // The cache can hold a truncated entry at an offset that was skipped later.
-      byte[] payload =
-          extent == null || (next < deferredEndOffset && extent.source instanceof SpillFile)
-              ? null
-              : store.cache.getPayload(logId, next);
-      if (payload == null || (bytes > 0 && bytes + payload.length > maxBytes)) {
-        break;
-      }
-      payloads.add(payload);
-      bytes += DiskRecord.HEADER_BYTES + payload.length;
-    }
-    return payloads;
-  }
-
-  /**
-   * Reads entries from {@code offset} and below {@code limitOffset}, which is at most the end
-   * offset. The callback runs at once for a cached entry, and gets no entries if the first one is
-   * dropped or corrupt.
-   */
-  public void readEntries(
-      long offset, long limitOffset, int maxBytes, Consumer<List<byte[]>> callback) {
-    ExtentMap.Extent extent = extents.findExtent(offset);
-    if (extent == null) {
-      markCorrupt(offset);
-      callback.accept(List.of());
-      return;
-    }
-    List<byte[]> cached = readCached(offset, limitOffset, maxBytes);
-    if (!cached.isEmpty()) {
-      callback.accept(cached);
-      return;
-    }
-    // The end of the extent may be unwritten. It is cached, and a read stops where it starts.
-    long readLimit = Math.min(limitOffset, extent.endOffset);
-    EntrySource.Reader reader = extent.source.createReader();
-    Consumer<List<byte[]>> onRead =
-        payloads -> {
-          ExtentMap.Extent current = extents.findExtent(offset);
-          if (!payloads.isEmpty()) {
-            callback.accept(payloads);
-          } else if (current != null
-              && current.source != extent.source
-              && current.source.generation == extent.source.generation) {
-            long newLimit = Math.min(limitOffset, getEndOf(extent.source.generation));
-            readEntries(offset, newLimit, maxBytes, callback);
-          } else {
-            // An entry that has replaced the unreadable one is intact.
-            if (current == null || current.source == extent.source) {
-              markCorrupt(offset);
-            }
-            callback.accept(payloads);
-          }
-        };
-    store.reader.submit(
-        () -> reader.readEntries(offset, readLimit, maxBytes),
-        onRead,
-        failure -> {
-          LOGGER.warn("Cannot read logId={}, offset={}: {}", logId, offset, failure.toString());
-          onRead.accept(List.of());
-        });
   }
 
   /** Returns the first unreleased offset that is known to be unreadable, or -1. */
@@ -528,7 +451,7 @@ public final class StoredLog {
   }
 
   /** Indexes the entries of {@code source} that belong to this log, and returns whether any do. */
-  private boolean addSource(EntrySource source) {
+  boolean addSource(EntrySource source) {
     long first = Math.max(source.firstOffset, startOffset);
     long end = Math.min(source.getEndOffset(), getEndOf(source.generation));
     if (first < end) {
@@ -544,7 +467,7 @@ public final class StoredLog {
     }
   }
 
-  private void dropBefore(long offset) {
+  void dropBefore(long offset) {
     if (offset > startOffset) {
       retained.addEntries(extents, OffsetRanges.of(startOffset, offset));
       extents.removeRange(0, offset);
@@ -561,33 +484,10 @@ public final class StoredLog {
     }
   }
 
-  private void markIfMissing(long offset) {
+  void markIfMissing(long offset) {
     long unreleasedOffset = releasedRanges.findNextAbsent(offset);
     if (extents.findExtent(unreleasedOffset) == null) {
       markCorrupt(unreleasedOffset);
     }
-  }
-
-  /** Drops missing released entries, marks committed ones for repair and truncates at others. */
-  private void resolveGaps() {
-    long offset = startOffset;
-    for (ExtentMap.Extent extent : List.copyOf(extents.getExtents())) {
-      resolveGap(offset, extent.firstOffset);
-      offset = extent.endOffset;
-    }
-    resolveGap(offset, endOffset);
-  }
-
-  private void resolveGap(long gapStart, long gapEnd) {
-    if (gapStart >= gapEnd) {
-      return;
-    }
-    if (gapEnd > commitOffset) {
-      truncateFrom(Math.max(gapStart, commitOffset));
-    }
-    if (gapStart < releaseOffset) {
-      dropBefore(Math.min(gapEnd, releaseOffset));
-    }
-    markIfMissing(Math.max(gapStart, releaseOffset));
   }
 }

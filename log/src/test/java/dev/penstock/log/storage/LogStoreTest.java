@@ -146,7 +146,7 @@ class LogStoreTest implements LogStore.Listener {
     int unreadableCount = 0;
     for (int offset = 0; offset < log.getEndOffset(); ) {
       List<List<byte[]>> results = new ArrayList<>();
-      log.readEntries(offset, log.getEndOffset(), 8192, results::add);
+      log.getReader().readEntries(offset, log.getEndOffset(), 8192, results::add);
       simulation.runUntil(() -> !results.isEmpty(), TIMEOUT);
       if (results.getFirst().isEmpty()) {
         unreadableCount++;
