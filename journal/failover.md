@@ -104,5 +104,5 @@ It faults one server at a time, so all of it is within the fault model. Two runs
 | Stall | Cause | Outcome |
 | --- | --- | --- |
 | 2.3 to 2.8 s | An HTTP source waited 2 s for a paused entry point, even a control server. | The first timeout is 1 s, and the stall 1.1 s. |
-| 12 and 16 s | An emitter was moved away from a stalled sink. | Unchanged: a [documented limit](../docs/guarantees.md#limits), on which the order after `backlog redirect` depends. |
+| 12 and 16 s | An emitter was moved away from a stalled sink. | Unchanged: a [documented limit](../docs/limits.md), on which the order after `backlog redirect` depends. |
 | 250 to 580 ms | The first changes, on cold and saturated servers. | Unchanged. |
