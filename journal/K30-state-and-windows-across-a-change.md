@@ -1,6 +1,6 @@
 # K30: a lagging record saw later state, and a removed emitter missed held records
 
-A review of the results against the brief found both.
+A review of the results against the requirements found both.
 
 **Later state.** Each partition passed a barrier on its own, so a lagging record read a counter that the next revision had raised.
 `BarrierAlignment` now starts a stateful junction's segment only when all segments that closed by its opening revision have ended. A rule

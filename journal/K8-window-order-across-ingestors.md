@@ -1,6 +1,6 @@
 # K8: the windows of a key with several ingestors were delivered out of order
 
-A review of the manual against the brief found it. The partition that passed a window last emitted it, and consumers read partitions
+A review of the manual against the requirements found it. The partition that passed a window last emitted it, and consumers read partitions
 independently, so any backlog reordered a key's windows.
 
 The partition that has emitted a key's window now owns the key, and the others defer their complete or idle windows to its next sweep. At a barrier,

@@ -34,7 +34,7 @@ cuts the flows twice, so some cost must remain.
 
 ## The regression is real, and only reduced
 
-A tester measured 5.1 to 13.3 s with elections on an idle machine, against 2.4 to 2.9 s and none for 0.3.0. A flight recording of the control
+An independent test measured 5.1 to 13.3 s with elections on an idle machine, against 2.4 to 2.9 s and none for 0.3.0. A flight recording of the control
 servers shows the cause: `SpeculativeState.decideCommand` blocks the leader's event loop for about 2 s, including a full collection of 0.4 s
 (500 MB live in a heap of 768 MB). A follower already leads before the entry is proposed, so the edit is lost, and its retry deposes the next leader.
 Encoding the entry takes under 0.25 s and follows that election, so compressing it was not tried.

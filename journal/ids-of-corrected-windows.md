@@ -37,7 +37,7 @@ Sinks keep the highest `version`, and a replay can compute fewer or more version
 
 ## Refusals
 
-A tester found eight further wrong answers, all with `exact: true`. `ExactnessCheck` now lists what is modeled, and everything else needs `allowPartial`.
+An independent test found eight further wrong answers, all with `exact: true`. `ExactnessCheck` now lists what is modeled, and everything else needs `allowPartial`.
 Comparing the second evaluation with the live outputs would be a proof, but a junction's log is not retained. Two refusals have a known fix that is not built:
 installing the state of windows with their live version numbers, and naming a window after the log in which it opened.
 

@@ -8,5 +8,5 @@ that check saw no other emitter, so a sink that drops duplicates lost an output:
 
 Both were guesses that ids cannot collide. Now the moves of one change see each other, and the stream of a `sort` or of a deleted node counts as sharing records with every other.
 
-The tester proposed a wider rule: ask whenever any other emitter has used the sink. It was not taken, because moving one of 350 pipelines to a common sink would then
+A wider rule was considered: ask whenever any other emitter has used the sink. It was not taken, because moving one of 350 pipelines to a common sink would then
 always need a declaration, although two ingestors never share an id. The narrower rule still asks needlessly for sorts of unrelated ingestors.

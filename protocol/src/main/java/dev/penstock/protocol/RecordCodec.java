@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a record or a sealed interface of records as the Protocol Buffers message of the same
- * name. {@code docs/storage.md} says how Java types map to a schema. Thread-safe.
+ * name. {@code docs/development.md} says how Java types map to a schema. Thread-safe.
  */
 public final class RecordCodec<T> {
   private static final ClassValue<RecordCodec<?>> CODECS =

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Compares the schemas with those of every release. {@code docs/storage.md} has the rules. */
+/** Compares the schemas with those of every release. {@code docs/development.md} has the rules. */
 final class SchemaCompatibilityTest {
   private static final int FIRST_TEST_PROTOCOL_ID = 1000;
 

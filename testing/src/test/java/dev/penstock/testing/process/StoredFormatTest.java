@@ -43,7 +43,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Opens data directories that earlier releases wrote. A failure means that a stored format has
- * changed incompatibly. {@code docs/upgrades.md} says how to write an archive.
+ * changed incompatibly. {@code docs/development.md} says how to write an archive.
  */
 final class StoredFormatTest {
   /** The sink address in the graph of {@code held_scenario.py}. */
