@@ -36,7 +36,7 @@ None of these was built; they were rejected on paper.
 
 ## Wrong guesses
 
-- I took the three conditions of S5 (in scope, a destination leaves, one joins that has had records) as complete. The simulator's author found a
+- I took the three conditions of S5 (in scope, a destination leaves, one joins that has had records) as complete. Writing the simulator's oracle gave a
   counterexample: `in → window → filter(meter < 3) → out` beside `in → filter(meter >= 3) → out`, and a change that swaps the filters. No destination leaves or
   joins, yet some readings arrive twice and others never. The added condition reads no expression: any edit of steps or edges between the window and
   a destination that has, or had, a path around it.
