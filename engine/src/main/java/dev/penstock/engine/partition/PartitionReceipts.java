@@ -69,7 +69,8 @@ final class PartitionReceipts {
 
   private AppendResult createSequenceConflict(
       String windowId, AppendRequest request, long lastSequence) {
-    String subject = "Sequence " + request.sequence() + " of producer " + request.producerId();
+    String subject =
+        "Sequence " + request.sequence() + " of producer " + getClientProducerId(request);
     return producers.listReceipts(windowId).stream()
             .anyMatch(receipt -> receipt.sequence() == request.sequence())
         ? new AppendResult.Refused(
@@ -108,7 +109,7 @@ final class PartitionReceipts {
       return new AppendResult.Refused(
           Reason.SEQUENCE_TOO_OLD,
           "Sequence %d of producer %s precedes its last %d rejected requests"
-              .formatted(request.sequence(), request.producerId(), rejections.size()),
+              .formatted(request.sequence(), getClientProducerId(request), rejections.size()),
           rejections.getLast().sequence());
     }
     Barrier.IngestorLogic logic = log.getWriter().getState().getPartition().getLogic();
@@ -120,7 +121,8 @@ final class PartitionReceipts {
         return new AppendResult.Refused(
             Reason.SEQUENCE_TOO_OLD,
             "Sequence %d of producer %s was rejected at least %d times under an earlier schema"
-                .formatted(request.sequence(), request.producerId(), MAX_REJECTIONS_PER_SCHEMA),
+                .formatted(
+                    request.sequence(), getClientProducerId(request), MAX_REJECTIONS_PER_SCHEMA),
             request.sequence());
       }
     }
@@ -271,6 +273,12 @@ final class PartitionReceipts {
 
   private static boolean isReceiptOf(Receipt receipt, AppendRequest request) {
     return receipt.belongsTo(request.sequence(), request.contentHash());
+  }
+
+  /** Returns the producer id without the prefix that separates the protocols. */
+  private static String getClientProducerId(AppendRequest request) {
+    String id = request.producerId();
+    return isHttpProducer(id) ? id.substring(Partitions.HTTP_PRODUCER_PREFIX.length()) : id;
   }
 
   private static boolean isHttpProducer(String producerId) {

@@ -6,8 +6,10 @@ import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.system.NettyEventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -16,8 +18,10 @@ class StoreTasksTest {
   private final List<Integer> stored = new ArrayList<>();
 
   private final List<Integer> finished = new ArrayList<>();
+  private final Set<Integer> undone = new HashSet<>();
 
-  private record AppendTask(List<Integer> stored, List<Integer> finished, int value)
+  private record AppendTask(
+      List<Integer> stored, List<Integer> finished, Set<Integer> undone, int value)
       implements StoreTasks.Task {
     @Override
     public void run() {
@@ -31,6 +35,7 @@ class StoreTasksTest {
 
     @Override
     public void undo() {
+      assertThat(undone.add(value)).isTrue();
       // A cancelled task has not run. The final comparison fails if it runs later.
       if (stored.contains(value)) {
         assertThat(stored.removeLast()).isEqualTo(value);
@@ -50,7 +55,7 @@ class StoreTasksTest {
         loop.call(() -> {
           int count = random.nextInt(10);
           for (int i = 0; i < count; i++) {
-            tasks.submitTask(worker, new AppendTask(stored, finished, firstValue + i));
+            tasks.submitTask(worker, new AppendTask(stored, finished, undone, firstValue + i));
           }
           switch (random.nextInt(4)) {
             case 0 -> tasks.undoAll();

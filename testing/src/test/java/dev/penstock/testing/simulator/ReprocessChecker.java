@@ -40,8 +40,10 @@ final class ReprocessChecker {
       new LinkedHashMap<>();
 
   private final Map<RecordKey, List<Output>> outputsByRecord = new HashMap<>();
+  private final Revisions revisions;
 
   ReprocessChecker(List<Reprocess> reprocesses, Revisions revisions, ExpectedResults expected) {
+    this.revisions = revisions;
     for (Reprocess reprocess : reprocesses) {
       for (Entry entry : expected.pathsByEntry.keySet()) {
         if (selectsEntry(reprocess, entry, revisions)) {
@@ -98,8 +100,8 @@ final class ReprocessChecker {
     return coversOutput(output)
         && !hasOutput(versionsByRecord.get(key).get(0L), output)
         && !coversOutput(earlier)
-        // A window gives its output another id, so exactly one of the two has passed a sort.
         && key.aggregates.isEmpty() != getKey(earlier).aggregates.isEmpty()
+        && revisions.isSort((key.aggregates.isEmpty() ? earlier : output).getWindowIndex())
         && key.withoutAggregates().equals(getKey(earlier).withoutAggregates());
   }
 

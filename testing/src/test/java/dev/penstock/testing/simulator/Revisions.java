@@ -94,6 +94,12 @@ final class Revisions {
                     && other.submitNanos() <= repair.answerNanos());
   }
 
+  boolean isSort(int nodeIndex) {
+    return graphs.stream()
+        .map(graph -> graph.get(nodeIndex))
+        .anyMatch(node -> node != null && node.steps().stream().anyMatch(StepSpec::isSort));
+  }
+
   Map<Integer, NodeSpec> getGraph(long revision) {
     return graphs.get((int) revision);
   }
