@@ -29,13 +29,13 @@ The id function cannot separate two busy pipelines that share a shard, and a sin
 | `ShardsTest`: all servers restart with other counts, with a backlog and state | Passes |
 | `BackupTest`, `SiteTokenTest`, `StatefulCanaryTest`, `RebuiltStateTest` and `StoredFormatTest` with 3 shards | Pass |
 
-Seed 220 of `shards` exceeds the 2 s that `LastingFaults` allows for every log to serve while a server loses packets. The unserved logs had
-generation 1 and no replica on that server. The check reads the statuses before the list of nodes, while changes continue, so the node was
-probably created between the two reads. With a longer timeout, the next poll and the rest of the seed pass. The check is unchanged.
+Two seeds of `shards` and one of `cluster` exceeded a bound of `LastingFaults`. All three were faults of the simulator, and no bound has changed.
 
-Seed 337 exceeds the 90 s that it allows for a slow disk's recovery: one write, begun on the slow disk, took more than 91 s. The simulator
-charges all syncs of a write when it starts, and four shards have smaller segments, so this write probably had dozens. With a timeout of 400 s
-the seed passes. That check is unchanged too.
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 220 | Each of three polls missed another log, which a change had created while the poll read the statuses | A poll ignores logs that did not exist at its start |
+| 337 | One write had 44 syncs, because simulated segments are small. All were charged the slow disk's delay at the write's start, 126 s in total | Each sync gets the delay that the disk has at that time |
+| 4010179 | The logs served after 2.1 s of the allowed 3 s, but the only poll began at 1 s and took 2.5 s, because its calls went through stopped servers | Calls go through running servers |
 
 ## Speed
 

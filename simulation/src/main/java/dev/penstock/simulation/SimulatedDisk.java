@@ -40,6 +40,7 @@ public final class SimulatedDisk implements Disk {
   private long syncDelayNanos;
   private long busyNanos;
   private long syncCount;
+  private long delayedSyncCount;
   private int failingSyncCount;
   private int handleGeneration;
   private int operationsBeforeCrash;
@@ -190,7 +191,17 @@ public final class SimulatedDisk implements Disk {
 
   /** Takes the time of a sync, without an operation that a fault could interrupt. */
   void chargeSync() {
-    busyNanos += 150_000 + syncDelayNanos;
+    busyNanos += 150_000;
+    countDelayedSync();
+  }
+
+  /** Counts the syncs that have had a delay, which {@link #getBusyNanos} omits. */
+  long getDelayedSyncCount() {
+    return delayedSyncCount;
+  }
+
+  long getSyncDelayNanos() {
+    return syncDelayNanos;
   }
 
   long getBusyNanos() {
@@ -209,6 +220,12 @@ public final class SimulatedDisk implements Disk {
   void closeFiles() {
     handleGeneration++;
     crash = null;
+  }
+
+  private void countDelayedSync() {
+    if (syncDelayNanos > 0) {
+      delayedSyncCount++;
+    }
   }
 
   private void beginOperation() {
@@ -262,7 +279,7 @@ public final class SimulatedDisk implements Disk {
     public void sync() throws IOException {
       checkOpen();
       beginSync();
-      busyNanos += syncDelayNanos;
+      countDelayedSync();
       if (failingSyncCount > 0) {
         failingSyncCount--;
         inode.syncPartially(random);

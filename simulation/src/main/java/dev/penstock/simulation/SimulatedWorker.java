@@ -72,16 +72,31 @@ final class SimulatedWorker implements Worker {
 
   private void runHead() {
     long busyNanosBefore = disk.getBusyNanos();
+    long delayedSyncCountBefore = disk.getDelayedSyncCount();
     Runnable[] callback = new Runnable[1];
     long costNanos = timedRunner.applyAsLong(() -> callback[0] = tasks.element().get());
-    loop.schedule(
+    scheduleCompletion(
         costNanos + disk.getBusyNanos() - busyNanosBefore + random.nextLong(5_000, 50_000),
+        disk.getDelayedSyncCount() - delayedSyncCountBefore,
+        callback[0]);
+  }
+
+  /** Each sync has the disk's delay at its own start, so a recovery also speeds up a long task. */
+  private void scheduleCompletion(long delayNanos, long delayedSyncCount, Runnable callback) {
+    if (delayedSyncCount > 1) {
+      process.schedule(
+          delayNanos + disk.getSyncDelayNanos(),
+          () -> scheduleCompletion(0, delayedSyncCount - 1, callback));
+      return;
+    }
+    loop.schedule(
+        delayNanos + delayedSyncCount * disk.getSyncDelayNanos(),
         () -> {
           tasks.remove();
           if (!tasks.isEmpty()) {
             scheduleHead();
           }
-          callback[0].run();
+          callback.run();
         });
   }
 }

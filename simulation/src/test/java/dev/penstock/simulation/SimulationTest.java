@@ -161,6 +161,27 @@ class SimulationTest {
   }
 
   @Test
+  void endsTheSyncDelayOfATaskInProgress() {
+    Simulation simulation = startCluster(4);
+    SimulatedServer server = simulation.getServer("a");
+    List<String> completed = new ArrayList<>();
+    server.getDisk().setSyncDelay(SECOND);
+    Callable<String> task =
+        () -> {
+          for (int i = 0; i < 10; i++) {
+            server.getDisk().openFile("file").sync();
+          }
+          return "callback";
+        };
+    server.getProcess().createWorker("disk").submit(task, completed::add, _ -> completed.add("?"));
+    simulation.runFor(SECOND.multipliedBy(5));
+    assertThat(completed).isEmpty();
+    server.getDisk().setSyncDelay(Duration.ZERO);
+    simulation.runFor(SECOND);
+    assertThat(completed).containsExactly("callback");
+  }
+
+  @Test
   void convergesOnOneLogAndRepeatsItsTrace() {
     for (int seed = 0; seed < 100; seed++) {
       long traceHash = runConsensusUnderFaults(seed);

@@ -29,6 +29,7 @@ final class LastingFaults {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
+  private String slowServer = "";
 
   LastingFaults(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -40,6 +41,7 @@ final class LastingFaults {
   void slowOneServer() {
     simulation.runFor(Duration.ofSeconds(3));
     String name = cluster.pickDataServer();
+    slowServer = name;
     SlowResource resource = SlowResource.pickResource(random);
     resource.setSlow(simulation, name, true);
     long startNanos = simulation.getNowNanos();
@@ -99,7 +101,7 @@ final class LastingFaults {
         "three zones for each log",
         MAX_RECOVERY_DELAY,
         () ->
-            cluster.await(member -> member.control().listNodes()).stream()
+            cluster.awaitAt(this::pickGateway, member -> member.control().listNodes()).stream()
                 .filter(NodePlacement::ownsLog)
                 .flatMap(node -> node.instances().stream())
                 .allMatch(
@@ -115,20 +117,27 @@ final class LastingFaults {
         () -> readings.stream().noneMatch(reading -> reading.id.isEmpty()));
   }
 
+  /** Changes continue, so it ignores a log that is created or deleted while it reads the statuses. */
   private boolean areLogsServed() {
+    Set<Long> earlierIds = listLogIds();
     Set<Long> servedIds =
         listServers().stream()
             .filter(server -> server.info().data() && server.slowness() == null)
             .map(server -> server.info().name())
             .filter(name -> simulation.getServer(name).isRunning())
-            .flatMap(name -> cluster.getStatus(name).logs().stream())
+            .flatMap(name -> cluster.awaitAt(() -> name, member -> member.inspector().getStatus(name, null)).logs().stream())
             .map(Inspector.LogUsage::logId)
             .collect(Collectors.toSet());
-    return cluster.await(member -> member.control().listNodes()).stream()
+    return listLogIds().stream().filter(earlierIds::contains).allMatch(servedIds::contains);
+  }
+
+  private Set<Long> listLogIds() {
+    return cluster.awaitAt(this::pickGateway, member -> member.control().listNodes()).stream()
         .filter(NodePlacement::ownsLog)
         .flatMapToLong(
             node -> LongStream.range(node.nodeKey(), node.nodeKey() + node.instances().size()))
-        .allMatch(servedIds::contains);
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   private void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
@@ -142,7 +151,16 @@ final class LastingFaults {
     }
   }
 
+  /** A call through a stopped or slow server can take longer than the bound that it checks. */
+  private String pickGateway() {
+    List<String> servers =
+        cluster.dataServers.stream()
+            .filter(name -> !name.equals(slowServer) && simulation.getServer(name).isRunning())
+            .toList();
+    return servers.get(random.nextInt(servers.size()));
+  }
+
   private List<ClusterView.Server> listServers() {
-    return cluster.await(member -> member.control().getCluster()).servers();
+    return cluster.awaitAt(this::pickGateway, member -> member.control().getCluster()).servers();
   }
 }

@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The production control plane, data plane and logs on simulated servers. */
 final class SimulatedCluster {
@@ -184,14 +185,18 @@ final class SimulatedCluster {
 
   /** Repeats a call on random servers until one succeeds. */
   <T> void call(Function<Member, CompletableFuture<T>> request, Consumer<T> onSuccess) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    attemptCall(request, result, onSuccess);
+    attemptCall(this::pickDataServer, request, new CompletableFuture<>(), onSuccess);
   }
 
   /** Runs the simulation until a call has succeeded, and returns its result. */
   <T> T await(Function<Member, CompletableFuture<T>> request) {
+    return awaitAt(this::pickDataServer, request);
+  }
+
+  /** Like {@link #await}, with each attempt on the server that {@code gateways} supplies. */
+  <T> T awaitAt(Supplier<String> gateways, Function<Member, CompletableFuture<T>> request) {
     List<T> results = new ArrayList<>();
-    call(request, results::add);
+    attemptCall(gateways, request, new CompletableFuture<>(), results::add);
     simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(60));
     return results.getFirst();
   }
@@ -268,6 +273,7 @@ final class SimulatedCluster {
   }
 
   private <T> void attemptCall(
+      Supplier<String> gateways,
       Function<Member, CompletableFuture<T>> request,
       CompletableFuture<T> result,
       Consumer<T> onSuccess) {
@@ -275,7 +281,7 @@ final class SimulatedCluster {
       return;
     }
     runOn(
-        pickDataServer(),
+        gateways.get(),
         member -> {
           var _ =
               request
@@ -286,7 +292,7 @@ final class SimulatedCluster {
                     }
                   });
         });
-    simulation.schedule(Duration.ofMillis(500), () -> attemptCall(request, result, onSuccess));
+    simulation.schedule(Duration.ofMillis(500), () -> attemptCall(gateways, request, result, onSuccess));
   }
 
   /** Lets the listeners observe the slice, as the leader has rendered it. */
