@@ -155,6 +155,19 @@ class PlacementTest {
   }
 
   @Test
+  void returnsAPinnedNodePromptlyAfterEachOfSeveralCleanRestarts() {
+    cluster.submitChange(createIngestor("p.in", ",'server':'d1'"));
+    for (int restartIndex = 0; restartIndex < 6; restartIndex++) {
+      cluster.awaitResult(cluster.getClient("d1").handOver());
+      assertThat(cluster.getPrimary("p.in")).isNotEqualTo("d1");
+      cluster.simulation.getServer("d1").kill();
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      cluster.simulation.getServer("d1").start();
+      cluster.pollUntil(() -> cluster.getPrimary("p.in").equals("d1"), Duration.ofSeconds(4));
+    }
+  }
+
+  @Test
   void rebuildsTheReplicasOfADeadServerAfterADelay() {
     cluster.submitChange(createPipeline("p"));
     String dead = cluster.getPrimary("p.in");

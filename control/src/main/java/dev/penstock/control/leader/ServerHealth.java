@@ -93,12 +93,11 @@ final class ServerHealth {
 
   /** Returns whether primaries should leave the server. */
   boolean isVacating(String server) {
-    Entry entry = getEntry(server);
     return isFaulty(server)
         || slownessByServer.containsKey(server)
         || context.state.getServer(server).draining()
         || !context.state.getServer(server).info().data()
-        || (entry.leaving && context.getNowNanos() - entry.leavingNanos < HAND_OVER_NANOS);
+        || isLeaving(getEntry(server));
   }
 
   /** Returns whether the server is vacating, and not because of a fault that may end at once. */
@@ -264,8 +263,8 @@ final class ServerHealth {
   void markRestarted(String server) {
     Entry entry = getEntry(server);
     entry.restarted = true;
-    entry.leaving = false;
     recordFault(entry);
+    entry.leaving = false;
   }
 
   void markLeaving(String server) {
@@ -283,10 +282,16 @@ final class ServerHealth {
     listener.accept(server);
   }
 
+  private boolean isLeaving(Entry entry) {
+    return entry.leaving && context.getNowNanos() - entry.leavingNanos < HAND_OVER_NANOS;
+  }
+
+  /** A stop after a hand-over has delayed nothing, so it does not extend the hold time. */
   private void recordFault(Entry entry) {
     if (!entry.faulted) {
       long nowNanos = context.getNowNanos();
-      entry.flapCount = nowNanos - entry.returnNanos < FLAP_WINDOW_NANOS ? entry.flapCount + 1 : 1;
+      int recentCount = nowNanos - entry.returnNanos < FLAP_WINDOW_NANOS ? entry.flapCount : 0;
+      entry.flapCount = isLeaving(entry) ? Math.max(1, recentCount) : recentCount + 1;
       entry.faulted = true;
       entry.faultNanos = nowNanos;
     }

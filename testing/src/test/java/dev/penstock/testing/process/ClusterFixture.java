@@ -58,9 +58,14 @@ abstract class ClusterFixture {
     return startPipeline("", 0);
   }
 
-  /** Starts a pipeline in which the given nodes are pinned. */
+  /** Starts a pipeline in which the given nodes are pinned, and waits until they are in place. */
   CheckedPipeline startPipeline(Map<String, String> serverByNode) {
-    return startPipeline(serverByNode, "", 0);
+    CheckedPipeline pipeline = startPipeline(serverByNode, "", 0);
+    serverByNode.forEach((node, server) -> {
+      String nodeId = pipeline.getId(node);
+      Waits.waitUntil(nodeId + " is on " + server, () -> cluster.getPrimary(nodeId).equals(server));
+    });
+    return pipeline;
   }
 
   CheckedPipeline startPipeline(String logProperties, int paddingLength) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The primary of each kind of node is killed, or paused and resumed, in each phase of a change. */
 final class DrainFailoverTest extends ClusterFixture {
   private static final String VICTIM = PhaseHolder.RUNNING;
+  private static final int MAX_HOLD_COUNT = 3;
   private static final List<String> CHAIN = List.of("in", "tag", "count", "buffer", "relay", "out");
 
   DrainFailoverTest() {
@@ -39,16 +40,7 @@ final class DrainFailoverTest extends ClusterFixture {
         IntStream.range(0, CHAIN.size())
             .mapToObj(index -> pipelines.get(index % 2).getId(CHAIN.get(index)))
             .toList();
-    Change change = createChange();
-    for (CheckedPipeline pipeline : pipelines) {
-      sink.setMode(pipeline.getId("out"), RecordingSink.Mode.STALL);
-      pipeline.waitForReceipts();
-      pipeline.putEmitter(pipeline.editTag(change), "out", "csv");
-    }
-    PhaseHolder holder = PhaseHolder.submitAndHold(cluster, change, phase);
-    for (String nodeId : victimNodeIds) {
-      waitUntil(nodeId + " is on " + VICTIM, () -> cluster.getPrimary(nodeId).equals(VICTIM));
-    }
+    PhaseHolder holder = holdChangeOnVictim(pipelines, victimNodeIds, phase);
 
     if (kills) {
       cluster.killServer(VICTIM);
@@ -66,7 +58,41 @@ final class DrainFailoverTest extends ClusterFixture {
     }
 
     pipelines.forEach(CheckedPipeline::waitForDelivery);
-    change.waitUntilRetired();
+    holder.getChange().waitUntilRetired();
+  }
+
+  /**
+   * Holds a change while the nodes are on the victim. On a busy machine the leader can move them
+   * off it as a slow server. They cannot return during the hold, so another change is then held.
+   */
+  private PhaseHolder holdChangeOnVictim(
+      List<CheckedPipeline> pipelines, List<String> nodeIds, PhaseHolder.Phase phase)
+      throws IOException {
+    for (int attemptIndex = 0; attemptIndex < MAX_HOLD_COUNT; attemptIndex++) {
+      waitUntil(nodeIds + " are on " + VICTIM, () -> areOnVictim(nodeIds));
+      Change change = createChange();
+      for (CheckedPipeline pipeline : pipelines) {
+        sink.setMode(pipeline.getId("out"), RecordingSink.Mode.STALL);
+        pipeline.waitForReceipts();
+        pipeline.putEmitter(pipeline.editTag(change), "out", "csv");
+      }
+      PhaseHolder holder = PhaseHolder.submitAndHold(cluster, change, phase);
+      if (areOnVictim(nodeIds)) {
+        return holder;
+      }
+      holder.releaseChange();
+    }
+    throw new AssertionError(
+        "nodeIds=%s left %s in each of %d holds".formatted(nodeIds, VICTIM, MAX_HOLD_COUNT));
+  }
+
+  private boolean areOnVictim(List<String> nodeIds) throws IOException {
+    for (String nodeId : nodeIds) {
+      if (!cluster.getPrimary(nodeId).equals(VICTIM)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Pins the nodes whose index has the given parity to the victim. */

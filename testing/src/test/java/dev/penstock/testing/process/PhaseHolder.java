@@ -56,6 +56,10 @@ final class PhaseHolder {
     return holder;
   }
 
+  Change getChange() {
+    return change;
+  }
+
   /** Waits until the leader, which may be a new one, reports the change in the phase. */
   void assertHeld() {
     waitUntil("the change is " + phase, this::isInPhase);

@@ -117,7 +117,9 @@ final class LastingFaults {
         () -> readings.stream().noneMatch(reading -> reading.id.isEmpty()));
   }
 
-  /** Changes continue, so it ignores a log that is created or deleted while it reads the statuses. */
+  /**
+   * Changes continue, so it ignores a log that is created or deleted while it reads the statuses.
+   */
   private boolean areLogsServed() {
     Set<Long> earlierIds = listLogIds();
     Set<Long> servedIds =
@@ -125,7 +127,11 @@ final class LastingFaults {
             .filter(server -> server.info().data() && server.slowness() == null)
             .map(server -> server.info().name())
             .filter(name -> simulation.getServer(name).isRunning())
-            .flatMap(name -> cluster.awaitAt(() -> name, member -> member.inspector().getStatus(name, null)).logs().stream())
+            .flatMap(name ->
+                cluster
+                    .awaitAt(() -> name, member -> member.inspector().getStatus(name, null))
+                    .logs()
+                    .stream())
             .map(Inspector.LogUsage::logId)
             .collect(Collectors.toSet());
     return listLogIds().stream().filter(earlierIds::contains).allMatch(servedIds::contains);

@@ -292,7 +292,8 @@ final class SimulatedCluster {
                     }
                   });
         });
-    simulation.schedule(Duration.ofMillis(500), () -> attemptCall(gateways, request, result, onSuccess));
+    simulation.schedule(
+        Duration.ofMillis(500), () -> attemptCall(gateways, request, result, onSuccess));
   }
 
   /** Lets the listeners observe the slice, as the leader has rendered it. */

@@ -1,0 +1,17 @@
+# An intermittent wait for a pinned node
+
+**Problem.** Under load, the fifth case of `DrainFailoverTest` once waited 120 s for an ingestor to return to its pinned server.
+
+**Wrong guess: the hold time.** It had doubled only to 16 s after four faults. The wait never ends for another reason. The test first held a change in the
+state `committed`, and only then waited for its pins. An ingestor does not return while its change is pending, and with two of four servers paused its log may have no quorum.
+
+| Pauses of the pinned server before the hold | Former test | Present test |
+| --- | --- | --- |
+| One, so a hold time of 2 s | Passes, because the ingestor returns before the commit | Passes |
+| Four, so 16 s | The same timeout | Passes with a second hold |
+
+What displaced the ingestor in that run is unknown, because its logs were deleted. Ten more runs on two to six cores did not repeat it. In one of them a server was declared
+slow just after its start, which would suffice.
+
+**Decision.** The test waits for its pins first, and holds another change if a node has moved meanwhile. A stop after a hand-over no longer doubles the hold time, so the sixth clean
+restart returns a pinned node after 2 s instead of 64.
