@@ -49,6 +49,11 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.api.grpc</groupId>
+      <artifactId>proto-google-common-protos</artifactId>
+      <version>2.63.1</version>
+    </dependency>
     <!-- Only its parser of .proto text is used, so its code generators are excluded. -->
     <dependency>
       <groupId>com.squareup.wire</groupId>

@@ -1,5 +1,7 @@
 package dev.penstock.connectors;
 
+import java.net.URI;
+import tools.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +91,7 @@ class RegistryDecodingTest {
   @TempDir Path directory;
   private final Map<String, Object> bodiesByPath = new ConcurrentHashMap<>();
   private volatile int forcedStatus;
+  private volatile boolean refusesSubjects;
   private volatile String authorization;
   private HttpServer server;
   private SinkFixture fixture;
@@ -102,7 +105,11 @@ class RegistryDecodingTest {
         "/",
         exchange -> {
           authorization = exchange.getRequestHeaders().getFirst("Authorization");
-          Object body = bodiesByPath.get(exchange.getRequestURI().getRawPath());
+          URI uri = exchange.getRequestURI();
+          Object body =
+              refusesSubjects && uri.toString().contains("?subject=")
+                  ? null
+                  : bodiesByPath.getOrDefault(uri.toString(), bodiesByPath.get(uri.getRawPath()));
           exchange.sendResponseHeaders(
               forcedStatus != 0 ? forcedStatus : body == null ? 404 : 200, 0);
           JsonMapper.shared()
@@ -174,6 +181,10 @@ class RegistryDecodingTest {
           3 | google.protobuf.Int32Value v = 1; | 0a00 | int? | 0
           3 | confluent.type.Decimal v = 1; | 0a06 0a0204d2 1802 | string | '12.34'
           3 | google.type.Date v = 1; | 0a07 08ea0f 1003 1802 | string | '2026-03-02'
+          3 | google.type.DayOfWeek v = 1; | 0801 | string | 'MONDAY'
+          3 | google.type.Fraction v = 1; | 0a04 0801 1002 | string | '{\\'numerator\\':1,\\'denominator\\':2}'
+          3 | map<uint32, int32> v = 1; | 0a08 08ffffffff0f 1001 | string | '{\\'4294967295\\':1}'
+          3 | repeated .M.VEntry v = 1; message VEntry { option map_entry = true; string key = 1; int32 value = 2; } | 0a05 0a0161 1001 | string | '{\\'a\\':1}'
           3 | repeated int32 v = 1; | 0a020102 0803 | string | '[1,2,3]'
           """)
   void convertsProtobufValues(
@@ -287,14 +298,14 @@ class RegistryDecodingTest {
   void readsAvroBytesAsUtf8InAStringField() throws IOException {
     String schema = "{'type':'record','name':'R','fields':[{'name':'v','type':'bytes'}]}";
     MessageDecoder decoder = createDecoder("avro", "meter:string v:string", ",'keyField':'meter'");
-    byte[] key = encodeAvro("'bytes'", "'m1'");
+    byte[] key = frameHex(registerSchema("AVRO", "'bytes'"), "6d31");
     byte[] message = encodeAvro(schema, "{'v':'open'}");
 
     assertThat(decodeRows(decoder, key, message)).isEqualTo("{'meter':'m1','v':'open'}");
     assertThatThrownBy(() -> decodeRows(decoder, key, encodeAvro(schema, "{'v':'ÿ'}")))
         .isInstanceOf(FormatException.class)
         .hasMessageContaining("UTF-8");
-    assertThatThrownBy(() -> decodeRows(decoder, encodeAvro("'bytes'", "'ÿ'"), message))
+    assertThatThrownBy(() -> decodeRows(decoder, frameHex(registerSchema("AVRO", "'bytes'"), "ff"), message))
         .isInstanceOf(FormatException.class);
   }
 
@@ -359,10 +370,68 @@ class RegistryDecodingTest {
     SchemaCache cache =
         new SchemaCache(readSettings(), new SecretResolver("", directory), IngestorPaths.NONE);
     cache.skipReplicationDelay();
-    assertThatThrownBy(() -> cache.resolveTranscoder(frameHex(1, "00"), "avro"))
+    assertThatThrownBy(() -> cache.resolveTranscoder("t", frameHex(1, "00"), "avro"))
         .isInstanceOf(SchemaCache.UnavailableException.class)
         .cause()
         .hasMessageContaining("status=" + status);
+  }
+
+  @Test
+  void readsTheMessagesOfAFileThatOnlyExportsAnother() {
+    registerSubject("m.proto", "syntax = 'proto3'; message M { int32 v = 1; }");
+    int id = registerSchema("PROTOBUF", "syntax = 'proto3'; import public 'm.proto';", "m.proto");
+    assertThat(decodeRows(createDecoder("protobuf", "v:int", ""), null, frameHex(id, "00 0807")))
+        .isEqualTo("{'v':7}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6d37, m7", "026d, \\u0002m"})
+  void readsAnAvroKeyOfBytesWithoutALength(String hex, String expected) throws IOException {
+    byte[] message = encodeAvro("{'type':'record','name':'R','fields':[]}", "{}");
+    byte[] key = frameHex(registerSchema("AVRO", "'bytes'"), hex);
+    MessageDecoder decoder = createDecoder("avro", "meter:string", ",'keyField':'meter'");
+    assertThat(decodeRows(decoder, key, message)).isEqualTo("{'meter':'" + expected + "'}");
+  }
+
+  @Test
+  void countsTheIndexesOfAnAvroArrayAcrossItsBlocks() {
+    int id =
+        registerSchema(
+            "AVRO",
+            "{'type':'record','name':'R','fields':[{'name':'v','type':{'type':'array','items':'bytes'}}]}");
+    MessageDecoder decoder = createDecoder("avro", "v_0:bytes v_1:string", "");
+    assertThat(decodeRows(decoder, null, frameHex(id, "02 0261 02 0262 00")))
+        .isEqualTo("{'v_0':'YQ==','v_1':'b'}");
+  }
+
+  @Test
+  void selectsTheContextOfAnIdAndOfItsReferencesByTheTopic() {
+    String schema = "syntax = 'proto3'; import 'v.proto'; message M { V v = 1; }";
+    int id = registerSchema("PROTOBUF", schema, "v.proto");
+    registerSubject("v.proto", "syntax = 'proto3'; message V { int32 a = 1; int32 b = 2; }");
+    registerSubject(
+        "%3A.east%3Av.proto", "syntax = 'proto3'; message V { int32 b = 1; int32 a = 2; }");
+    bodiesByPath.put(
+        "/schemas/ids/" + id + "?subject=linked-value",
+        createBody("PROTOBUF", schema, "v.proto").put("subject", ":.east:linked-value"));
+    MessageDecoder decoder = createDecoder("protobuf", "v_a:int v_b:int", "");
+    byte[] message = frameHex(id, "00 0a04 0801 1002");
+
+    assertThat(decodeRows(decoder, "t", null, message)).isEqualTo("{'v_a':1,'v_b':2}");
+    assertThat(decodeRows(decoder, "linked", null, message)).isEqualTo("{'v_a':2,'v_b':1}");
+    refusesSubjects = true;
+    assertThat(decodeRows(decoder, "other", null, message)).isEqualTo("{'v_a':1,'v_b':2}");
+  }
+
+  @Test
+  void refusesAMessageThatARuleHasEncoded() {
+    ObjectNode body = createBody("PROTOBUF", "syntax = 'proto3'; message M { int32 v = 1; }");
+    body.putObject("ruleSet").putArray("encodingRules").addObject().put("type", "ENCRYPT_PAYLOAD");
+    bodiesByPath.put("/schemas/ids/1", body);
+    MessageDecoder decoder = createDecoder("protobuf", "v:int", "");
+    assertThatThrownBy(() -> decodeRows(decoder, null, frameHex(1, "00 0807")))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining("type=ENCRYPT_PAYLOAD");
   }
 
   @Test
@@ -411,7 +480,12 @@ class RegistryDecodingTest {
   }
 
   private static String decodeRows(MessageDecoder decoder, byte[] key, byte[] message) {
-    Batch batch = decoder.decodeMessage("", key, message).batch();
+    return decodeRows(decoder, "t", key, message);
+  }
+
+  private static String decodeRows(
+      MessageDecoder decoder, String topic, byte[] key, byte[] message) {
+    Batch batch = decoder.decodeMessage(topic + "/0@0", key, message).batch();
     return IntStream.range(0, batch.rowCount())
         .mapToObj(row -> JsonText.formatRow(batch, row).replace('"', '\''))
         .collect(Collectors.joining(" "));
@@ -426,14 +500,14 @@ class RegistryDecodingTest {
     bodiesByPath.put("/subjects/" + subject + "/versions/1", createBody("", text, references));
   }
 
-  private static Object createBody(String type, String text, String... references) {
-    return Map.of(
+  private static ObjectNode createBody(String type, String text, String... references) {
+    return JsonMapper.shared().valueToTree(Map.of(
         "schemaType", type,
         "schema", text.replace('\'', '"'),
         "references",
             Stream.of(references)
                 .map(name -> Map.of("name", name, "subject", name, "version", 1))
-                .toList());
+                .toList()));
   }
 
   private byte[] encodeAvro(String schemaText, String json) throws IOException {

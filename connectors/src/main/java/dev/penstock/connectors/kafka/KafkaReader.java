@@ -405,14 +405,14 @@ final class KafkaReader implements SessionThread.Body {
         for (int index = 0; index < messages.size(); index++) {
           ConsumerRecord<byte[], byte[]> message = messages.get(index);
           try {
-            writer.addMessage(message, Map.of(), message.key());
+            writer.addMessage(message, Map.of(), message.topic(), message.key());
           } catch (SchemaCache.UnavailableException e) {
             if (index > 0) {
               offsets.put(partition, getNextOffset(messages.get(index - 1)));
             }
             submitOffsets(offsets);
             offsets.clear();
-            session.retryAction(e, () -> writer.addMessage(message, Map.of(), message.key()));
+            session.retryAction(e, () -> writer.addMessage(message, Map.of(), message.topic(), message.key()));
           }
           if (writer.isFull()) {
             offsets.put(partition, getNextOffset(message));

@@ -51,6 +51,12 @@ public record KafkaSource(
         : new SchemaCache(registry, secrets, IngestorPaths.of(ingestor, schema));
   }
 
+  /** A location is {@code TOPIC/PARTITION@OFFSET}, and the name of a topic has no slash. */
+  @Override
+  public String findTopic(String location) {
+    return location.split("/", 2)[0];
+  }
+
   @Override
   public String getSubscription() {
     return group;

@@ -156,7 +156,7 @@ public final class ConnectorRegistry implements Connectors, AutoCloseable {
     return (location, key, payload) ->
         repetitions.selectNewRows(
             decoder.decodeMessage(
-                decoder.prepareDeadLetter(payload, key),
+                decoder.prepareDeadLetter(parsed.findTopic(location), payload, key),
                 parsed.findLocationFields(location, schema)));
   }
 

@@ -47,6 +47,12 @@ final class BucketClient implements AutoCloseable {
           "PermanentRedirect",
           "RequestTimeTooSkewed");
 
+  private static final Set<Integer> TEMPORARY_STATUSES = Set.of(408, 409, 429);
+
+  /** The errors with status 400 or 404 after which a request, or a new upload, can succeed. */
+  private static final Set<String> TEMPORARY_ERROR_CODES =
+      Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "NoSuchUpload");
+
   private static final HttpResponse.BodyHandler<String> TEXT_HANDLER =
       BodyHandlers.limiting(BodyHandlers.ofString(), MAX_RESPONSE_BYTES);
 
@@ -109,7 +115,7 @@ final class BucketClient implements AutoCloseable {
   /**
    * Sends a request for the object {@code key}, and returns its 2xx response.
    *
-   * @throws FileSystemException for a 4xx response, which a retry cannot resolve
+   * @throws FileSystemException for a 4xx response that a retry cannot resolve
    */
   HttpResponse<InputStream> callObject(
       SdkHttpMethod method, String key, String query, ObjectBody body)
@@ -125,10 +131,12 @@ final class BucketClient implements AutoCloseable {
     if (response.statusCode() / 100 == 2) {
       return response;
     }
+    String error = readText(response);
     IOException failure =
-        createFailure(
-            describeResponse(response, readText(response)) + ", key=" + key, secretValues);
+        createFailure(describeResponse(response, error) + ", key=" + key, secretValues);
     throw response.statusCode() / 100 == 4
+            && !TEMPORARY_STATUSES.contains(response.statusCode())
+            && !TEMPORARY_ERROR_CODES.contains(findElement(error, "Code"))
         ? new FileSystemException(null, null, failure.getMessage())
         : failure;
   }

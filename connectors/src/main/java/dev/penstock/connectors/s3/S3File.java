@@ -1,5 +1,11 @@
 package dev.penstock.connectors.s3;
 
+import java.time.Duration;
+import java.nio.file.FileSystemException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.Problem;
@@ -17,6 +23,13 @@ import tools.jackson.databind.JsonNode;
 public final class S3File implements AutoCloseable {
   private static final int MIN_PART_BYTES = 16 << 20;
   private static final int MAX_PART_COUNT = 10_000;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(10);
+
+  private interface Request<T> {
+    T sendRequest() throws IOException, InterruptedException;
+  }
 
   private final BucketClient client;
   private final String bucket;
@@ -63,30 +76,13 @@ public final class S3File implements AutoCloseable {
    */
   public void uploadObject(InputStream content, long sizeBytes)
       throws IOException, InterruptedException {
-    String started =
-        BucketClient.readText(
-            client.callObject(SdkHttpMethod.POST, key, "?uploads", new ObjectBody()));
-    String query =
-        "?uploadId=" + SdkHttpUtils.urlEncode(BucketClient.findElement(started, "UploadId"));
+    String query = "?uploadId=" + SdkHttpUtils.urlEncode(sendWithRetries(this::startUpload));
     try {
       ObjectBody parts = new ObjectBody();
       parts.write(uploadParts(content, sizeBytes, query).getBytes(StandardCharsets.UTF_8));
-      // S3 can report a failure of this call in a 200 response.
-      String result =
-          BucketClient.readText(client.callObject(SdkHttpMethod.POST, key, query, parts));
-      if (!result.contains("CompleteMultipartUploadResult")) {
-        throw new IOException(
-            "S3 did not complete "
-                + getUrl()
-                + ": code="
-                + BucketClient.findElement(result, "Code"));
-      }
-    } catch (IOException e) {
-      try {
-        client.callObject(SdkHttpMethod.DELETE, key, query, new ObjectBody()).body().close();
-      } catch (IOException abortFailure) {
-        e.addSuppressed(abortFailure);
-      }
+      var _ = sendWithRetries(() -> completeUpload(query, parts));
+    } catch (IOException | InterruptedException e) {
+      abortUpload(query, e);
       throw e;
     }
   }
@@ -94,6 +90,61 @@ public final class S3File implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Repeats one request, because among thousands of parts some get 500 or 503. */
+  private static <T> T sendWithRetries(Request<T> request)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return request.sendRequest();
+      } catch (IOException e) {
+        if (attempt == MAX_ATTEMPT_COUNT || e instanceof FileSystemException) {
+          throw e;
+        }
+        Thread.sleep(FIRST_RETRY_DELAY.multipliedBy(1L << (attempt - 1)));
+      }
+    }
+  }
+
+  /** Returns the upload's id. Without one, a part's request could replace the object. */
+  private String startUpload() throws IOException, InterruptedException {
+    String uploadId =
+        BucketClient.findElement(
+            BucketClient.readText(
+                client.callObject(SdkHttpMethod.POST, key, "?uploads", new ObjectBody())),
+            "UploadId");
+    if (uploadId.isEmpty()) {
+      throw new FileSystemException(null, null, "S3 returned no UploadId for " + getUrl());
+    }
+    return uploadId;
+  }
+
+  /** Returns the response. S3 can report a failure of this call with status 200. */
+  private String completeUpload(String query, ObjectBody parts)
+      throws IOException, InterruptedException {
+    String result = BucketClient.readText(client.callObject(SdkHttpMethod.POST, key, query, parts));
+    if (!result.contains("CompleteMultipartUploadResult")) {
+      throw new IOException(
+          "S3 did not complete " + getUrl() + ": code=" + BucketClient.findElement(result, "Code"));
+    }
+    return result;
+  }
+
+  /** S3 stores the parts of an upload until it is aborted. An endpoint that has stalled may not answer. */
+  private void abortUpload(String query, Exception cause) throws InterruptedException {
+    FutureTask<String> abort =
+        new FutureTask<>(() ->
+            BucketClient.readText(
+                client.callObject(SdkHttpMethod.DELETE, key, query, new ObjectBody())));
+    Thread.ofVirtual().name("s3-abort").start(abort);
+    try {
+      var _ = abort.get(ABORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      cause.addSuppressed(e);
+    } finally {
+      abort.cancel(true);
+    }
   }
 
   /** Returns the document that completes the upload. */
@@ -105,8 +156,9 @@ public final class S3File implements AutoCloseable {
     for (int number = 1; number <= Math.ceilDiv(sizeBytes, partBytes); number++) {
       ObjectBody part = new ObjectBody();
       part.write(content.readNBytes(partBytes));
+      String partQuery = query + "&partNumber=" + number;
       HttpResponse<InputStream> response =
-          client.callObject(SdkHttpMethod.PUT, key, query + "&partNumber=" + number, part);
+          sendWithRetries(() -> client.callObject(SdkHttpMethod.PUT, key, partQuery, part));
       response.body().close();
       document.append(
           "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>"

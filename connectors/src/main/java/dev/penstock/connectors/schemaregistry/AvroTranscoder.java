@@ -36,6 +36,10 @@ final class AvroTranscoder implements Transcoder {
     void copyValue(BinaryDecoder input, JsonWriter output) throws IOException;
   }
 
+  private interface LengthReader {
+    long readLength(BinaryDecoder input) throws IOException;
+  }
+
   private interface ItemCopier {
     void copyItem(long index, BinaryDecoder input, JsonWriter output) throws IOException;
   }
@@ -50,7 +54,12 @@ final class AvroTranscoder implements Transcoder {
     Schema.Parser parser =
         new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     schema.references().values().stream().distinct().forEach(parser::parse);
-    root = createCopier(parser.parse(schema.text()), paths);
+    Schema parsed = parser.parse(schema.text());
+    // Confluent's serializers write a message of the type bytes without its length.
+    root =
+        parsed.getType() == Schema.Type.BYTES
+            ? createBytesCopier(parsed, paths, input -> input.inputStream().available())
+            : createCopier(parsed, paths);
   }
 
   @Override
@@ -82,18 +91,10 @@ final class AvroTranscoder implements Transcoder {
       case INT, LONG -> createIntegerCopier(logicalType);
       case FLOAT -> (input, output) -> output.writeDouble(input.readFloat());
       case DOUBLE -> (input, output) -> output.writeDouble(input.readDouble());
-      // Avro promotes string to bytes, and bytes to string, as UTF-8.
-      case STRING ->
-          paths.findFieldType() == FieldType.BYTES
-              ? createBytesCopier(schema, false)
-              : AvroTranscoder::copyString;
-      case BYTES ->
-          paths.findFieldType() == FieldType.STRING && !logicalType.equals("decimal")
-              ? AvroTranscoder::copyString
-              : createBytesCopier(schema, logicalType.equals("decimal"));
+      case STRING, BYTES -> createBytesCopier(schema, paths, BinaryDecoder::readLong);
       case ENUM ->
           (input, output) -> output.writeString(schema.getEnumSymbols().get(input.readEnum()));
-      case FIXED -> createBytesCopier(schema, logicalType.equals("decimal"));
+      case FIXED -> createBytesCopier(schema, paths, _ -> schema.getFixedSize());
       case UNION -> {
         List<ValueCopier> branches =
             schema.getTypes().stream().map(branch -> createCopier(branch, paths)).toList();
@@ -182,17 +183,13 @@ final class AvroTranscoder implements Transcoder {
     };
   }
 
-  private static void copyString(BinaryDecoder input, JsonWriter output) throws IOException {
-    byte[] utf8 = readBytes(input, input.readLong());
-    output.writeString(utf8, utf8.length);
-  }
-
   /** Arrays and maps have the same blocks. */
   private static ValueCopier createCollectionCopier(ItemCopier item, char opening, char closing) {
     return (input, output) -> {
       output.startContainer(opening);
+      long index = 0;
       for (long count = input.readArrayStart(); count > 0; count = input.arrayNext()) {
-        for (long index = 0; index < count; index++) {
+        for (long end = index + count; index != end; index++) {
           item.copyItem(index, input, output);
         }
       }
@@ -215,17 +212,24 @@ final class AvroTranscoder implements Transcoder {
         Transcoder.writeInstant(Instant.EPOCH.plus(input.readLong(), unit), output);
   }
 
-  private static ValueCopier createBytesCopier(Schema schema, boolean isDecimal) {
-    boolean isFixed = schema.getType() == Schema.Type.FIXED;
-    int scale = schema.getObjectProp("scale") instanceof Integer declared ? declared : 0;
-    return (input, output) -> {
-      byte[] bytes = readBytes(input, isFixed ? schema.getFixedSize() : input.readLong());
-      if (isDecimal) {
-        Transcoder.writeDecimal(bytes, scale, output);
-      } else {
-        output.writeBase64(bytes);
-      }
-    };
+  private static ValueCopier createBytesCopier(
+      Schema schema, IngestorPaths paths, LengthReader length) {
+    boolean isString = schema.getType() == Schema.Type.STRING;
+    if (!isString && "decimal".equals(schema.getProp("logicalType"))) {
+      int scale = schema.getObjectProp("scale") instanceof Integer declared ? declared : 0;
+      return (input, output) ->
+          Transcoder.writeDecimal(readBytes(input, length.readLength(input)), scale, output);
+    }
+    // Avro promotes string to bytes, and bytes to string, as UTF-8.
+    if (isString
+        ? paths.findFieldType() != FieldType.BYTES
+        : schema.getType() == Schema.Type.BYTES && paths.findFieldType() == FieldType.STRING) {
+      return (input, output) -> {
+        byte[] utf8 = readBytes(input, length.readLength(input));
+        output.writeString(utf8, utf8.length);
+      };
+    }
+    return (input, output) -> output.writeBase64(readBytes(input, length.readLength(input)));
   }
 
   /** Checks the untrusted {@code length} before the allocation. */

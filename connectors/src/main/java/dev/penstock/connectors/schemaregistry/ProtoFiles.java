@@ -1,5 +1,25 @@
 package dev.penstock.connectors.schemaregistry;
 
+import com.google.type.CalendarPeriodProto;
+import com.google.type.ColorProto;
+import com.google.type.DateProto;
+import com.google.type.DateTimeProto;
+import com.google.type.DayOfWeekProto;
+import com.google.type.DecimalProto;
+import com.google.type.ExprProto;
+import com.google.type.FractionProto;
+import com.google.type.IntervalProto;
+import com.google.type.LatLngProto;
+import com.google.type.MoneyProto;
+import com.google.type.MonthProto;
+import com.google.type.PhoneNumberProto;
+import com.google.type.PostalAddressProto;
+import com.google.type.QuaternionProto;
+import com.google.type.TimeOfDayProto;
+import com.google.protobuf.ApiProto;
+import com.google.protobuf.DescriptorProtos;
+import com.google.protobuf.SourceContextProto;
+import com.google.protobuf.TypeProto;
 import com.google.protobuf.AnyProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
@@ -34,10 +54,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds descriptors from the {@code .proto} text that a registry returns, which protobuf-java
- * cannot parse. Options, services and extensions are omitted, so an import that only defines
+ * cannot parse. Services, extensions and options other than {@code map_entry} are omitted, so an import that only defines
  * options need not be registered.
  */
 final class ProtoFiles {
+  private static final String ROOT_NAME = "schema.proto";
+
   /** Serializers do not register these imports. */
   private static final List<FileDescriptor> WELL_KNOWN_FILES =
       List.of(
@@ -47,20 +69,34 @@ final class ProtoFiles {
           FieldMaskProto.getDescriptor(),
           StructProto.getDescriptor(),
           TimestampProto.getDescriptor(),
-          WrappersProto.getDescriptor());
+          WrappersProto.getDescriptor(),
+          ApiProto.getDescriptor(),
+          DescriptorProtos.getDescriptor(),
+          SourceContextProto.getDescriptor(),
+          TypeProto.getDescriptor(),
+          CalendarPeriodProto.getDescriptor(),
+          ColorProto.getDescriptor(),
+          DateProto.getDescriptor(),
+          DateTimeProto.getDescriptor(),
+          DayOfWeekProto.getDescriptor(),
+          DecimalProto.getDescriptor(),
+          ExprProto.getDescriptor(),
+          FractionProto.getDescriptor(),
+          IntervalProto.getDescriptor(),
+          LatLngProto.getDescriptor(),
+          MoneyProto.getDescriptor(),
+          MonthProto.getDescriptor(),
+          PhoneNumberProto.getDescriptor(),
+          PostalAddressProto.getDescriptor(),
+          QuaternionProto.getDescriptor(),
+          TimeOfDayProto.getDescriptor());
 
-  private static final Map<String, String> COMMON_FILES =
+  private static final Map<String, String> CONFLUENT_FILES =
       Map.of(
           "confluent/type/decimal.proto",
           "package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
-          "google/type/date.proto",
-          "package google.type; message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
-          "google/type/timeofday.proto",
-          "package google.type; message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }",
-          "google/type/latlng.proto",
-          "package google.type; message LatLng { double latitude = 1; double longitude = 2; }",
-          "google/type/money.proto",
-          "package google.type; message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }");
+          "confluent/type/variant.proto",
+          "package confluent.type; message Variant { bytes metadata = 1; bytes value = 2; }");
 
   private final Map<String, FileDescriptor> filesByName = new HashMap<>();
 
@@ -69,19 +105,28 @@ final class ProtoFiles {
   static FileDescriptor parseSchema(RegisteredSchema schema) {
     ProtoFiles files = new ProtoFiles();
     WELL_KNOWN_FILES.forEach(file -> files.filesByName.put(file.getName(), file));
-    COMMON_FILES.forEach((name, text) -> files.addFile(name, "syntax = \"proto3\"; " + text));
+    CONFLUENT_FILES.forEach((name, text) -> files.addFile(name, "syntax = \"proto3\"; " + text));
     schema.references().forEach(files::addFile);
-    return files.buildFile("schema.proto", schema.text());
+    ProtoFileElement root = parseFile(ROOT_NAME, schema.text());
+    // The message indexes of a file that only exports another one refer to that.
+    FileDescriptor exported =
+        root.getTypes().isEmpty() && root.getPublicImports().size() == 1
+            ? files.filesByName.get(root.getPublicImports().getFirst())
+            : null;
+    return exported == null ? files.buildFile(ROOT_NAME, root) : exported;
   }
 
   private void addFile(String name, String text) {
     if (!filesByName.containsKey(name)) {
-      filesByName.put(name, buildFile(name, text));
+      filesByName.put(name, buildFile(name, parseFile(name, text)));
     }
   }
 
-  private FileDescriptor buildFile(String name, String text) {
-    ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
+  private static ProtoFileElement parseFile(String name, String text) {
+    return ProtoParser.Companion.parse(Location.get(name), text);
+  }
+
+  private FileDescriptor buildFile(String name, ProtoFileElement parsed) {
     FileDescriptorProto.Builder file =
         FileDescriptorProto.newBuilder()
             .setName(name)
@@ -123,6 +168,12 @@ final class ProtoFiles {
   private static DescriptorProto convertMessage(MessageElement element) {
     DescriptorProto.Builder message =
         convertTypes(element.getNestedTypes()).setName(element.getName());
+    // A serializer that registers a generated class writes each map as such a nested message.
+    if (element.getOptions().stream()
+        .anyMatch(option ->
+            option.getName().equals("map_entry") && option.getValue().toString().equals("true"))) {
+      message.getOptionsBuilder().setMapEntry(true);
+    }
     for (OneOfElement oneOf : element.getOneOfs()) {
       int index = message.getOneofDeclCount();
       message.addOneofDeclBuilder().setName(oneOf.getName());

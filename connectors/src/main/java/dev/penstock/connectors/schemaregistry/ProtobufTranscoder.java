@@ -142,10 +142,21 @@ final class ProtobufTranscoder implements Transcoder {
   private ValueWriter createEntryWriter(Descriptor type) {
     FieldDescriptor keyField = type.findFieldByNumber(1);
     FieldDescriptor valueField = type.findFieldByNumber(2);
+    if (keyField == null || valueField == null) {
+      throw new FormatException("map entry %s lacks field 1 or 2".formatted(type.getFullName()));
+    }
     ValueWriter value = createValueWriter(valueField);
     return (entry, output) -> {
-      output.writeName(JsonWriter.encodeName(((Message) entry).getField(keyField).toString()));
+      output.writeName(JsonWriter.encodeName(formatKey(keyField, ((Message) entry).getField(keyField))));
       value.accept(((Message) entry).getField(valueField), output);
+    };
+  }
+
+  private static String formatKey(FieldDescriptor field, Object key) {
+    return switch (field.getType()) {
+      case UINT32, FIXED32 -> Integer.toUnsignedString((Integer) key);
+      case UINT64, FIXED64 -> Long.toUnsignedString((Long) key);
+      default -> key.toString();
     };
   }
 

@@ -1,5 +1,7 @@
 package dev.penstock.connectors.schemaregistry;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.Problem;
@@ -37,6 +39,8 @@ public final class RegistryClient implements AutoCloseable {
   /** Unlike a bare 404, which a proxy or a wrong path gives too, this is about the id. */
   private static final int SCHEMA_NOT_FOUND = 40403;
 
+  private static final Pattern CONTEXT_PREFIX = Pattern.compile(":\\.[^:]+:");
+
   private record Response(int status, JsonNode body) {}
 
   private final String url;
@@ -68,14 +72,27 @@ public final class RegistryClient implements AutoCloseable {
     }
   }
 
-  /** Returns null if the registry states that it has no such schema. */
-  @Nullable RegisteredSchema fetchSchema(int schemaId) throws IOException {
+  /**
+   * Returns null if the registry states that it has no such schema. Ids are unique only within a
+   * context of the registry, which {@code subject} selects.
+   */
+  @Nullable RegisteredSchema fetchSchema(int schemaId, String subject) throws IOException {
     String path = "/schemas/ids/" + schemaId;
-    Response response = sendRequest(path);
+    Response response = sendRequest(path + "?subject=" + encodeSubject(subject));
+    if (response.status == 404 || response.status == 403) {
+      // The producer may name its subjects by another strategy.
+      response = sendRequest(path);
+    }
     if (response.status == 404 && response.body.path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
       return null;
     }
     String text = requireSchema(response, path);
+    for (JsonNode rule : response.body.at("/ruleSet/encodingRules")) {
+      if (!rule.path("disabled").asBoolean(false)) {
+        throw new FormatException(
+            "its messages are encoded by a rule of type=" + rule.path("type").asString(""));
+      }
+    }
     SequencedMap<String, String> references = new LinkedHashMap<>();
     fetchReferences(response.body, new HashSet<>(), references);
     JsonNode type = response.body.path("schemaType");
@@ -99,16 +116,29 @@ public final class RegistryClient implements AutoCloseable {
               "it has more than %d references".formatted(MAX_REFERENCE_COUNT));
         }
         String subject =
-            URLEncoder.encode(reference.path("subject").asString(""), StandardCharsets.UTF_8);
+            qualifySubject(
+                reference.path("subject").asString(""), schema.path("subject").asString(""));
         String path =
             "/subjects/%s/versions/%d?deleted=true"
-                .formatted(subject.replace("+", "%20"), reference.path("version").asInt(-1));
+                .formatted(encodeSubject(subject), reference.path("version").asInt(-1));
         Response response = sendRequest(path);
         String text = requireSchema(response, path);
         fetchReferences(response.body, visitedNames, texts);
         texts.put(name, text);
       }
     }
+  }
+
+  /** A reference without a context is in that of the schema that has it. */
+  private static String qualifySubject(String subject, String parentSubject) {
+    Matcher context = CONTEXT_PREFIX.matcher(parentSubject);
+    return context.lookingAt() && !CONTEXT_PREFIX.matcher(subject).lookingAt()
+        ? context.group() + subject
+        : subject;
+  }
+
+  private static String encodeSubject(String subject) {
+    return URLEncoder.encode(subject, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private String requireSchema(Response response, String path) throws IOException {

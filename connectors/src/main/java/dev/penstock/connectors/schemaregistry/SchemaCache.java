@@ -1,5 +1,7 @@
 package dev.penstock.connectors.schemaregistry;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
@@ -8,9 +10,10 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The transcoders of one source, by schema id. Not thread-safe. */
+/** The transcoders of one source, by topic and schema id. Not thread-safe. */
 public final class SchemaCache {
   private static final int MAX_SCHEMA_COUNT = 1024;
+  private static final int MAX_ENTRY_COUNT = 65_536;
 
   /** How long a replica of the registry may lack a schema that a producer already uses. */
   private static final long REPLICATION_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -39,7 +42,14 @@ public final class SchemaCache {
   private final RegistrySettings settings;
   private final SecretResolver secrets;
   private final IngestorPaths paths;
-  private final Int2ObjectHashMap<Entry> entriesById = new Int2ObjectHashMap<>();
+
+  /** The entry of a key has the complement of its id. */
+  private final Map<String, Int2ObjectHashMap<Entry>> entriesByTopicAndId = new HashMap<>();
+
+  /** Lets topics share a transcoder. */
+  private final Map<RegisteredSchema, Entry> entriesBySchema = new HashMap<>();
+
+  private int entryCount;
   private long delayStartNanos = System.nanoTime() - DELAY_INTERVAL_NANOS;
 
   public SchemaCache(RegistrySettings settings, SecretResolver secrets, IngestorPaths paths) {
@@ -61,22 +71,25 @@ public final class SchemaCache {
    * Returns the transcoder of {@code message}, which throws if the message has no usable schema.
    * Blocks while it fetches a new one.
    *
-   * @param format the format that the schema must have, or null for any
+   * @param format the format that the schema of a payload must have, or null for a key
    * @throws UnavailableException if the registry has not answered
    */
-  public Transcoder resolveTranscoder(byte[] message, @Nullable String format) {
+  public Transcoder resolveTranscoder(String topic, byte[] message, @Nullable String format) {
     if (!hasHeader(message)) {
       return createFailure(
           "The message is not in the wire format of schemaRegistry: expected the byte 0 and a schema id");
     }
     int schemaId = ByteBuffer.wrap(message).getInt(1);
-    Entry entry = entriesById.get(schemaId);
+    int entryId = format == null ? ~schemaId : schemaId;
+    Entry entry = getEntries(topic).get(entryId);
     if (entry == null || (entry.expiryNanos != null && System.nanoTime() - entry.expiryNanos > 0)) {
-      entry = loadEntry(schemaId);
-      if (entriesById.size() >= MAX_SCHEMA_COUNT) {
-        entriesById.clear();
+      if (entriesBySchema.size() >= MAX_SCHEMA_COUNT || entryCount >= MAX_ENTRY_COUNT) {
+        entriesByTopicAndId.clear();
+        entriesBySchema.clear();
+        entryCount = 0;
       }
-      entriesById.put(schemaId, entry);
+      entry = loadEntry(schemaId, topic + (format == null ? "-key" : "-value"));
+      entryCount += getEntries(topic).put(entryId, entry) == null ? 1 : 0;
     }
     return format == null || entry.format == null || format.equals(entry.format)
         ? entry.transcoder
@@ -85,10 +98,14 @@ public final class SchemaCache {
                 .formatted(format, schemaId, entry.format));
   }
 
-  private Entry loadEntry(int schemaId) {
+  private Int2ObjectHashMap<Entry> getEntries(String topic) {
+    return entriesByTopicAndId.computeIfAbsent(topic, _ -> new Int2ObjectHashMap<>());
+  }
+
+  private Entry loadEntry(int schemaId, String subject) {
     RegisteredSchema schema;
     try (RegistryClient client = new RegistryClient(settings, secrets)) {
-      schema = client.fetchSchema(schemaId);
+      schema = client.fetchSchema(schemaId, subject);
     } catch (FormatException e) {
       return createUnsupportedEntry(schemaId, e);
     } catch (IOException | IllegalArgumentException e) {
@@ -98,7 +115,7 @@ public final class SchemaCache {
       return createUnknownEntry(schemaId);
     }
     try {
-      return new Entry(schema.format(), createTranscoder(schema), null);
+      return entriesBySchema.computeIfAbsent(schema, added -> new Entry(added.format(), createTranscoder(added), null));
     } catch (RuntimeException e) { // The parsers throw several unchecked types.
       return createUnsupportedEntry(schemaId, e);
     }

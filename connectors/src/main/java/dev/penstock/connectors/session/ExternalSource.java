@@ -40,6 +40,11 @@ public interface ExternalSource {
     return Map.of();
   }
 
+  /** Returns the topic of a message's location, if {@link #createSchemaCache} needs it. */
+  default String findTopic(String location) {
+    return "";
+  }
+
   String getSubscription();
 
   /** Checks this source against the external system. It may block until that answers. */

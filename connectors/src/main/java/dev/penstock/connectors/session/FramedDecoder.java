@@ -61,19 +61,19 @@ public final class FramedDecoder {
   }
 
   /** May block, and throw {@link SchemaCache.UnavailableException}. */
-  public Message prepareMessage(byte[] payload, byte @Nullable [] key) {
+  public Message prepareMessage(String topic, byte[] payload, byte @Nullable [] key) {
     if (schemas == null) {
       return new Message(payload, null, key, null);
     }
     return new Message(
         payload,
-        schemas.resolveTranscoder(payload, decoders.getFormat()),
+        schemas.resolveTranscoder(topic, payload, decoders.getFormat()),
         key,
         key != null
                 && keys != null
                 && keys.getField().type() != FieldType.BYTES
                 && SchemaCache.hasHeader(key)
-            ? schemas.resolveTranscoder(key, null)
+            ? schemas.resolveTranscoder(topic, key, null)
             : null);
   }
 
@@ -81,13 +81,13 @@ public final class FramedDecoder {
    * Like {@link #prepareMessage}, for a replay, which counts an unavailable registry as the failure
    * of that letter. The letters of the next seconds then fail without waiting for it.
    */
-  public Message prepareDeadLetter(byte[] payload, byte @Nullable [] key) {
+  public Message prepareDeadLetter(String topic, byte[] payload, byte @Nullable [] key) {
     if (registryError == null || System.nanoTime() - registryErrorNanos > REPLAY_BACKOFF_NANOS) {
       try {
         if (schemas != null) {
           schemas.skipReplicationDelay();
         }
-        return prepareMessage(payload, key);
+        return prepareMessage(topic, payload, key);
       } catch (SchemaCache.UnavailableException e) {
         registryError = SessionThread.describeFailure(e, "");
         registryErrorNanos = System.nanoTime();

@@ -174,15 +174,15 @@ public final class SourceWriter<M> {
 
   /** Adds a message whose records take {@code fieldValues} for the fields that they lack. */
   public void addMessage(M message, Map<String, String> fieldValues) {
-    addMessage(message, fieldValues, null);
+    addMessage(message, fieldValues, "", null);
   }
 
   /**
-   * Adds a message whose {@code key} fills the source's {@code keyField}.
+   * Adds a message whose {@code key} fills the source's {@code keyField}. Its {@code topic} selects the subject in a schema registry.
    *
    * @throws SchemaCache.UnavailableException if the message must be added again
    */
-  public void addMessage(M message, Map<String, String> fieldValues, byte @Nullable [] key) {
+  public void addMessage(M message, Map<String, String> fieldValues, String topic, byte @Nullable [] key) {
     decodeDeferredMessage();
     byte[] payload = payloadGetter.apply(message);
     if (hasher != null
@@ -198,7 +198,7 @@ public final class SourceWriter<M> {
     if (payload.length == 0) {
       return;
     }
-    FramedDecoder.Message prepared = decoder.prepareMessage(payload, key);
+    FramedDecoder.Message prepared = decoder.prepareMessage(topic, payload, key);
     warning = warning == null ? decoder.findDiscardedField(prepared) : warning;
     long maxRowCount =
         fieldValues.isEmpty() && payload.length <= MAX_JOINED_MESSAGE_BYTES
