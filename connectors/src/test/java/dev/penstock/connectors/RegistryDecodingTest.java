@@ -1,7 +1,5 @@
 package dev.penstock.connectors;
 
-import java.net.URI;
-import tools.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -47,6 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Kafka messages with keys and registered schemas, from a stub of the registry's REST API. */
 class RegistryDecodingTest {
@@ -305,7 +305,8 @@ class RegistryDecodingTest {
     assertThatThrownBy(() -> decodeRows(decoder, key, encodeAvro(schema, "{'v':'ÿ'}")))
         .isInstanceOf(FormatException.class)
         .hasMessageContaining("UTF-8");
-    assertThatThrownBy(() -> decodeRows(decoder, frameHex(registerSchema("AVRO", "'bytes'"), "ff"), message))
+    assertThatThrownBy(
+            () -> decodeRows(decoder, frameHex(registerSchema("AVRO", "'bytes'"), "ff"), message))
         .isInstanceOf(FormatException.class);
   }
 
@@ -501,13 +502,15 @@ class RegistryDecodingTest {
   }
 
   private static ObjectNode createBody(String type, String text, String... references) {
-    return JsonMapper.shared().valueToTree(Map.of(
-        "schemaType", type,
-        "schema", text.replace('\'', '"'),
-        "references",
-            Stream.of(references)
-                .map(name -> Map.of("name", name, "subject", name, "version", 1))
-                .toList()));
+    return JsonMapper.shared()
+        .valueToTree(
+            Map.of(
+                "schemaType", type,
+                "schema", text.replace('\'', '"'),
+                "references",
+                    Stream.of(references)
+                        .map(name -> Map.of("name", name, "subject", name, "version", 1))
+                        .toList()));
   }
 
   private byte[] encodeAvro(String schemaText, String json) throws IOException {

@@ -47,12 +47,16 @@ class S3FileTest {
   void startServer(@TempDir Path directory) throws IOException {
     server =
         HttpServer.create(
-            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::handleRequest);
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+            0,
+            "/",
+            this::handleRequest);
     server.start();
     file =
         new S3File(
             SinkFixture.parseJson(
-                "{'endpoint':'http://127.0.0.1:%d','bucket':'lake'}".formatted(server.getAddress().getPort())),
+                "{'endpoint':'http://127.0.0.1:%d','bucket':'lake'}"
+                    .formatted(server.getAddress().getPort())),
             new SecretResolver("", directory),
             "key");
   }
@@ -64,12 +68,18 @@ class S3FileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"503, SlowDown", "400, RequestTimeout", "429, TooManyRequests", "409, OperationAborted"})
+  @CsvSource({
+    "503, SlowDown",
+    "400, RequestTimeout",
+    "429, TooManyRequests",
+    "409, OperationAborted"
+  })
   void repeatsOnlyTheRequestThatFailed(int status, String code) throws Exception {
     nextFailuresByRequest.put(SECOND_PART, new Failure(status, code));
     nextFailuresByRequest.put(COMPLETE, new Failure(200, "InternalError"));
     uploadTwoParts();
-    assertThat(requests).containsExactly(START, FIRST_PART, SECOND_PART, SECOND_PART, COMPLETE, COMPLETE);
+    assertThat(requests)
+        .containsExactly(START, FIRST_PART, SECOND_PART, SECOND_PART, COMPLETE, COMPLETE);
   }
 
   @Test
@@ -112,7 +122,9 @@ class S3FileTest {
       String body =
           failure != null
               ? "<Error><Code>" + failure.code + "</Code></Error>"
-              : request.equals(START) ? "<UploadId>u</UploadId>" : "<CompleteMultipartUploadResult/>";
+              : request.equals(START)
+                  ? "<UploadId>u</UploadId>"
+                  : "<CompleteMultipartUploadResult/>";
       exchange.getResponseHeaders().add("ETag", "tag");
       exchange.sendResponseHeaders(failure == null ? 200 : failure.status, 0);
       exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));

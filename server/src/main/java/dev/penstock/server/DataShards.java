@@ -14,6 +14,7 @@ import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.system.CycleClock;
 import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.server.backup.BackupPeers;
+import dev.penstock.server.backup.BackupRuntime;
 import dev.penstock.server.state.FileStateDisk;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -80,7 +81,11 @@ final class DataShards {
     List<BackupPeers> peers = new ArrayList<>();
     for (ServerLoops.ShardLoop shard : loops.shards) {
       ReplicaManager logs = logServices.isEmpty() ? null : logServices.get(peers.size());
-      peers.add(shard.loop().call(() -> new BackupPeers(shard.loop(), shard.network(), logs)));
+      peers.add(
+          shard
+              .loop()
+              .call(() ->
+                  new BackupPeers(shard.loop(), shard.network(), logs, BackupRuntime.SYSTEM)));
     }
     return peers.getFirst();
   }

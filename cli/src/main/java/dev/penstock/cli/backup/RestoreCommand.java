@@ -7,6 +7,7 @@ import dev.penstock.cli.terminal.Terminal;
 import dev.penstock.connectors.s3.S3File;
 import dev.penstock.server.backup.ArchivePart;
 import dev.penstock.server.backup.ArchiveReader;
+import dev.penstock.server.backup.ArchiveSummary;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,6 +29,11 @@ public final class RestoreCommand extends ApiCommand {
       paramLabel = "PATH",
       description = "An archive of 'penstock backup', or a directory for its newest one.")
   private String path = "";
+
+  @Option(
+      names = "--dry-run",
+      description = "Only verify the archive, and print what the ingestors had accepted.")
+  private boolean isDryRun;
 
   @Mixin private ConfirmationOption confirmation = new ConfirmationOption();
 
@@ -65,6 +72,12 @@ public final class RestoreCommand extends ApiCommand {
       ApiClient api, Terminal terminal, Path file, ArchivePart.Manifest manifest)
       throws IOException {
     String subject = "revision %d as of %s".formatted(manifest.revision(), manifest.getCutTime());
+    if (isDryRun) {
+      try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+        return printResult(
+            terminal, "The archive has " + subject, ArchiveSummary.summarizeArchive(input));
+      }
+    }
     confirmation.requireConfirmation(
         terminal,
         "Its sources and sinks start at once, beside any other cluster's. Restore "
@@ -80,8 +93,12 @@ public final class RestoreCommand extends ApiCommand {
             return JsonMapper.shared().readTree(response.readAllBytes());
           }
         });
+    return printResult(terminal, "Restored " + subject, result);
+  }
+
+  private int printResult(Terminal terminal, String headline, JsonNode result) {
     if (!isJson()) {
-      terminal.printLine("Restored " + subject + ". The ingestors had accepted:");
+      terminal.printLine(headline + ". The ingestors had accepted:");
     }
     return printList(terminal, result, "ingestors", List.of("id", "records", "nextIds"));
   }

@@ -412,7 +412,8 @@ final class KafkaReader implements SessionThread.Body {
             }
             submitOffsets(offsets);
             offsets.clear();
-            session.retryAction(e, () -> writer.addMessage(message, Map.of(), message.topic(), message.key()));
+            session.retryAction(
+                e, () -> writer.addMessage(message, Map.of(), message.topic(), message.key()));
           }
           if (writer.isFull()) {
             offsets.put(partition, getNextOffset(message));

@@ -1,11 +1,5 @@
 package dev.penstock.connectors.s3;
 
-import java.time.Duration;
-import java.nio.file.FileSystemException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
 import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.Problem;
@@ -13,8 +7,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 import tools.jackson.databind.JsonNode;
@@ -131,7 +131,10 @@ public final class S3File implements AutoCloseable {
     return result;
   }
 
-  /** S3 stores the parts of an upload until it is aborted. An endpoint that has stalled may not answer. */
+  /**
+   * S3 stores the parts of an upload until it is aborted. An endpoint that has stalled may not
+   * answer.
+   */
   private void abortUpload(String query, Exception cause) throws InterruptedException {
     FutureTask<String> abort =
         new FutureTask<>(() ->

@@ -1,5 +1,22 @@
 package dev.penstock.connectors.schemaregistry;
 
+import com.google.protobuf.AnyProto;
+import com.google.protobuf.ApiProto;
+import com.google.protobuf.DescriptorProtos;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DurationProto;
+import com.google.protobuf.EmptyProto;
+import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.SourceContextProto;
+import com.google.protobuf.StructProto;
+import com.google.protobuf.TimestampProto;
+import com.google.protobuf.TypeProto;
+import com.google.protobuf.WrappersProto;
 import com.google.type.CalendarPeriodProto;
 import com.google.type.ColorProto;
 import com.google.type.DateProto;
@@ -16,23 +33,6 @@ import com.google.type.PhoneNumberProto;
 import com.google.type.PostalAddressProto;
 import com.google.type.QuaternionProto;
 import com.google.type.TimeOfDayProto;
-import com.google.protobuf.ApiProto;
-import com.google.protobuf.DescriptorProtos;
-import com.google.protobuf.SourceContextProto;
-import com.google.protobuf.TypeProto;
-import com.google.protobuf.AnyProto;
-import com.google.protobuf.DescriptorProtos.DescriptorProto;
-import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
-import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import com.google.protobuf.Descriptors.DescriptorValidationException;
-import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.DurationProto;
-import com.google.protobuf.EmptyProto;
-import com.google.protobuf.FieldMaskProto;
-import com.google.protobuf.StructProto;
-import com.google.protobuf.TimestampProto;
-import com.google.protobuf.WrappersProto;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field;
 import com.squareup.wire.schema.Location;
@@ -54,8 +54,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds descriptors from the {@code .proto} text that a registry returns, which protobuf-java
- * cannot parse. Services, extensions and options other than {@code map_entry} are omitted, so an import that only defines
- * options need not be registered.
+ * cannot parse. Services, extensions and options other than {@code map_entry} are omitted, so an
+ * import that only defines options need not be registered.
  */
 final class ProtoFiles {
   private static final String ROOT_NAME = "schema.proto";

@@ -147,7 +147,8 @@ final class ProtobufTranscoder implements Transcoder {
     }
     ValueWriter value = createValueWriter(valueField);
     return (entry, output) -> {
-      output.writeName(JsonWriter.encodeName(formatKey(keyField, ((Message) entry).getField(keyField))));
+      output.writeName(
+          JsonWriter.encodeName(formatKey(keyField, ((Message) entry).getField(keyField))));
       value.accept(((Message) entry).getField(valueField), output);
     };
   }

@@ -1,7 +1,5 @@
 package dev.penstock.connectors.schemaregistry;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.Problem;
@@ -24,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

@@ -1,11 +1,11 @@
 package dev.penstock.connectors.schemaregistry;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +115,8 @@ public final class SchemaCache {
       return createUnknownEntry(schemaId);
     }
     try {
-      return entriesBySchema.computeIfAbsent(schema, added -> new Entry(added.format(), createTranscoder(added), null));
+      return entriesBySchema.computeIfAbsent(
+          schema, added -> new Entry(added.format(), createTranscoder(added), null));
     } catch (RuntimeException e) { // The parsers throw several unchecked types.
       return createUnsupportedEntry(schemaId, e);
     }

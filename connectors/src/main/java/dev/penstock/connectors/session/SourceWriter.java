@@ -178,11 +178,13 @@ public final class SourceWriter<M> {
   }
 
   /**
-   * Adds a message whose {@code key} fills the source's {@code keyField}. Its {@code topic} selects the subject in a schema registry.
+   * Adds a message whose {@code key} fills the source's {@code keyField}. Its {@code topic} selects
+   * the subject in a schema registry.
    *
    * @throws SchemaCache.UnavailableException if the message must be added again
    */
-  public void addMessage(M message, Map<String, String> fieldValues, String topic, byte @Nullable [] key) {
+  public void addMessage(
+      M message, Map<String, String> fieldValues, String topic, byte @Nullable [] key) {
     decodeDeferredMessage();
     byte[] payload = payloadGetter.apply(message);
     if (hasher != null

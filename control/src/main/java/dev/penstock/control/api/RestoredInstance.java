@@ -7,14 +7,12 @@ import org.jspecify.annotations.Nullable;
  * Where a log or task of a backup will run.
  *
  * @param nodeId empty for a dead-letter log
- * @param isPartition whether it is a partition of an ingestor
  * @param generation above every generation that the id has had, here or before the backup
  * @param replicas empty for a task without a log
  */
 public record RestoredInstance(
     long id,
     String nodeId,
-    boolean isPartition,
     long generation,
     String primary,
     List<String> replicas,

@@ -18,7 +18,6 @@ import dev.penstock.control.state.TableReferences;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
-import dev.penstock.graph.NodeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -126,7 +125,7 @@ final class BackupCalls {
           ControlException.Code.CONFLICT,
           "A restore needs a new cluster, but this one has revision="
               + state.getHistory().getRevision()
-              + "; 'penstock admin audit' shows whether an earlier attempt has finished");
+              + "; 'penstock admin audit' shows whether an earlier attempt has finished, and 'restore --dry-run' prints its result");
     }
     if (archived.getFeatureLevel() > state.getFeatureLevel()) {
       return new Result.Failure(
@@ -169,7 +168,6 @@ final class BackupCalls {
           new RestoredInstance(
               old.id(),
               node == null ? "" : node.nodeId(),
-              node != null && node.kind() == NodeKind.INGESTOR && old.isLog(),
               epoch.getFirstGeneration(),
               placed.primary(),
               placed.members().replicas(),

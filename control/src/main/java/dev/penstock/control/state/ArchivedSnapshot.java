@@ -1,10 +1,14 @@
 package dev.penstock.control.state;
 
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -18,6 +22,19 @@ public final class ArchivedSnapshot {
       output.write(snapshot);
     }
     return bytes.toByteArray();
+  }
+
+  /** Returns the id of each partition's ingestor, by the id of the partition. */
+  public static Map<Long, String> readIngestorIds(byte[] archived) {
+    ControlState state = StoredSnapshot.restoreState(decompress(archived));
+    Map<Long, String> ingestorIds = new HashMap<>();
+    for (Assignment instance : state.getAssignments().getAll()) {
+      NodeRecord node = state.findNode(FlowNode.getNodeKey(instance.id()));
+      if (instance.isLog() && node != null && node.definition().kind() == NodeKind.INGESTOR) {
+        ingestorIds.put(instance.id(), node.definition().nodeId());
+      }
+    }
+    return ingestorIds;
   }
 
   public static byte[] decompress(byte[] archived) {

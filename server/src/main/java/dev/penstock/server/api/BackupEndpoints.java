@@ -10,7 +10,6 @@ import dev.penstock.server.backup.Backup;
 import dev.penstock.server.backup.BackupPeers;
 import dev.penstock.server.backup.InvalidArchiveException;
 import dev.penstock.server.backup.Restore;
-import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
 import dev.penstock.server.table.TableService;
@@ -19,12 +18,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Backups and restores. */
 public final class BackupEndpoints {
@@ -99,24 +95,9 @@ public final class BackupEndpoints {
     call.allowParameters();
     InputStream body = call.context().req().getInputStream();
     try {
-      ArchiveReader archive = new ArchiveReader(body);
-      Map<String, List<Restore.PartitionCut>> cuts =
-          new Restore(control, peers, tables).restoreArchive(archive, call.token().name());
-      ObjectNode document =
-          Documents.createObject().put("revision", archive.getManifest().revision());
-      Documents.putTime(document, "time", archive.getManifest().cutNanos());
-      ArrayNode ingestors = document.putArray("ingestors");
-      cuts.forEach((id, partitions) ->
-          Documents.putStrings(
-              ingestors
-                  .addObject()
-                  .put("id", id)
-                  .put(
-                      "records",
-                      partitions.stream().mapToLong(Restore.PartitionCut::recordCount).sum()),
-              "nextIds",
-              partitions.stream().map(Restore.PartitionCut::nextId).toList()));
-      call.sendJson(document);
+      call.sendJson(
+          new Restore(control, peers, tables::storeTable)
+              .restoreArchive(new ArchiveReader(body), call.token().name()));
     } catch (IOException e) {
       // A client that is still sending would see a reset instead of the response.
       body.transferTo(OutputStream.nullOutputStream());

@@ -1,7 +1,5 @@
 package dev.penstock.server.backup;
 
-import static dev.penstock.runtime.system.PendingReplies.awaitReply;
-
 import dev.penstock.control.api.ArchivedState;
 import dev.penstock.control.api.CapturedState;
 import dev.penstock.control.api.ClusterView;
@@ -9,12 +7,11 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.log.LogCut;
 import dev.penstock.log.LogExporter;
+import dev.penstock.operator.TableResolver;
 import dev.penstock.protocol.Release;
-import dev.penstock.server.table.TableService;
 import dev.penstock.slice.SliceItem;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /**
@@ -33,25 +29,27 @@ import java.util.stream.Collectors;
 public final class Backup implements AutoCloseable {
   private static final int MAX_ATTEMPT_COUNT = 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-  private static final Duration RENEWAL_INTERVAL = Duration.ofNanos(LogExporter.LEASE_NANOS / 4);
+  private static final long RENEWAL_INTERVAL_NANOS = LogExporter.LEASE_NANOS / 4;
 
   private final ControlClient control;
   private final BackupPeers peers;
-  private final TableService tables;
-  private final long id = new SecureRandom().nextLong() | 1;
+  private final TableResolver tables;
+  private final BackupRuntime runtime;
+  private final long id;
   private final Map<Long, String> serversByLogId = new HashMap<>();
-  private final Thread renewer =
-      Thread.ofVirtual().name("backup-lease").unstarted(this::renewLease);
+  private volatile boolean isClosed;
 
   /** The addresses of all shards. */
   private volatile List<String> servers = List.of();
 
   private List<String> tableHashes = List.of();
 
-  public Backup(ControlClient control, BackupPeers peers, TableService tables) {
+  public Backup(ControlClient control, BackupPeers peers, TableResolver tables) {
     this.control = control;
     this.peers = peers;
     this.tables = tables;
+    runtime = peers.runtime;
+    id = runtime.generateRandomLong() | 1;
   }
 
   /**
@@ -59,10 +57,10 @@ public final class Backup implements AutoCloseable {
    * held its commits for {@code maxPauseNanos}.
    */
   public ArchivePart.Manifest cutCluster(long maxPauseNanos) throws IOException {
-    renewer.start();
+    peers.loop.execute(this::renewLease);
     for (int attempt = 0; ; attempt++) {
       Map<String, ServerInfo> serversByName = new LinkedHashMap<>();
-      awaitReply(control.getCluster()).servers().stream()
+      runtime.awaitReply(control.getCluster()).servers().stream()
           .filter(server -> server.info().data() && server.state() != ClusterView.State.DOWN)
           .forEach(server -> serversByName.put(server.info().name(), server.info()));
       servers =
@@ -77,7 +75,7 @@ public final class Backup implements AutoCloseable {
         }
         // The logs must not hold their commits or keep their entries until the next attempt.
         peers.announceStep(servers, id, new BackupStep.EndBackup());
-        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        runtime.sleepFor(RETRY_DELAY);
       }
     }
   }
@@ -101,19 +99,19 @@ public final class Backup implements AutoCloseable {
 
   @Override
   public void close() {
-    renewer.interrupt();
-    if (!servers.isEmpty()) {
-      peers.announceStep(servers, id, new BackupStep.EndBackup());
-    }
+    isClosed = true;
+    // On the loop, so that no renewal can follow it and start the backup again.
+    peers.loop.execute(() -> peers.announceStep(servers, id, new BackupStep.EndBackup()));
   }
 
   private ArchivePart.Manifest attemptCut(Map<String, ServerInfo> serversByName, long maxHoldNanos)
       throws IOException {
     // This opens the connections, so that the hold does not wait for handshakes.
     peers.runStep(servers, id, new BackupStep.RenewBackup());
-    long cutNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+    long cutNanos =
+        TimeUnit.MILLISECONDS.toNanos(TimeUnit.NANOSECONDS.toMillis(peers.loop.getEpochNanos()));
     peers.runStep(servers, id, new BackupStep.CutLogs(maxHoldNanos));
-    CapturedState state = awaitReply(control.getBackups().captureState(id));
+    CapturedState state = runtime.awaitReply(control.getBackups().captureState(id));
     List<BackupMessage.Reply> replies = peers.runStep(servers, id, new BackupStep.ResumeCommits());
     List<Map<Long, LogCut>> cutsByServer =
         replies.stream()
@@ -133,7 +131,7 @@ public final class Backup implements AutoCloseable {
       logs.add(cut);
       serversByLogId.put(cut.logId(), servers.get(index));
     }
-    ArchivedState archived = awaitReply(control.getBackups().readCapturedState(id));
+    ArchivedState archived = runtime.awaitReply(control.getBackups().readCapturedState(id));
     tableHashes = archived.tableHashes();
     return new ArchivePart.Manifest(
         Release.CURRENT.version(), cutNanos, state.revision(), logs, archived.snapshot());
@@ -161,14 +159,11 @@ public final class Backup implements AutoCloseable {
     peers.announceStep(List.of(server), id, new BackupStep.FinishLog(log.logId()));
   }
 
+  /** Runs on the loop. */
   private void renewLease() {
-    try {
-      while (true) {
-        Thread.sleep(RENEWAL_INTERVAL);
-        peers.announceStep(servers, id, new BackupStep.RenewBackup());
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    if (!isClosed) {
+      peers.announceStep(servers, id, new BackupStep.RenewBackup());
+      peers.loop.schedule(RENEWAL_INTERVAL_NANOS, this::renewLease);
     }
   }
 }

@@ -21,7 +21,8 @@ public final class BackupPeers {
   private static final int READ_BYTES = 512 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-  private final EventLoop loop;
+  final EventLoop loop;
+  final BackupRuntime runtime;
   private final @Nullable ReplicaManager replicas;
   private final Network.Endpoint<BackupMessage> endpoint;
   private final PendingReplies<BackupMessage.Reply> pending;
@@ -30,7 +31,9 @@ public final class BackupPeers {
   private final Map<String, Long> backupIdsByServer = new HashMap<>();
 
   /** Called on the shard. {@code replicas} is null on a server without the data role. */
-  public BackupPeers(EventLoop loop, Network network, @Nullable ReplicaManager replicas) {
+  public BackupPeers(
+      EventLoop loop, Network network, @Nullable ReplicaManager replicas, BackupRuntime runtime) {
+    this.runtime = runtime;
     this.loop = loop;
     this.replicas = replicas;
     pending = new PendingReplies<>(loop, network);
@@ -52,7 +55,7 @@ public final class BackupPeers {
     List<BackupMessage.Reply> replies = new ArrayList<>();
     for (int i = 0; i < servers.size(); i++) {
       try {
-        replies.add(PendingReplies.awaitReply(futures.get(i)));
+        replies.add(runtime.awaitReply(futures.get(i)));
       } catch (IOException e) {
         throw new IOException("Server " + servers.get(i) + " failed: " + e.getMessage(), e);
       }

@@ -1,25 +1,18 @@
 package dev.penstock.server.backup;
 
-import static dev.penstock.runtime.system.PendingReplies.awaitReply;
-
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.log.LogCut;
-import dev.penstock.server.table.TableService;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One restore. It copies each log to its future replicas, and then commits the control state, so a
@@ -30,31 +23,35 @@ public final class Restore {
   private static final Duration BUSY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration BUSY_RETRY_DELAY = Duration.ofMillis(50);
 
-  /** {@code nextId} is the lowest id of the partition that the backup does not have. */
-  public record PartitionCut(long recordCount, String nextId) {}
+  /** Stores a lookup table durably. */
+  public interface TableStore {
+    void storeTable(byte[] content) throws IOException;
+  }
 
   private final ControlClient control;
   private final BackupPeers peers;
-  private final TableService tables;
-  private final long id = new SecureRandom().nextLong() | 1;
+  private final TableStore tables;
+  private final BackupRuntime runtime;
+  private final long id;
   private final Map<Long, RestoredInstance> instances = new LinkedHashMap<>();
   private final Map<String, ServerInfo> serversByName = new LinkedHashMap<>();
-  private final Map<Long, PartitionHead> partitions = new HashMap<>();
 
-  public Restore(ControlClient control, BackupPeers peers, TableService tables) {
+  public Restore(ControlClient control, BackupPeers peers, TableStore tables) {
     this.control = control;
     this.peers = peers;
     this.tables = tables;
+    runtime = peers.runtime;
+    id = runtime.generateRandomLong() | 1;
   }
 
-  /** Restores the archive, and returns where each ingestor's partitions were cut. */
-  public Map<String, List<PartitionCut>> restoreArchive(ArchiveReader archive, String author)
-      throws IOException {
+  /** Restores the archive, and returns the document of its {@link ArchiveSummary}. */
+  public ObjectNode restoreArchive(ArchiveReader archive, String author) throws IOException {
     byte[] state = archive.getManifest().controlState();
     List<String> servers = List.of();
-    Map<String, List<PartitionCut>> cuts;
+    ArchiveSummary summary;
     try {
-      awaitReply(control.getBackups().startRestore(id, state))
+      runtime
+          .awaitReply(control.getBackups().startRestore(id, state))
           .forEach(instance -> instances.put(instance.id(), instance));
       // Also a server that gets no replica must delete what an earlier restore has left.
       control.listServers().stream()
@@ -65,7 +62,7 @@ public final class Restore {
               .flatMap(server -> server.listShardAddresses().stream())
               .toList();
       peers.runStep(servers, id, new BackupStep.StartImport());
-      cuts = importParts(archive);
+      summary = importParts(archive);
       peers.runStep(servers, id, new BackupStep.CheckImport());
     } catch (IOException | RuntimeException e) {
       abandonRestore(servers);
@@ -73,12 +70,13 @@ public final class Restore {
     }
     // After a failure here the outcome is unknown, so the imported logs must stay.
     var _ =
-        awaitReply(
+        runtime.awaitReply(
             control.getBackups().finishRestore(id, author, state, List.copyOf(instances.values())));
-    return cuts;
+    return summary.createDocument();
   }
 
-  private Map<String, List<PartitionCut>> importParts(ArchiveReader archive) throws IOException {
+  private ArchiveSummary importParts(ArchiveReader archive) throws IOException {
+    ArchiveSummary summary = new ArchiveSummary(archive.getManifest());
     // A log starts at its release offset, also if its first entries are in a released range.
     for (LogCut cut : archive.getManifest().logs()) {
       if (cut.findHeldOffset(cut.startOffset()) > cut.startOffset()) {
@@ -86,29 +84,19 @@ public final class Restore {
       }
     }
     for (ArchivePart part = archive.readPart(); part != null; part = archive.readPart()) {
+      summary.addPart(part);
       if (part instanceof ArchivePart.Table(byte[] content)) {
         tables.storeTable(content);
       } else if (part
           instanceof ArchivePart.Entries(long logId, long offset, List<byte[]> payloads)) {
-        RestoredInstance log = getInstance(logId);
-        if (log.isPartition()) {
-          payloads.forEach(partitions.computeIfAbsent(logId, PartitionHead::new)::readEntry);
-        }
-        importEntries(log, offset, payloads);
+        importEntries(getInstance(logId), offset, payloads);
       }
     }
-    Map<String, List<PartitionCut>> cuts = new TreeMap<>();
     for (LogCut cut : archive.getManifest().logs()) {
-      RestoredInstance log = getInstance(cut.logId());
-      if (log.isPartition()) {
-        PartitionHead head = partitions.computeIfAbsent(log.id(), PartitionHead::new);
-        cuts.computeIfAbsent(log.nodeId(), _ -> new ArrayList<>())
-            .add(new PartitionCut(head.getRecordCount(), head.getNextRecordId()));
-      }
       // This also creates a log that has no unreleased entry.
-      importEntries(log, cut.endOffset(), List.of());
+      importEntries(getInstance(cut.logId()), cut.endOffset(), List.of());
     }
-    return cuts;
+    return summary;
   }
 
   private RestoredInstance getInstance(long logId) throws InvalidArchiveException {
@@ -123,11 +111,11 @@ public final class Restore {
       throws IOException {
     BackupStep step =
         new BackupStep.ImportEntries(log.id(), log.generation() - 1, offset, payloads);
-    long startNanos = System.nanoTime();
+    long startNanos = peers.loop.getMonotonicNanos();
     for (List<String> servers =
             log.replicas().stream().map(name -> getShardAddress(name, log.id())).toList();
         ;
-        LockSupport.parkNanos(BUSY_RETRY_DELAY.toNanos())) {
+        runtime.sleepFor(BUSY_RETRY_DELAY)) {
       List<BackupMessage.Reply> replies = peers.runStep(servers, id, step);
       servers =
           IntStream.range(0, replies.size())
@@ -137,7 +125,7 @@ public final class Restore {
       if (servers.isEmpty()) {
         return;
       }
-      if (System.nanoTime() - startNanos > BUSY_TIMEOUT.toNanos()) {
+      if (peers.loop.getMonotonicNanos() - startNanos > BUSY_TIMEOUT.toNanos()) {
         throw new IOException(
             "Servers %s have no disk space for logId=%d of node '%s'; check diskBudgetMiB"
                 .formatted(servers, log.id(), log.nodeId()));
@@ -154,7 +142,7 @@ public final class Restore {
     try {
       // A server that misses this deletes the logs at its next start or restore.
       peers.announceStep(servers, id, new BackupStep.DiscardImport());
-      var _ = awaitReply(control.getBackups().abandonRestore(id));
+      var _ = runtime.awaitReply(control.getBackups().abandonRestore(id));
     } catch (IOException e) {
       LOG.warn("The cluster refuses changes until a restore has finished: {}", e.getMessage());
     }

@@ -110,6 +110,8 @@ final class BackupTest {
       // Lines of progress precede the document.
       JsonNode result =
           JsonMapper.shared().readTree(output.substring(output.lastIndexOf("\n{") + 1));
+      assertThat(runOn(restored, "restore", backups, "--dry-run", "--output", "json").strip())
+          .isEqualTo(output.substring(output.lastIndexOf("\n{") + 1).strip());
       restored.killServer("data-3");
       assertThat(postArchive(restored, Files.readAllBytes(archive)).body())
           .contains("needs a new cluster");

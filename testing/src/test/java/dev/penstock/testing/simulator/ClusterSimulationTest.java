@@ -44,6 +44,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void continuesExactlyFromABackupUnderFaults() throws InterruptedException {
+    checkSeeds(RepartitionRun::runSeedWithRestore, 6);
+  }
+
+  @Test
   void raisesNoFalseAlertThroughEditsAndFaults() throws InterruptedException {
     checkSeeds(RepartitionRun::runSeedWithOutages, 6);
   }

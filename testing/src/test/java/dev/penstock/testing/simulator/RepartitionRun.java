@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.penstock.control.api.ChangeRequest;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed of splits and merges of partitions and of keyed state, under load. It has the whole
- * fault model, or kills at the steps of each change, or no fault.
+ * fault model, or kills at the steps of each change, or no fault. With a restore, the load
+ * continues on a second cluster, and the sinks keep what they had received at the backup's cut.
  */
 final class RepartitionRun {
   private static final int LOAD_MILLIS = 6000;
@@ -43,10 +46,8 @@ final class RepartitionRun {
     OUTAGES
   }
 
-  private final Simulation simulation;
+  private final boolean hasRestore;
   private final RandomGenerator random;
-  private final SimulatedCluster cluster;
-  private final FaultSchedule faults;
   private final RepartitionGraph graph;
   private final @Nullable CorrectionScenario corrections;
   private final @Nullable OutageScenario outages;
@@ -54,16 +55,19 @@ final class RepartitionRun {
   private final List<RepartitionSource> sources = new ArrayList<>();
   private final Map<Object, Long> rowCountsByKey = new LinkedHashMap<>();
   private final List<String> actionLog = new ArrayList<>();
+  private final Set<String> originalIds = new HashSet<>();
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private FaultSchedule faults;
   private int runningClientCount;
   private int changeCount;
   private boolean isKilling;
   private boolean isStopped;
 
-  private RepartitionRun(long seed, Job job) {
-    simulation = new Simulation(seed);
+  private RepartitionRun(long seed, Job job, boolean hasRestore) {
+    this.hasRestore = hasRestore;
+    createCluster(seed);
     random = simulation.getRandom();
-    cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
-    faults = new FaultSchedule(cluster);
     graph = new RepartitionGraph(random, job != Job.COUNTERS);
     corrections = job == Job.CORRECTIONS ? new CorrectionScenario(random) : null;
     outages =
@@ -73,15 +77,20 @@ final class RepartitionRun {
 
   /** Runs a seed, and throws an error that describes the run on any violation. */
   static ClusterRun.Summary runSeed(long seed) {
-    return executeRun(new RepartitionRun(seed, Job.COUNTERS));
+    return executeRun(new RepartitionRun(seed, Job.COUNTERS, false));
   }
 
   static ClusterRun.Summary runSeedWithCorrections(long seed) {
-    return executeRun(new RepartitionRun(seed, Job.CORRECTIONS));
+    return executeRun(new RepartitionRun(seed, Job.CORRECTIONS, false));
   }
 
   static ClusterRun.Summary runSeedWithOutages(long seed) {
-    return executeRun(new RepartitionRun(seed, Job.OUTAGES));
+    return executeRun(new RepartitionRun(seed, Job.OUTAGES, false));
+  }
+
+  static ClusterRun.Summary runSeedWithRestore(long seed) {
+    return executeRun(
+        new RepartitionRun(seed, Job.values()[Math.floorMod(seed, Job.values().length)], true));
   }
 
   private static ClusterRun.Summary executeRun(RepartitionRun run) {
@@ -91,6 +100,16 @@ final class RepartitionRun {
       throw new AssertionError(
           "%s\nfaults=%s\n%s".formatted(e, run.faults.getLog(), String.join("\n", run.actionLog)),
           e);
+    }
+  }
+
+  private void createCluster(long seed) {
+    simulation = new Simulation(seed);
+    cluster = SimulatedCluster.createForRandomRun(simulation, simulation.getRandom().nextInt(3, 6));
+    faults = new FaultSchedule(cluster);
+    if (hasRestore) {
+      cluster.backups = new SimulatedBackups(cluster, actionLog);
+      cluster.maxShardCount = simulation.getRandom().nextInt(4) == 0 ? 3 : 1;
     }
   }
 
@@ -113,19 +132,12 @@ final class RepartitionRun {
             new RepartitionSource(cluster, ingestorId, "source" + sources.size(), graph.schema));
       }
     }
-    runningClientCount = sources.size() + 1;
-    IntStream.range(0, sources.size()).forEach(index -> sendBatch(index, keyCount));
-    scheduleChange();
-    switch (random.nextInt(5)) {
-      case 0 -> {}
-      case 1, 2 -> faults.start();
-      default -> cluster.sliceListener = this::killAtStep;
+    if (hasRestore) {
+      restoreArchive(backUpUnderLoad());
     }
+    startLoad();
     simulation.runFor(Duration.ofMillis(LOAD_MILLIS));
-    isStopped = true;
-    simulation.runUntil(() -> !isKilling, StreamCluster.CONVERGENCE_TIMEOUT);
-    faults.heal();
-    waitForClients();
+    stopLoad();
     sendFinalRows();
     checkResults();
     if (corrections != null) {
@@ -140,6 +152,64 @@ final class RepartitionRun {
         cluster.history.outputs.size(),
         changeCount,
         faults.getLog().size() + actionLog.size() - changeCount);
+  }
+
+  private void startLoad() {
+    isStopped = false;
+    runningClientCount = sources.size() + 1;
+    IntStream.range(0, sources.size()).forEach(index -> sendBatch(index, keyCount));
+    scheduleChange();
+    switch (random.nextInt(5)) {
+      case 0 -> {}
+      case 1, 2 -> faults.start();
+      default -> cluster.sliceListener = this::killAtStep;
+    }
+  }
+
+  private void stopLoad() {
+    isStopped = true;
+    simulation.runUntil(() -> !isKilling, StreamCluster.CONVERGENCE_TIMEOUT);
+    faults.heal();
+    waitForClients();
+  }
+
+  /** Returns one of the backups that succeed under load, or else one from afterwards. */
+  private SimulatedBackups.Archive backUpUnderLoad() {
+    startLoad();
+    simulation.schedule(Duration.ofMillis(LOAD_MILLIS), () -> isStopped = true);
+    List<SimulatedBackups.Archive> archives = new ArrayList<>();
+    while (!isStopped) {
+      Optional.ofNullable(cluster.backups.tryBackUp()).ifPresent(archives::add);
+    }
+    stopLoad();
+    return archives.isEmpty()
+        ? SimulatedBackups.repeatCall("backup", cluster.backups::tryBackUp)
+        : archives.get(random.nextInt(archives.size()));
+  }
+
+  /** Replaces the cluster, and sends again what the backup lacks. */
+  private void restoreArchive(SimulatedBackups.Archive archive) {
+    actionLog.add("Faults of the original: " + faults.getLog());
+    sources.forEach(source -> originalIds.addAll(source.idsByRow.values()));
+    Duration elapsed = Duration.ofNanos(simulation.getNowNanos());
+    createCluster(random.nextLong());
+    cluster.history.outputs.addAll(archive.earlierOutputs());
+    simulation.getServers().forEach(server -> server.stepClock(elapsed));
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(5));
+    Set<String> nextIds = cluster.backups.restoreUnderFaults(archive);
+    for (RepartitionSource source : sources) {
+      List<Row> rows = source.moveToCluster(cluster, nextIds, archive.revision());
+      for (List<Row> batch : Lists.partition(rows, 100)) {
+        runningClientCount++;
+        source.sendRows(batch, () -> runningClientCount--);
+        waitForClients();
+      }
+      RunChecker.requireEqual(
+          "Ids that both clusters have assigned",
+          List.of(),
+          rows.stream().map(source.idsByRow::get).filter(originalIds::contains).toList());
+    }
   }
 
   private void sendBatch(int sourceIndex, int rowCount) {
@@ -279,7 +349,7 @@ final class RepartitionRun {
         expected,
         output ->
             List.of(
-                output.id(),
+                removeRestoreTag(output.id()),
                 output.fields().get("index"),
                 output.fields().get("first"),
                 output.fields().get("second")));
@@ -302,6 +372,12 @@ final class RepartitionRun {
           expected,
           output -> List.of(output.fields().get("recordCount"), output.fields().get("partial")));
     }
+  }
+
+  /** Only a record of the backup may have a tag, and only where several ingestors meet. */
+  private String removeRestoreTag(String id) {
+    String recordId = id.replaceFirst("/@\\w+$", "");
+    return graph.listIngestorIds().size() > 1 && originalIds.contains(recordId) ? recordId : id;
   }
 
   private void checkCorrections(Map<Object, List<Map<String, Object>>> intervalsByKey) {

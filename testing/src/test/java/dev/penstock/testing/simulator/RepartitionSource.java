@@ -11,6 +11,7 @@ import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.FlowNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ final class RepartitionSource {
   /** The id of the first copy of each row. */
   final Map<Row, String> idsByRow = new LinkedHashMap<>();
 
-  private final SimulatedCluster cluster;
+  private final Map<Row, Long> revisionsByRow = new HashMap<>();
+  private SimulatedCluster cluster;
   private final String ingestorId;
   private final String producerId;
   private final Schema schema;
@@ -42,6 +44,31 @@ final class RepartitionSource {
     this.schema = schema;
     producerId = Partitions.NATIVE_PRODUCER_PREFIX + name;
     location = cluster.await(member -> member.control().locateIngestor(ingestorId));
+  }
+
+  /**
+   * Continues with a restored cluster as {@code docs/backup.md} says. Forgets the rows that the
+   * backup lacks, and returns them.
+   */
+  List<Row> moveToCluster(SimulatedCluster restored, Set<String> nextIds, long revision) {
+    cluster = restored;
+    location = cluster.await(member -> member.control().locateIngestor(ingestorId));
+    Map<String, Long> nextNumbers =
+        nextIds.stream()
+            .map(id -> id.split("-", 2))
+            .collect(Collectors.toMap(id -> id[0], id -> Long.parseLong(id[1])));
+    List<Row> missingRows = new ArrayList<>();
+    idsByRow.forEach((row, id) -> {
+      String[] parts = id.split("-", 2);
+      Long nextNumber = nextNumbers.get(parts[0]);
+      if (nextNumber == null
+          ? revisionsByRow.get(row) > revision
+          : Long.parseLong(parts[1]) >= nextNumber) {
+        missingRows.add(row);
+      }
+    });
+    missingRows.forEach(idsByRow::remove);
+    return missingRows;
   }
 
   void sendRows(List<Row> rows, Runnable onAccepted) {
@@ -66,6 +93,7 @@ final class RepartitionSource {
                 for (int i = 0; i < share.sourceRows().length; i++) {
                   Row row = rows.get(share.sourceRows()[i]);
                   if (result instanceof AppendResult.Accepted receipt) {
+                    revisionsByRow.putIfAbsent(row, receipt.revision());
                     idsByRow.putIfAbsent(
                         row, Origin.getIdPrefix(partitionId) + (receipt.firstRecordNumber() + i));
                   } else {

@@ -24,8 +24,8 @@ final class SeedRunner {
    * Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. {@code
    * -Dsimulation.run} selects {@code cluster} (the default), {@code shards}, {@code sharedKeys},
    * {@code streams}, {@code shuffledStreams}, {@code rollingStreams}, {@code repartition}, {@code
-   * repartitionedCluster} or {@code rekey}. A third of the seeds spill their keyed state, and with
-   * {@code -Dsimulation.alwaysSpills=true} all that have small limits do.
+   * repartitionedCluster}, {@code restore} or {@code rekey}. A third of the seeds spill their keyed
+   * state, and with {@code -Dsimulation.alwaysSpills=true} all that have small limits do.
    */
   static void main(String[] arguments) throws InterruptedException {
     long seedCount = Long.parseLong(arguments[1]);
@@ -45,6 +45,7 @@ final class SeedRunner {
           case "corrections" -> RepartitionRun::runSeedWithCorrections;
           case "rollingStreams" -> StreamRun::runSeedWithRollingSinks;
           case "outages" -> RepartitionRun::runSeedWithOutages;
+          case "restore" -> RepartitionRun::runSeedWithRestore;
           case "rekey" -> RekeyRun::runSeed;
           case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);
         };

@@ -105,6 +105,9 @@ final class SimulatedCluster {
   /** Each start of a data server draws its number of shards, up to this. */
   int maxShardCount = Integer.getInteger("simulation.maxShards", 1);
 
+  /** Null unless the processes that start afterwards take part in backups. */
+  SimulatedBackups backups;
+
   private final EngineLimits limits;
   private final Map<String, StoredTokens> storedTokens = new HashMap<>();
   private final Map<String, Member> members = new HashMap<>();
@@ -406,6 +409,9 @@ final class SimulatedCluster {
         var _ = new InspectorClient(loop, loop.getNetwork(), plane);
       }
       planes.add(plane);
+    }
+    if (backups != null && hasDataRole) {
+      backups.addProcess(process, shards, logs, () -> agent[0].getClient());
     }
     if (hasDataRole) {
       process.execute(() ->
