@@ -10,7 +10,6 @@ import dev.penstock.control.agent.ShardRouter;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.ServerInfo;
-import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
@@ -21,7 +20,6 @@ import dev.penstock.ingest.IngestService;
 import dev.penstock.log.LogConfig;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Disk;
-import dev.penstock.runtime.Worker;
 import dev.penstock.runtime.mesh.HostPort;
 import dev.penstock.runtime.mesh.MeshNetwork;
 import dev.penstock.runtime.system.FileDisk;
@@ -41,11 +39,7 @@ import dev.penstock.server.metrics.MetricsService;
 import dev.penstock.server.state.FileStateDisk;
 import dev.penstock.server.table.DeferredTableResolver;
 import dev.penstock.server.table.TableService;
-import dev.penstock.slice.Report;
-import dev.penstock.slice.SliceConsumer;
-import dev.penstock.slice.SliceItem;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -59,7 +53,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +87,7 @@ public final class Server {
   private @Nullable IngestService ingest;
   private @Nullable BackupPeers backupPeers;
   private @Nullable RatisConsensus consensus;
-  private boolean isHistoryRecorded;
+  private @Nullable AgentStateRecorder stateRecorder;
 
   private Server(ServerConfig config, Path configDirectory) throws IOException {
     this.config = config;
@@ -152,7 +145,10 @@ public final class Server {
     long incarnation = new SecureRandom().nextLong();
     server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap));
     Inspector inspector = server.assembleShards(incarnation);
-    server.bindToHistory();
+    Objects.requireNonNull(server.stateRecorder)
+        .bindToHistory(
+            server.shards.testAnyPlane(DataPlane::hasLogs).join(),
+            config.hasRole(ServerConfig.DATA_ROLE));
     server.openPorts(bindAddress, inspector);
     LOG.info("Started: name={}, roles={}, url={}", config.name(), config.roles(), config.toUrl());
     return server;
@@ -221,36 +217,27 @@ public final class Server {
             loop,
             network,
             new ControlAgent.Options(describe(), incarnation, controlServers, credentials.token()),
-            hasDataRole ? new ShardSlices() : null,
+            hasDataRole
+                ? new ShardSlices(
+                    router,
+                    loops.shards.getFirst().loop(),
+                    id -> Objects.requireNonNull(ingest).prefetchRoute(id))
+                : null,
             this::learnAddress);
     this.agent = agent;
     ReleaseGuard releaseGuard = new ReleaseGuard(dataDirectory.readFeatureLevel());
     network.setOutdatedPeerListener(releaseGuard::handleOutdatedPeer);
-    Worker levelWriter = loop.createWorker("feature-level");
+    AgentStateRecorder recorder = new AgentStateRecorder(dataDirectory, loops, agent);
+    stateRecorder = recorder;
     metrics =
         new MetricsService(loop, network, controlServers, dataDirectory.getMetricsDirectory());
     agent.setFeatureLevelListener(level -> {
       getMetrics().setFeatureLevel(level);
       releaseGuard.setFeatureLevel(level);
-      levelWriter.submit(
-          () -> {
-            dataDirectory.recordFeatureLevel(level);
-            return level;
-          },
-          _ -> {},
-          failure -> LOG.warn("Cannot record featureLevel={}", level, failure));
+      recorder.recordFeatureLevel(level);
     });
     agent.setTrustListener(certificates::mergePolicy);
-    agent.setTokenStore(
-        dataDirectory.readTokens(),
-        tokens ->
-            levelWriter.submit(
-                () -> {
-                  dataDirectory.recordTokens(tokens);
-                  return tokens;
-                },
-                _ -> {},
-                failure -> LOG.warn("Cannot record the tokens", failure)));
+    agent.setTokenStore(dataDirectory.readTokens(), recorder::recordTokens);
     loops.startMonitoring(agent::handleDataReset);
     if (config.hasRole(ServerConfig.CONTROL_ROLE)) {
       RatisConsensus.Options options =
@@ -363,59 +350,6 @@ public final class Server {
     return logConfig;
   }
 
-  /** The shard records the id, so that it is durable before the shard creates the first log. */
-  private void bindToHistory() throws IOException {
-    boolean hasLogs = shards.testAnyPlane(DataPlane::hasLogs).join();
-    Long storedHistoryId = hasLogs ? Long.valueOf(dataDirectory.readHistoryId()) : null;
-    loops.supervisor.execute(() ->
-        Objects.requireNonNull(agent)
-            .setHistory(
-                storedHistoryId,
-                historyId ->
-                    loops
-                        .listShardLoops()
-                        .forEach(loop -> loop.execute(() -> recordHistoryId(historyId)))));
-    if (!hasLogs) {
-      dataDirectory.recordObservedState(ObservedState.NONE);
-    }
-    if (config.hasRole(ServerConfig.DATA_ROLE)) {
-      ObservedState stored = dataDirectory.readObservedState();
-      loops.supervisor.execute(() -> recordObservedStates(stored));
-    }
-  }
-
-  /** Runs on the supervisor's loop. A slow disk gets only the newest state, and delays no slice. */
-  private void recordObservedStates(ObservedState stored) {
-    Worker writer = loops.supervisor.createWorker("observed-state");
-    AtomicReference<@Nullable ObservedState> unwritten = new AtomicReference<>();
-    Objects.requireNonNull(agent)
-        .setObservedState(
-            stored,
-            observed -> {
-              if (unwritten.getAndSet(observed) == null) {
-                writer.submit(
-                    () -> {
-                      dataDirectory.recordObservedState(
-                          Objects.requireNonNull(unwritten.getAndSet(null)));
-                      return true;
-                    },
-                    _ -> {},
-                    failure -> LOG.warn("Cannot record revision={}", observed.revision(), failure));
-              }
-            });
-  }
-
-  private synchronized void recordHistoryId(long historyId) {
-    try {
-      if (!isHistoryRecorded) {
-        dataDirectory.recordHistoryId(historyId);
-        isHistoryRecorded = true;
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot record historyId=" + historyId, e);
-    }
-  }
-
   /** Registers last, so that nothing is placed on a server whose ports are still closed. */
   private void openPorts(InetAddress bindAddress, Inspector inspector) throws IOException {
     TlsIdentity identity = certificates.getIdentity();
@@ -507,46 +441,6 @@ public final class Server {
     }
     if (server.data() && config.hasRole(ServerConfig.DATA_ROLE)) {
       loops.addDataPeer(server);
-    }
-  }
-
-  /**
-   * Passes slices from the supervisor to the data plane, and caches the route of each ingestor with
-   * a replica here.
-   */
-  private final class ShardSlices implements SliceConsumer {
-    private final Map<String, SliceItem.Log> logsByKey = new HashMap<>();
-
-    @Override
-    public void setFeatureLevel(int level) {
-      router.setFeatureLevel(level);
-    }
-
-    @Override
-    public List<Report> collectReports() {
-      return router.collectReports();
-    }
-
-    @Override
-    public void applySlice(List<SliceItem> upserts, List<SliceItem> removals) {
-      router.applySlice(upserts, removals);
-      loops.shards.getFirst().loop().execute(() -> prefetchRoutes(upserts, removals));
-    }
-
-    private void prefetchRoutes(List<SliceItem> upserts, List<SliceItem> removals) {
-      removals.forEach(item -> logsByKey.remove(item.getKey()));
-      for (SliceItem item : upserts) {
-        if (item instanceof SliceItem.Log log && log.kind() == SliceItem.LogKind.PARTITION) {
-          SliceItem.Log previous = logsByKey.put(log.getKey(), log);
-          // Until a new partition count is active, the leader may answer with the former route.
-          if (previous == null
-              || (previous.activeRevision() == 0 && log.activeRevision() != 0)
-              || !previous.assignment().primary().equals(log.assignment().primary())
-              || !previous.definitionJson().equals(log.definitionJson())) {
-            Objects.requireNonNull(ingest).prefetchRoute(log.nodeId());
-          }
-        }
-      }
     }
   }
 }

@@ -17,8 +17,6 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -42,12 +40,9 @@ import org.jspecify.annotations.Nullable;
  * session thread.
  */
 final class KafkaReader implements SessionThread.Body {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(SessionThread.POLL_MILLIS);
   private static final long COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
-  private static final int MIN_OVERLAP_MESSAGE_COUNT = 256;
-  private static final int MAX_TRANSIENT_COMMIT_FAILURE_COUNT = 2;
+  static final int REQUEST_TIMEOUT_MILLIS = 10_000;
 
   /** Ends the metadata of a group offset that its ingestor will not read beyond. */
   static final String FINAL_SUFFIX = " final";
@@ -163,14 +158,13 @@ final class KafkaReader implements SessionThread.Body {
   private final class Assignment {
     private final Session session;
     private final Admin admin;
-    private final Executor poller;
+    private final MessagePoller poller;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final TopicIdObserver topicIds;
     private final FetchMemory memory;
     private Map<String, TopicDescription> assignedTopics = Map.of();
     private Map<TopicPartition, String> positionNames = Map.of();
-    private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
-    private int commitFailureCount;
+    private final GroupOffsetCommitter committer;
 
     Assignment(
         Session session,
@@ -178,10 +172,11 @@ final class KafkaReader implements SessionThread.Body {
         KafkaConsumer<byte[], byte[]> consumer,
         TopicIdObserver topicIds,
         FetchMemory memory,
-        Executor poller) {
+        Executor helper) {
       this.memory = memory;
       this.topicIds = topicIds;
-      this.poller = poller;
+      this.poller = new MessagePoller(consumer, memory, pollLimit, helper);
+      committer = new GroupOffsetCommitter(consumer, session, settings.group());
       this.session = session;
       this.admin = admin;
       this.consumer = consumer;
@@ -197,7 +192,7 @@ final class KafkaReader implements SessionThread.Body {
       while (true) {
         session.checkCurrent();
         try {
-          readMessages();
+          poller.readMessages(this::submitMessages);
         } catch (OffsetOutOfRangeException e) {
           resetOffsets(e);
         }
@@ -218,47 +213,6 @@ final class KafkaReader implements SessionThread.Body {
           session.startWait("describing the topics " + settings.topics());
           discovery = describeTopics();
         }
-      }
-    }
-
-    /**
-     * Under load, the helper thread has the consumer, and stays two polls ahead of the decoding.
-     */
-    private void readMessages() throws Exception {
-      ConsumerRecords<byte[], byte[]> polled = pollMessages();
-      if (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT) {
-        long startNanos = System.nanoTime();
-        var next = CompletableFuture.supplyAsync(this::prefetchMessages, poller);
-        while (polled.count() >= MIN_OVERLAP_MESSAGE_COUNT
-            && System.nanoTime() - startNanos < POLL_TIMEOUT.toNanos()) {
-          var afterNext = next.thenApplyAsync(_ -> prefetchMessages(), poller);
-          submitMessages(polled);
-          polled = waitForPoll(next);
-          next = afterNext;
-        }
-        submitMessages(polled);
-        polled = waitForPoll(next);
-      }
-      submitMessages(polled);
-    }
-
-    /** A poll could idle while other sources wait for the reservation, so it is skipped then. */
-    private ConsumerRecords<byte[], byte[]> prefetchMessages() {
-      return memory.hasReservation() ? ConsumerRecords.empty() : pollMessages();
-    }
-
-    private ConsumerRecords<byte[], byte[]> pollMessages() {
-      memory.allowSeveralResponses(false);
-      pollLimit.startPoll();
-      return consumer.poll(POLL_TIMEOUT);
-    }
-
-    private static ConsumerRecords<byte[], byte[]> waitForPoll(
-        CompletableFuture<ConsumerRecords<byte[], byte[]>> poll) {
-      try {
-        return poll.join();
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
     }
 
@@ -473,32 +427,15 @@ final class KafkaReader implements SessionThread.Body {
     /** A primary that resumes after a pause must not overwrite its successor's offsets. */
     private boolean tryCommitOffsets() throws InterruptedException {
       var offsets = durableOffsets.createGroupOffsets(positionNames, "");
-      if (!offsets.equals(committed)) {
+      if (!committer.isCommitted(offsets)) {
         if (System.nanoTime() - confirmedNanos > COMMIT_INTERVAL_NANOS) {
           submitOffsets(Map.of());
           return false;
         }
         session.checkCurrent(); // A source that was removed during the poll may have final offsets.
-        committed = offsets;
-        consumer.commitAsync(offsets, (_, failure) -> recordCommit(failure));
+        committer.commitOffsets(offsets);
       }
       return true;
-    }
-
-    private void recordCommit(@Nullable Exception failure) {
-      if (failure == null) {
-        commitFailureCount = 0;
-        return;
-      }
-      committed = Map.of();
-      if (++commitFailureCount > MAX_TRANSIENT_COMMIT_FAILURE_COUNT) {
-        session.reportWarning(
-            "Cannot commit offsets, so Kafka shows a wrong lag: group=%s, cause=%s"
-                .formatted(
-                    settings.group(),
-                    SessionThread.describeFailure(failure, session.getPassword())),
-            Duration.ofMillis(REQUEST_TIMEOUT_MILLIS));
-      }
     }
   }
 }

@@ -26,24 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The flows, and the node versions and logs that their unretired segments use. */
 public final class FlowTable {
-  /**
-   * The closed segments of one flow.
-   *
-   * @param byDestination has the key {@link #NO_DESTINATION} unless the node is an emitter
-   */
-  private record BacklogIndex(
-      Map<String, ClosedSegments> byDestination,
-      Map<OrderGroup, Integer> countsByGroup,
-      Map<Long, Integer> countsByInputLogKey,
-      Map<Long, Integer> countsByNodeKey,
-      Set<Long> formatEndRevisions) {
-    BacklogIndex() {
-      this(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
-    }
-  }
-
-  private static final String NO_DESTINATION = "";
-
   /** A wide change gives each of its flows two segments, and an index takes about 1 KiB. */
   private static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
 
@@ -221,7 +203,8 @@ public final class FlowTable {
     ClosedSegments segments =
         backlog == null
             ? null
-            : backlog.byDestination.get(Objects.requireNonNullElse(destination, NO_DESTINATION));
+            : backlog.byDestination.get(
+                Objects.requireNonNullElse(destination, BacklogIndex.NO_DESTINATION));
     return segments == null ? new ClosedSegments() : segments;
   }
 
@@ -419,9 +402,9 @@ public final class FlowTable {
     if (!segment.isClosed()) {
       return;
     }
-    addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
+    BacklogIndex.addCount(segmentCountsByCloseRevision, segment.closeRevision(), delta);
     if (backlog != null) {
-      updateBacklog(backlog, flow, index, delta);
+      backlog.updateSegment(this, flow, index, delta);
     }
     OrderGroup group = findGroup(flow, segment);
     if (group != null) {
@@ -442,7 +425,7 @@ public final class FlowTable {
     FlowRecord.Version version = segments.get(index).version();
     if (index >= opposite.size() || !Objects.equals(version, opposite.get(index).version())) {
       version.programSignatures().forEach(key -> programUseCounts.addAndGet(key, delta));
-      version.inputLogKeys().forEach(key -> addCount(inputLogUseCounts, key, delta));
+      version.inputLogKeys().forEach(key -> BacklogIndex.addCount(inputLogUseCounts, key, delta));
     }
   }
 
@@ -459,61 +442,11 @@ public final class FlowTable {
       BacklogIndex backlog = new BacklogIndex();
       for (int index = 0; index < flow.segments().size(); index++) {
         if (flow.segments().get(index).isClosed()) {
-          updateBacklog(backlog, flow, index, 1);
+          backlog.updateSegment(this, flow, index, 1);
         }
       }
       cachedIndex = Map.entry(id, backlog);
     }
     return cachedIndex.getValue();
-  }
-
-  private void updateBacklog(BacklogIndex backlog, FlowRecord flow, int index, int delta) {
-    FlowRecord.Segment segment = flow.segments().get(index);
-    FlowRecord.Version version = segment.version();
-    version.inputLogKeys().forEach(key -> addCount(backlog.countsByInputLogKey, key, delta));
-    version
-        .programSignatures()
-        .forEach(key -> addCount(backlog.countsByNodeKey, getProgram(key).nodeKey(), delta));
-    if (delta < 0) {
-      backlog.formatEndRevisions.remove(segment.closeRevision());
-    } else if (!keepsFormat(flow, index)) {
-      backlog.formatEndRevisions.add(segment.closeRevision());
-    }
-    OrderGroup group = findGroup(flow, segment);
-    if (group != null) {
-      addCount(backlog.countsByGroup, group, delta);
-    }
-    String destination = Objects.requireNonNullElse(version.destination(), NO_DESTINATION);
-    ClosedSegments closed =
-        backlog.byDestination.computeIfAbsent(destination, _ -> new ClosedSegments());
-    if (delta > 0) {
-      // An overtaken segment has left once, even if a repair has since brought the next one back.
-      boolean isPredecessor =
-          group != null && (!segment.overtakenAt().isEmpty() || !keepsKeys(flow, index));
-      closed.addSegment(segment.openRevision(), isPredecessor, !flow.isContinued(index));
-    } else {
-      closed.removeSegment(segment.openRevision());
-    }
-    if (closed.getRevisions().isEmpty()) {
-      backlog.byDestination.remove(destination);
-    }
-  }
-
-  private boolean keepsFormat(FlowRecord flow, int index) {
-    if (!flow.isContinued(index)) {
-      return false;
-    }
-    FlowRecord.Segment segment = flow.segments().get(index);
-    FlowRecord.Segment next = flow.segments().get(index + 1);
-    FlowNode node = getProgram(segment.version().signature());
-    return node.destination() == null
-        || (segment.overtakenAt().equals(next.overtakenAt())
-            && node.toTemplate().equals(getProgram(next.version().signature()).toTemplate()));
-  }
-
-  private static <K> void addCount(Map<K, Integer> counts, K key, int delta) {
-    if (counts.merge(key, delta, Integer::sum) == 0) {
-      counts.remove(key);
-    }
   }
 }

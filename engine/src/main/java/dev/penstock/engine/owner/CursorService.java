@@ -6,6 +6,7 @@ import dev.penstock.engine.entry.StateUpdate.Cursor;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.CursorTable;
+import dev.penstock.runtime.CoalescedTimer;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.CursorKey;
@@ -52,12 +53,13 @@ final class CursorService {
   /** The {@link LogRequest.OpenCursor} requests that the next flush answers. */
   private final Set<Waiter> flushWaiters = new LinkedHashSet<>();
 
-  private boolean isFlushScheduled;
+  private final CoalescedTimer flushTimer;
   private boolean isRetryScheduled;
   private boolean isClosed;
 
   CursorService(EventLoop loop, LogWriter writer, Network.Endpoint<LogResponse> responses) {
     this.loop = loop;
+    flushTimer = new CoalescedTimer(loop, this::flushUpdates);
     this.writer = writer;
     this.responses = responses;
   }
@@ -103,15 +105,7 @@ final class CursorService {
                     : received);
       }
     }
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      loop.schedule(
-          COALESCING_NANOS,
-          () -> {
-            isFlushScheduled = false;
-            flushUpdates();
-          });
-    }
+    flushTimer.scheduleTask(COALESCING_NANOS);
   }
 
   void finishCursor(String server, LogRequest.FinishCursor request) {

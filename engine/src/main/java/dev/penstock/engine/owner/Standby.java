@@ -4,6 +4,7 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.StoreWorker;
 import dev.penstock.log.ReplicatedLog;
+import dev.penstock.runtime.CoalescedTimer;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +55,7 @@ final class Standby implements StateAccount {
   private boolean isSuspended;
   private int laggingReadCount;
   private long averageEntryBytes = MAX_DELAYED_BYTES;
-  private boolean isReplayScheduled;
+  private final CoalescedTimer replayTimer;
 
   /** A cold standby replays nothing, until it becomes the primary or memory is free again. */
   private boolean isCold;
@@ -75,6 +76,7 @@ final class Standby implements StateAccount {
     this.storeWorker = storeWorker;
     this.budget = budget;
     this.loop = loop;
+    replayTimer = new CoalescedTimer(loop, this::replayEntries);
     this.log = log;
     spiller = new StateSpiller(loop, budget, this);
     appliedOffset = log.getReplayOffset();
@@ -188,14 +190,8 @@ final class Standby implements StateAccount {
     if (isPrimary()
         || (log.getCommitOffset() - appliedOffset) * averageEntryBytes >= MAX_DELAYED_BYTES) {
       replayEntries();
-    } else if (!isReplayScheduled) {
-      isReplayScheduled = true;
-      loop.schedule(
-          REPLAY_DELAY_NANOS,
-          () -> {
-            isReplayScheduled = false;
-            replayEntries();
-          });
+    } else {
+      replayTimer.scheduleTask(REPLAY_DELAY_NANOS);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.runtime.CoalescedTimer;
 import dev.penstock.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,7 @@ final class LogCapacity {
 
   private final EventLoop loop;
   private final ServingLog log;
-  private final Runnable wakeTask;
-  private boolean isRetryScheduled;
+  private final CoalescedTimer retryTimer;
   private long suspensionEndNanos;
 
   /** Why the task last had to wait, and when. */
@@ -30,14 +30,14 @@ final class LogCapacity {
   LogCapacity(EventLoop loop, ServingLog log, Runnable wakeTask) {
     this.loop = loop;
     this.log = log;
-    this.wakeTask = wakeTask;
+    retryTimer = new CoalescedTimer(loop, wakeTask);
     suspensionEndNanos = loop.getMonotonicNanos();
   }
 
   /** Returns whether the task may append rows to the stream {@code partitionId}. */
   boolean admitsRows(long partitionId) {
     if (log.isLogFull() && !log.mayUseDiskReserve(partitionId)) {
-      scheduleRetry(FULL_RETRY_NANOS);
+      retryTimer.scheduleTask(FULL_RETRY_NANOS);
       if (log.getWriter().getLog().isOutOfSpace()) {
         reportShortage(DISK_SHORTAGE);
       }
@@ -45,7 +45,7 @@ final class LogCapacity {
     }
     // The backlog can belong to a segment that waits for the rows which are still held.
     if (log.isBacklogFull(partitionId) && !delaysHeldRows(partitionId)) {
-      scheduleRetry(RETRY_NANOS);
+      retryTimer.scheduleTask(RETRY_NANOS);
       return false;
     }
     return true;
@@ -67,24 +67,12 @@ final class LogCapacity {
   void reportShortage(String reason) {
     shortage = reason;
     shortageNanos = loop.getMonotonicNanos();
-    scheduleRetry(RETRY_NANOS);
+    retryTimer.scheduleTask(RETRY_NANOS);
   }
 
   @Nullable String getError() {
     return shortage != null && loop.getMonotonicNanos() - shortageNanos < SHORTAGE_REPORT_NANOS
         ? shortage
         : null;
-  }
-
-  private void scheduleRetry(long delayNanos) {
-    if (!isRetryScheduled) {
-      isRetryScheduled = true;
-      loop.schedule(
-          delayNanos,
-          () -> {
-            isRetryScheduled = false;
-            wakeTask.run();
-          });
-    }
   }
 }

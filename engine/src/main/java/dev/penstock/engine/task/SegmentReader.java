@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.entry.StreamHeader;
@@ -9,7 +8,6 @@ import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
-import dev.penstock.slice.EmitterRepair;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
 import java.util.Objects;
@@ -46,7 +44,7 @@ final class SegmentReader {
   private final Lane lane;
   private final LaneContext context;
   private final TaskOutput output;
-  private final EmitterRepair repair;
+  private final SegmentRepair repair;
   private final CursorKey key;
   private final String signature;
   private final Gate gate;
@@ -70,9 +68,6 @@ final class SegmentReader {
   private boolean hasUncommittedMarks;
   private long closedNanos;
 
-  /** Whether a stateless node leaves the rest of its reprocessed segment to its consumers. */
-  private boolean isDelegated;
-
   /** Why the flow is suspended. Its backlog stays in the log. */
   private @Nullable String error;
 
@@ -81,8 +76,8 @@ final class SegmentReader {
     this.context = context;
     this.signature = signature;
     output = context.output();
-    repair = context.task().repair();
     key = context.createKey(openRevision);
+    repair = new SegmentRepair(context.task().repair(), key);
     gate = new Gate(context.server(), context.task().nodeId(), key, context.wake());
     inputs = context.createMerger();
     evaluator =
@@ -162,9 +157,7 @@ final class SegmentReader {
     try {
       readStep(Objects.requireNonNull(program));
     } catch (StepFailedException e) {
-      if (output instanceof StatelessOutput && repair.isSegmentReprocessed(key)) {
-        // No consumer has passed this record under the earlier logic either.
-        isDelegated = true;
+      if (output instanceof StatelessOutput && repair.tryDelegateRest()) {
         evaluator.reset();
         lane.wake();
         return;
@@ -351,14 +344,7 @@ final class SegmentReader {
   }
 
   private boolean isDiscarded(long position) {
-    return repair.isDiscarded(key, position) || selectProgram(position) == null;
-  }
-
-  /**
-   * Returns the program without the junctions that discard the position, or null if none remains.
-   */
-  private @Nullable Program selectProgram(long position) {
-    return Objects.requireNonNull(program).omitNodes(repair.findDiscardingJunctions(key, position));
+    return repair.isDiscarded(Objects.requireNonNull(program), position);
   }
 
   private boolean admitsRecords(Program current, Step step) {
@@ -376,16 +362,15 @@ final class SegmentReader {
 
   private void passRecords(Program current, Step whole) {
     FeedEntry entry = whole.getEntry();
-    Origin origin = entry.getHeader().origin();
-    if (isDelegated || repair.isDelegated(origin, entry.getRecordCount())) {
+    if (repair.isDelegated(entry)) {
       skipRecords(whole);
       return;
     }
-    Program selected = Objects.requireNonNull(selectProgram(entry.getPosition()));
+    Program selected = Objects.requireNonNull(repair.selectProgram(current, entry.getPosition()));
     if (!selected.equals(current)) {
       whole.markDiscarded();
     }
-    Step step = evaluator.evaluateStep(selected, whole, repair.isReprocessed(origin));
+    Step step = evaluator.evaluateStep(selected, whole, repair.isReprocessed(entry));
     if (step != null) {
       if (context.destination() != null) {
         step.setLease(lane.useLease());

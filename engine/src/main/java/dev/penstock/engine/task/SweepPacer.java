@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.state.LogState;
+import dev.penstock.runtime.CoalescedTimer;
 import dev.penstock.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -29,16 +30,15 @@ final class SweepPacer {
   private final EventLoop loop;
   private final LogState state;
   private final long partitionId;
-  private final Runnable retry;
+  private final CoalescedTimer retryTimer;
   private long lastStepNanos;
   private long pauseEndNanos;
-  private boolean isRetryScheduled;
 
   SweepPacer(EventLoop loop, LogState state, long partitionId, Runnable retry) {
     this.loop = loop;
     this.state = state;
     this.partitionId = partitionId;
-    this.retry = retry;
+    retryTimer = new CoalescedTimer(loop, retry);
     lastStepNanos = loop.getMonotonicNanos();
     pauseEndNanos = lastStepNanos;
   }
@@ -50,12 +50,12 @@ final class SweepPacer {
   int admitStep(int maxRowCount) {
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos - pauseEndNanos < 0) {
-      scheduleRetry(pauseEndNanos - nowNanos);
+      retryTimer.scheduleTask(pauseEndNanos - nowNanos);
       return 0;
     }
     boolean isBusy = hasBusyConsumer();
     if (isBusy && nowNanos - lastStepNanos < MAX_DELAY_NANOS) {
-      scheduleRetry(RETRY_NANOS);
+      retryTimer.scheduleTask(RETRY_NANOS);
       return 0;
     }
     lastStepNanos = nowNanos;
@@ -69,18 +69,6 @@ final class SweepPacer {
         nowNanos
             + Math.clamp(
                 PAUSE_FACTOR * (nowNanos - lastStepNanos), MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
-  }
-
-  private void scheduleRetry(long delayNanos) {
-    if (!isRetryScheduled) {
-      isRetryScheduled = true;
-      loop.schedule(
-          delayNanos,
-          () -> {
-            isRetryScheduled = false;
-            retry.run();
-          });
-    }
   }
 
   private boolean hasBusyConsumer() {

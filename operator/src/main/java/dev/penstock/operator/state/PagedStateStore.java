@@ -93,7 +93,7 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public void applyDelta(byte[] bytes) {
-    applyDelta(bytes, StateTable::applyWrites);
+    applyDelta(bytes, (table, run) -> run.applyWrites(table));
   }
 
   /** Passes each run of puts and deletes to {@code writer}. */

@@ -1,6 +1,5 @@
 package dev.penstock.operator.state;
 
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,47 +66,6 @@ public final class StateTable {
     this.delta = delta;
     holdsWindows = name.endsWith("/" + WINDOW_LAYOUT);
     active = new Generation(holdsWindows, store.isAlwaysClosed);
-  }
-
-  /** Stores the addresses of the groups {@code [from, to)} of {@code keys}. */
-  void findAddresses(KeyIndex keys, int[] addresses, int from, int to) {
-    HashDirectory directory = active.directory;
-    EntryPages pages = active.pages;
-    // The loops that miss the cache have no branch on loaded data, so their misses overlap.
-    for (int group = from; group < to; group++) {
-      addresses[group] = directory.getHomeAddress(keys.getHash(group));
-    }
-    for (int group = from; group < to; group++) {
-      addresses[group] = directory.findCandidate(keys.getHash(group));
-    }
-    pages.prefetchEntries(addresses, from, to);
-    for (int group = from; group < to; group++) {
-      int offset = keys.getKeyOffset(group);
-      int length = keys.getKeyLength(group);
-      if (addresses[group] != ABSENT
-          && !pages.hasKey(addresses[group], keys.getKeyData(), offset, length)) {
-        addresses[group] =
-            active.findAddress(keys.getHash(group), keys.getKeyData(), offset, length);
-      }
-    }
-    if (spilled != null) {
-      KeyMisses misses = new KeyMisses(keys.getKeyData(), to - from);
-      for (int group = from; group < to; group++) {
-        if (addresses[group] == ABSENT) {
-          misses.addKey(
-              active,
-              group,
-              keys.getHash(group),
-              keys.getKeyOffset(group),
-              keys.getKeyLength(group));
-        }
-      }
-      spilled.loadEntries(active, misses, addresses);
-    }
-  }
-
-  void prefetchEntries(int[] addresses, int from, int to) {
-    active.pages.prefetchEntries(addresses, from, to);
   }
 
   /** Writes the entry of {@code group}, whose current address is {@code address}. */
@@ -296,21 +254,6 @@ public final class StateTable {
     return checkpoint;
   }
 
-  /** Copies the spilled entries of the keys of {@code run} into memory, with one read. */
-  void loadEntries(WriteRun run) {
-    if (spilled != null) {
-      KeyMisses misses = new KeyMisses(run.data, run.count);
-      for (int i = 0; i < run.count; i++) {
-        if (active.findAddress(run.hashes[i], run.data, run.keyOffsets[i], run.keyLengths[i])
-            == ABSENT) {
-          misses.addKey(active, i, run.hashes[i], run.keyOffsets[i], run.keyLengths[i]);
-        }
-      }
-      Arrays.fill(run.loadedAddresses, ABSENT);
-      spilled.loadEntries(active, misses, run.loadedAddresses);
-    }
-  }
-
   /** Freezes the active generation. The previous spill must be written. */
   Spill startSpill(StateDisk disk, Runnable beforeRead) {
     cancelCompaction();
@@ -343,52 +286,6 @@ public final class StateTable {
   /** Returns whether the entries belong to no key. Such a table is small, and never spills. */
   boolean isShared() {
     return name.endsWith(HORIZON_SUFFIX) || name.equals(StreamHistory.TABLE_NAME);
-  }
-
-  /** Applies a run of a delta's puts and deletes, in order. */
-  void applyWrites(WriteRun run) {
-    int count = run.count;
-    int[] addresses = run.scratch;
-    HashDirectory directory = active.directory;
-    EntryPages pages = active.pages;
-    // As in findAddresses, these loops overlap the cache misses. Their results are only hints.
-    for (int i = 0; i < count; i++) {
-      addresses[i] = directory.getHomeAddress(run.hashes[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      addresses[i] = directory.findCandidate(run.hashes[i]);
-    }
-    pages.prefetchEntries(addresses, 0, count);
-    loadEntries(run);
-    for (int i = 0; i < count; i++) {
-      int hash = run.hashes[i];
-      int keyOffset = run.keyOffsets[i];
-      int keyLength = run.keyLengths[i];
-      int valueLength = run.valueLengths[i];
-      int address = addresses[i];
-      if (address == ABSENT
-          || pages.isFree(address)
-          || !pages.hasKey(address, run.data, keyOffset, keyLength)) {
-        address = active.findAddress(hash, run.data, keyOffset, keyLength);
-      }
-      if (address == ABSENT && spilled != null && run.loadedAddresses[i] != ABSENT) {
-        // An earlier write of the same key in this run has unloaded or deleted it.
-        address = findAddress(Arrays.copyOfRange(run.data, keyOffset, keyOffset + keyLength));
-      }
-      if (spilled != null
-          && address != ABSENT
-          && address == run.loadedAddresses[i]
-          && !pages.isMarked(address)
-          && run.hasSameValue(i, this, address)) {
-        // A checkpoint repeats every spilled entry, which must not displace the busy ones.
-        active.removeEntry(hash, address);
-      } else if (valueLength != WriteRun.DELETED) {
-        address = reserveEntry(address, hash, run.data, keyOffset, keyLength, valueLength);
-        writeValue(address, hash, run.timesNanos[i], run.data, run.valueOffsets[i], valueLength);
-      } else if (address != ABSENT) {
-        removeEntry(hash, address);
-      }
-    }
   }
 
   /** Returns whether three quarters of the entries are free, or a compaction is under way. */
@@ -470,7 +367,7 @@ public final class StateTable {
     }
   }
 
-  private int reserveEntry(
+  int reserveEntry(
       int address, int hash, byte[] key, int keyOffset, int keyLength, int valueLength) {
     if (address == ABSENT) {
       sweep.onInsert();
@@ -516,8 +413,7 @@ public final class StateTable {
     }
   }
 
-  private void writeValue(
-      int address, int hash, long timeNanos, byte[] value, int offset, int length) {
+  void writeValue(int address, int hash, long timeNanos, byte[] value, int offset, int length) {
     boolean wasOpen = countWindows(address, -1);
     active.writeValue(address, hash, timeNanos, value, offset, length);
     boolean isOpen = countWindows(address, 1);
@@ -542,7 +438,7 @@ public final class StateTable {
     return isOpen;
   }
 
-  private void removeEntry(int hash, int address) {
+  void removeEntry(int hash, int address) {
     if (spilled != null) {
       active.addDeletedKey(hash, copyKey(address));
     }

@@ -140,7 +140,7 @@ public final class StateTransfer {
         .applyDelta(
             delta,
             (table, run) -> {
-              table.loadEntries(run);
+              run.loadEntries(table);
               for (int i = 0; i < run.count; i++) {
                 byte[] key =
                     Arrays.copyOfRange(

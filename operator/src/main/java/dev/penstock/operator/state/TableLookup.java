@@ -29,7 +29,7 @@ public final class TableLookup {
     while (group >= foundEnd) {
       int start = foundEnd;
       foundEnd = Math.min(start + CHUNK_SIZE, addresses.length);
-      table.findAddresses(keys, addresses, start, foundEnd);
+      findAddresses(start, foundEnd);
     }
     return addresses[group];
   }
@@ -39,7 +39,7 @@ public final class TableLookup {
     int address = getAddress(group);
     if (group >= prefetchedEnd) {
       prefetchedEnd = Math.min(group + CHUNK_SIZE, foundEnd);
-      table.prefetchEntries(addresses, group, prefetchedEnd);
+      table.getActive().pages.prefetchEntries(addresses, group, prefetchedEnd);
     }
     table.putEntry(
         address,
@@ -47,5 +47,44 @@ public final class TableLookup {
         group,
         address == StateTable.ABSENT ? timeNanos : Math.max(timeNanos, table.getTimeNanos(address)),
         value);
+  }
+
+  /** Stores the addresses of the groups {@code [from, to)}. */
+  private void findAddresses(int from, int to) {
+    Generation active = table.getActive();
+    SpilledEntries spilled = table.getSpilled();
+    HashDirectory directory = active.directory;
+    EntryPages pages = active.pages;
+    // The loops that miss the cache have no branch on loaded data, so their misses overlap.
+    for (int group = from; group < to; group++) {
+      addresses[group] = directory.getHomeAddress(keys.getHash(group));
+    }
+    for (int group = from; group < to; group++) {
+      addresses[group] = directory.findCandidate(keys.getHash(group));
+    }
+    pages.prefetchEntries(addresses, from, to);
+    for (int group = from; group < to; group++) {
+      int offset = keys.getKeyOffset(group);
+      int length = keys.getKeyLength(group);
+      if (addresses[group] != StateTable.ABSENT
+          && !pages.hasKey(addresses[group], keys.getKeyData(), offset, length)) {
+        addresses[group] =
+            active.findAddress(keys.getHash(group), keys.getKeyData(), offset, length);
+      }
+    }
+    if (spilled != null) {
+      KeyMisses misses = new KeyMisses(keys.getKeyData(), to - from);
+      for (int group = from; group < to; group++) {
+        if (addresses[group] == StateTable.ABSENT) {
+          misses.addKey(
+              active,
+              group,
+              keys.getHash(group),
+              keys.getKeyOffset(group),
+              keys.getKeyLength(group));
+        }
+      }
+      spilled.loadEntries(active, misses, addresses);
+    }
   }
 }

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileStateDiskTest {
@@ -51,11 +52,23 @@ final class FileStateDiskTest {
   private StateDisk.SortedFileMap map;
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1 << 20})
-  void equalsASortedMapThroughMergesAndSplits(long maxIndexBytes) throws IOException {
-    createMap(maxIndexBytes);
+  @CsvSource({
+    "1, 0, 16384",
+    "1, 1048576, 16384",
+    "2, 4096, 2048",
+    "3, 1048576, 1024",
+    "4, 16384, 1048576"
+  })
+  void equalsASortedMapThroughMergesSplitsAndFailedWrites(
+      long seed, long maxIndexBytes, long maxRunBytes) throws IOException {
+    random.setSeed(seed);
+    disk = new FileStateDisk(directory, maxIndexBytes, maxRunBytes);
+    map = disk.createMap();
     for (int round = 0; round < 40; round++) {
       writeRandomEntries(round % 10 == 0 ? 0.8 : 0.1, round < 30 ? 0.2 : 0.9);
+      if (random.nextInt(4) == 0) {
+        failDeletion(KEYS.subList(0, random.nextInt(KEY_COUNT)));
+      }
       assertEqualEntries();
       byte[] from = Arrays.copyOf(KEYS.get(random.nextInt(KEY_COUNT / 2)), 5);
       byte[] to = Arrays.copyOf(KEYS.get(random.nextInt(KEY_COUNT / 2, KEY_COUNT)), 5);
@@ -85,13 +98,7 @@ final class FileStateDiskTest {
   void aFailedWriteLeavesNothingAndCanBeRepeated() throws IOException {
     createMap(1 << 20);
     writeRandomEntries(1, 0);
-    assertThatThrownBy(() ->
-            map.writeEntries(output -> {
-              KEYS.forEach(key -> output.accept(key, null));
-              throw new UncheckedIOException(new IOException("No space left on device"));
-            }))
-        .isInstanceOf(IOException.class)
-        .hasMessageContaining("No space");
+    failDeletion(KEYS);
     assertThat(disk.isWritable()).isFalse();
     assertMeasuredSize();
     assertEqualEntries();
@@ -154,6 +161,16 @@ final class FileStateDiskTest {
                   expected.compute(
                       key, (_, _) -> random.nextDouble() < deletedShare ? null : value));
             }));
+  }
+
+  private void failDeletion(List<byte[]> keys) {
+    assertThatThrownBy(() ->
+            map.writeEntries(output -> {
+              keys.forEach(key -> output.accept(key, null));
+              throw new UncheckedIOException(new IOException("No space left on device"));
+            }))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("No space");
   }
 
   private void writeValue(long value) {
