@@ -1,5 +1,6 @@
 package dev.penstock.operator;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -8,6 +9,7 @@ import dev.penstock.operator.Junction.StateContext;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StreamHistory;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,9 @@ public interface Holder {
   /** Returns the lowest revision that a later output can have. */
   long getOldestHeldRevision(StateContext state);
 
+  /** Returns the current value of {@link Emission#heldTimes}. */
+  UnaryOperator<HeldTimes> getHeldTimes(StateContext state);
+
   /** Returns whether a window is open or a record is held. */
   boolean holdsRecords(StateContext state);
 
@@ -84,12 +89,20 @@ public interface Holder {
    * @param runs in stream order. Each has one revision and at least one row, numbered from 0
    * @param reorderedCount the records that a sort has passed on after a newer one of their key
    * @param oldestHeldRevision the lowest revision that an output after all runs can have
+   * @param heldTimes computes those of the runs from those of the junction's inputs, on any thread.
+   *     Null unless a {@link Holder} has made the call
    */
   record Emission(
       List<Output> runs,
       List<RecordFailure> failures,
       int reorderedCount,
-      long oldestHeldRevision) {
+      long oldestHeldRevision,
+      @Nullable UnaryOperator<HeldTimes> heldTimes) {
+    /** Creates the result of a call that no {@link Holder} has made. */
+    public Emission(List<Output> runs, List<RecordFailure> failures) {
+      this(runs, failures, 0, 0, null);
+    }
+
     public int getRowCount() {
       return runs.stream().mapToInt(run -> run.records().getRowCount()).sum();
     }

@@ -1,6 +1,7 @@
 package dev.penstock.operator;
 
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.RestoreEpoch;
@@ -125,6 +126,7 @@ public interface Junction {
    * @param streamPartitionId the partition that a {@link Holder} emits to
    * @param lineage what has become of the partitions that a key has come from
    * @param restoreEpoch tags the ids of outputs whose content a backup does not determine
+   * @param rekeyedHeldTimes those of the inputs that come from a keyed relay
    */
   record StateContext(
       StateStore store,
@@ -136,7 +138,8 @@ public interface Junction {
       long otherIngestorsNanos,
       long streamPartitionId,
       InputLineage lineage,
-      RestoreEpoch restoreEpoch) {
+      RestoreEpoch restoreEpoch,
+      HeldTimes rekeyedHeldTimes) {
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {
@@ -150,7 +153,8 @@ public interface Junction {
           Long.MAX_VALUE,
           0L,
           InputLineage.NONE,
-          RestoreEpoch.NONE);
+          RestoreEpoch.NONE,
+          HeldTimes.NONE);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -197,7 +198,8 @@ final class JunctionFixture {
             Long.MAX_VALUE,
             0,
             InputLineage.NONE,
-            RestoreEpoch.NONE);
+            RestoreEpoch.NONE,
+            HeldTimes.NONE);
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -226,7 +228,8 @@ final class JunctionFixture {
         otherIngestorsNanos,
         9,
         InputLineage.NONE,
-        RestoreEpoch.NONE);
+        RestoreEpoch.NONE,
+        HeldTimes.NONE);
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

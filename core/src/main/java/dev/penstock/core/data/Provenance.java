@@ -41,8 +41,26 @@ public record Provenance(Batch batch) {
   private static final long PARTIAL_FLAG = 1;
   private static final long REKEYED_FLAG = 2;
 
-  /** The bits above the flags hold {@link Row#sourceKeyHash}. */
-  private static final int FLAG_BIT_COUNT = 2;
+  // Above the flags, the column has the ordinal of a Kind, and then Row.endNanos in milliseconds.
+  private static final int KIND_SHIFT = 2;
+  private static final int KIND_MASK = 3;
+  private static final int END_SHIFT = 4;
+  private static final long END_UNIT_NANOS = 1_000_000;
+
+  private static final Kind[] KINDS = Kind.values();
+
+  /** What a row has been in the last step that held it. The ordinals are stored. */
+  @SuppressWarnings("EnumOrdinal")
+  public enum Kind {
+    /** No window or sort has held it. */
+    RECORD,
+    SORTED_RECORD,
+    WINDOW;
+
+    private long getBits() {
+      return (long) ordinal() << KIND_SHIFT;
+    }
+  }
 
   /**
    * The provenance of one row.
@@ -55,8 +73,7 @@ public record Provenance(Batch batch) {
    * @param incompleteUntilNanos the stream may lack records of the key before this event time
    * @param isPartial whether the row is a partial window
    * @param ingestTimeNanos that of the row's emission. The origin has that of the slowest input
-   * @param sourceKeyHash identifies the key under which the row was held, if several partitions
-   *     supply that key; otherwise 0. Only its low 62 bits are kept
+   * @param endNanos the {@code windowEnd} of a window, or the time by which a record was sorted
    */
   public record Row(
       long partitionId,
@@ -66,7 +83,8 @@ public record Provenance(Batch batch) {
       long incompleteUntilNanos,
       boolean isPartial,
       long ingestTimeNanos,
-      long sourceKeyHash) {}
+      Kind kind,
+      long endNanos) {}
 
   public static Provenance fromRows(List<Row> rows) {
     long[][] columns = new long[SCHEMA.size()][rows.size()];
@@ -78,7 +96,9 @@ public record Provenance(Batch batch) {
       columns[LAGGING_INPUT][index] = row.laggingInputNanos;
       columns[INCOMPLETE_UNTIL][index] = row.incompleteUntilNanos;
       columns[FLAGS][index] =
-          (row.sourceKeyHash << FLAG_BIT_COUNT) | (row.isPartial ? PARTIAL_FLAG : 0);
+          (Math.floorDiv(row.endNanos, END_UNIT_NANOS) << END_SHIFT)
+              | row.kind.getBits()
+              | (row.isPartial ? PARTIAL_FLAG : 0);
       columns[INGEST_TIME][index] = row.ingestTimeNanos;
     }
     return fromColumns(columns, rows.size());
@@ -129,9 +149,13 @@ public record Provenance(Batch batch) {
     return (getValue(FLAGS, row) & REKEYED_FLAG) != 0;
   }
 
-  /** Returns {@link Row#sourceKeyHash}, which is not negative. */
-  public long getSourceKeyHash(int row) {
-    return getValue(FLAGS, row) >>> FLAG_BIT_COUNT;
+  public Kind getKind(int row) {
+    return KINDS[(int) (getValue(FLAGS, row) >> KIND_SHIFT) & KIND_MASK];
+  }
+
+  /** Returns {@link Row#endNanos}, rounded down to a millisecond. */
+  public long getEndNanos(int row) {
+    return (getValue(FLAGS, row) >> END_SHIFT) * END_UNIT_NANOS;
   }
 
   public long getLaggingInputNanos(int row) {

@@ -92,16 +92,33 @@ class ProvenanceFormatTest {
                 decoded.provenance().getIncompleteUntilNanos(0),
                 decoded.provenance().isPartial(0),
                 decoded.getIngestTimeNanos(0),
-                0))
+                decoded.provenance().getKind(0),
+                decoded.provenance().getEndNanos(0)))
         .isEqualTo(ROWS.get(4));
   }
 
   private static Provenance.Row createRow(long partitionId, long recordNumber, long revision) {
     return revision == 1
         ? new Provenance.Row(
-            partitionId, recordNumber, revision, Provenance.NO_PROGRESS, 8, true, 9_000_000_000L, 0)
+            partitionId,
+            recordNumber,
+            revision,
+            Provenance.NO_PROGRESS,
+            8,
+            true,
+            9_000_000_000L,
+            Provenance.Kind.WINDOW,
+            0)
         : new Provenance.Row(
-            partitionId, recordNumber, revision, 0, Long.MIN_VALUE, false, 7_000_000_000L, 0);
+            partitionId,
+            recordNumber,
+            revision,
+            0,
+            Long.MIN_VALUE,
+            false,
+            7_000_000_000L,
+            Provenance.Kind.WINDOW,
+            0);
   }
 
   private static Records createRecords() {

@@ -1,5 +1,6 @@
 package dev.penstock.engine.entry;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.slice.Barrier;
@@ -20,6 +21,9 @@ public final class EntryFormat {
   /** Its marks add {@link Mark#revisions}. */
   private static final byte JUNCTION_STREAM_VERSION = 3;
 
+  /** Its marks add {@link Mark#heldTimes}, which is not empty. */
+  private static final byte HELD_TIMES_VERSION = 4;
+
   private static final int REVISION_RANGE_BYTES = 2 * Long.BYTES;
 
   /** Its marks lack {@link Mark#skippedNumberCount}. It is only read. */
@@ -31,11 +35,15 @@ public final class EntryFormat {
   private static final int PREFIX_BYTES = 21;
   private static final int BARRIER_LENGTH_INDEX = PREFIX_BYTES + 9 * Long.BYTES;
 
+  private static final int HELD_LENGTH_INDEX = BARRIER_LENGTH_INDEX + REVISION_RANGE_BYTES;
+
   /** The size of a stream entry with no barrier, records or updates. */
   public static final int HEADER_BYTES = BARRIER_LENGTH_INDEX + Integer.BYTES;
 
   private static final RecordCodec<Updates> UPDATES = RecordCodec.of(Updates.class);
   private static final RecordCodec<Barrier> BARRIERS = RecordCodec.of(Barrier.class);
+
+  private static final RecordCodec<HeldTimes> HELD_TIMES = RecordCodec.of(HeldTimes.class);
 
   private record Updates(List<StateUpdate> updates) {}
 
@@ -59,12 +67,16 @@ public final class EntryFormat {
     byte[] updateBytes = encodeUpdates(updates);
     Mark mark = header.mark();
     RevisionRange revisions = mark.revisions();
+    boolean hasHeldTimes = revisions != null && !mark.getHeldTimes().isEmpty();
+    byte[] heldBytes = hasHeldTimes ? HELD_TIMES.encode(mark.getHeldTimes()) : NO_BYTES;
     int updatesStart =
         HEADER_BYTES
+            + (hasHeldTimes ? Integer.BYTES + heldBytes.length : 0)
             + (revisions == null ? 0 : REVISION_RANGE_BYTES)
             + barrierBytes.length
             + body.getSizeBytes();
-    byte version = revisions == null ? VERSION : JUNCTION_STREAM_VERSION;
+    byte version =
+        revisions == null ? VERSION : hasHeldTimes ? HELD_TIMES_VERSION : JUNCTION_STREAM_VERSION;
     ByteBuffer output =
         allocate(version, generation, header.origin().partitionId(), updatesStart, updateBytes)
             .putLong(header.origin().firstRecordNumber())
@@ -78,6 +90,9 @@ public final class EntryFormat {
             .putLong(mark.skippedNumberCount());
     if (revisions != null) {
       output.putLong(revisions.oldestHeldRevision()).putLong(revisions.barrierRevision());
+    }
+    if (hasHeldTimes) {
+      output.putInt(heldBytes.length).put(heldBytes);
     }
     return output
         .putInt(barrierBytes.length)
@@ -111,13 +126,19 @@ public final class EntryFormat {
             input.getLong(),
             input.getLong(),
             payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong(),
-            payload[0] == JUNCTION_STREAM_VERSION
+            isInJunctionStream(payload)
                 ? new RevisionRange(input.getLong(), input.getLong())
-                : null);
+                : null,
+            payload[0] == HELD_TIMES_VERSION ? readHeldTimes(input) : HeldTimes.NONE);
     Origin origin =
         new Origin(
             input.getLong(PARTITION_INDEX), firstRecordNumber, revision, mark.ingestTimeNanos());
     return new StreamHeader(origin, previousPosition, mark);
+  }
+
+  private static HeldTimes readHeldTimes(ByteBuffer input) {
+    int length = input.getInt();
+    return HELD_TIMES.decode(input.slice(input.position(), length));
   }
 
   public static @Nullable Barrier readBarrier(byte[] payload) {
@@ -157,13 +178,15 @@ public final class EntryFormat {
   }
 
   static boolean isInJunctionStream(byte[] payload) {
-    return payload[0] == JUNCTION_STREAM_VERSION;
+    return payload[0] >= JUNCTION_STREAM_VERSION;
   }
 
   private static int getBarrierLengthIndex(byte[] payload) {
     return switch (payload[0]) {
       case DENSE_NUMBERS_VERSION -> BARRIER_LENGTH_INDEX - Long.BYTES;
       case JUNCTION_STREAM_VERSION -> BARRIER_LENGTH_INDEX + REVISION_RANGE_BYTES;
+      case HELD_TIMES_VERSION ->
+          HELD_LENGTH_INDEX + Integer.BYTES + wrap(payload).getInt(HELD_LENGTH_INDEX);
       default -> BARRIER_LENGTH_INDEX;
     };
   }
@@ -182,12 +205,12 @@ public final class EntryFormat {
   }
 
   private static ByteBuffer wrap(byte[] payload) {
-    if (payload[0] < DENSE_NUMBERS_VERSION || payload[0] > JUNCTION_STREAM_VERSION) {
+    if (payload[0] < DENSE_NUMBERS_VERSION || payload[0] > HELD_TIMES_VERSION) {
       throw new IllegalStateException(
           "Unknown log entry format: version="
               + payload[0]
               + ", supportedVersion="
-              + JUNCTION_STREAM_VERSION);
+              + HELD_TIMES_VERSION);
     }
     return ByteBuffer.wrap(payload);
   }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.entry;
 
+import dev.penstock.core.data.HeldTimes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedNumberCount how many numbers below {@code nextRecordNumber} belong to no record of
  *     the stream in this log
  * @param revisions null in the stream of an ingestor, which holds no rows
+ * @param heldTimes null if they are empty; see {@link #getHeldTimes}
  */
 public record Mark(
     long position,
@@ -20,12 +22,17 @@ public record Mark(
     long byteCount,
     long ingestTimeNanos,
     long skippedNumberCount,
-    @Nullable RevisionRange revisions) {
+    @Nullable RevisionRange revisions,
+    @Nullable HeldTimes heldTimes) {
   /** The point before a stream's first entry. */
   public static final Mark START = new Mark(-1, 0, 0, 0, 0, 0);
 
   /** Each entry leaves this many positions below its own for its records. */
   public static final int POSITIONS_PER_ENTRY = 1 << 20;
+
+  public Mark {
+    heldTimes = heldTimes == null || heldTimes.isEmpty() ? null : heldTimes;
+  }
 
   /** Creates a mark in the stream of an ingestor. */
   public Mark(
@@ -42,7 +49,12 @@ public record Mark(
         byteCount,
         ingestTimeNanos,
         skippedNumberCount,
+        null,
         null);
+  }
+
+  public HeldTimes getHeldTimes() {
+    return heldTimes == null ? HeldTimes.NONE : heldTimes;
   }
 
   /** Returns the unique offset of the partition entry that {@code position} belongs to. */

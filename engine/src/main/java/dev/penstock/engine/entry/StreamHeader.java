@@ -45,6 +45,7 @@ public record StreamHeader(Origin origin, long previousPosition, Mark mark) {
             mark.skippedNumberCount(),
             revisions == null || position == mark.position()
                 ? revisions
-                : revisions.includeRevision(origin.revision())));
+                : revisions.includeRevision(origin.revision()),
+            mark.getHeldTimes()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.owner;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.EntryBody;
 import dev.penstock.engine.entry.EntryFormat;
@@ -106,7 +107,7 @@ public final class LogWriter {
       long nextRecordNumber,
       EntryBody body,
       List<StateUpdate> updates) {
-    appendRecords(origin, position, nextRecordNumber, null, body, updates);
+    appendRecords(origin, position, nextRecordNumber, null, HeldTimes.NONE, body, updates);
   }
 
   /**
@@ -118,10 +119,12 @@ public final class LogWriter {
       long position,
       long nextRecordNumber,
       @Nullable RevisionRange revisions,
+      HeldTimes heldTimes,
       EntryBody body,
       List<StateUpdate> ownerUpdates) {
     Mark head = state.getStream(origin.partitionId()).head();
-    StreamHeader header = createHeader(origin, position, nextRecordNumber, revisions, body);
+    StreamHeader header =
+        createHeader(origin, position, nextRecordNumber, revisions, heldTimes, body);
     if (nextRecordNumber > origin.firstRecordNumber()) {
       idleGaps.addRecords(origin, head);
     }
@@ -137,7 +140,7 @@ public final class LogWriter {
   /** Appends a barrier to the stream of an ingestor. */
   public void appendBarrier(
       Origin origin, long position, Barrier barrier, List<StateUpdate> ownerUpdates) {
-    appendBarrier(origin, position, null, barrier, ownerUpdates);
+    appendBarrier(origin, position, null, HeldTimes.NONE, barrier, ownerUpdates);
   }
 
   /**
@@ -149,13 +152,15 @@ public final class LogWriter {
       Origin origin,
       long position,
       @Nullable RevisionRange revisions,
+      HeldTimes heldTimes,
       Barrier barrier,
       List<StateUpdate> ownerUpdates) {
     long partitionId = origin.partitionId();
     long ownerKey = FlowNode.getNodeKey(log.getLogId());
     StreamState stream = state.getStream(partitionId);
     StreamHeader header =
-        createHeader(origin, position, origin.firstRecordNumber(), revisions, EntryBody.EMPTY);
+        createHeader(
+            origin, position, origin.firstRecordNumber(), revisions, heldTimes, EntryBody.EMPTY);
     Mark start =
         new Mark(
             stream.head().position(),
@@ -164,7 +169,8 @@ public final class LogWriter {
             stream.head().byteCount(),
             origin.ingestTimeNanos(),
             header.mark().skippedNumberCount(),
-            stream.head().revisions());
+            stream.head().revisions(),
+            heldTimes);
     List<StateUpdate> updates = new ArrayList<>(ownerUpdates);
     if (stream.head().revisions() != null) {
       collectEndedCursors(header, updates);
@@ -242,6 +248,7 @@ public final class LogWriter {
       long position,
       long nextRecordNumber,
       @Nullable RevisionRange revisions,
+      HeldTimes heldTimes,
       EntryBody body) {
     Mark head = state.getStream(origin.partitionId()).head();
     if (position <= head.position()) {
@@ -258,7 +265,8 @@ public final class LogWriter {
             byteCount,
             origin.ingestTimeNanos(),
             head.countSkippedNumbers(origin.firstRecordNumber()),
-            revisions);
+            revisions,
+            heldTimes);
     return new StreamHeader(origin, head.position(), mark);
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -396,7 +397,8 @@ public final class FlowEvaluator implements AutoCloseable {
             otherIngestorsNanos,
             0,
             lineage,
-            RestoreEpoch.NONE);
+            RestoreEpoch.NONE,
+            HeldTimes.NONE);
     return restoreWindowIds(
         node, runWithUndoLog(store, () -> junction.process(input.records(), state)));
   }

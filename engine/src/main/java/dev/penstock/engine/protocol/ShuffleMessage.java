@@ -1,5 +1,6 @@
 package dev.penstock.engine.protocol;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.slice.StreamBarrier;
 import java.util.List;
 
@@ -59,6 +60,7 @@ public sealed interface ShuffleMessage {
    * @param hasRecords whether it or one of its inputs has had records
    * @param timeNanos the ingest time up to which the rows of its lanes are committed
    * @param floorNanos a time that the partitions of all its lanes have committed
+   * @param heldTimes those of its lanes, including the rows that are not committed
    */
   record Status(
       int index,
@@ -68,5 +70,6 @@ public sealed interface ShuffleMessage {
       long activeRevision,
       boolean hasRecords,
       long timeNanos,
-      long floorNanos) {}
+      long floorNanos,
+      HeldTimes heldTimes) {}
 }

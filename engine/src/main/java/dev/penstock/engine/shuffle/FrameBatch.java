@@ -161,8 +161,7 @@ final class FrameBatch {
     merged.forEach(part -> indexes.or(part.indexes));
     for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
       int[] rows = rowsByIndex[index];
-      new StreamAppender(
-              Objects.requireNonNull(targets[index]).getWriter(), group.getSummary().timeNanos())
+      new StreamAppender(Objects.requireNonNull(targets[index]).getWriter(), group.getSummary())
           .appendRows(
               rows.length == all.getRowCount() ? all : all.selectRows(rows, rows.length),
               createProgress(merged, index));

@@ -1,6 +1,8 @@
 package dev.penstock.engine.shuffle;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.format.BatchCodec;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.ShuffleMessage;
@@ -40,7 +42,7 @@ public final class ShuffleGroup {
   private final LogLink.Participant participant = new Reconnection();
   private Map<String, BitSet> indexesByServer;
   private Set<Long> sentBarrierRevisions = Set.of();
-  private Summary summary = new Summary(0, 0, 0, false, 0, 0);
+  private Summary summary = new Summary(0, 0, 0, false, 0, 0, HeldTimes.NONE);
   private long timeRequestNanos;
   private boolean isPublishScheduled;
   private boolean needsReply = true;
@@ -48,8 +50,8 @@ public final class ShuffleGroup {
   /**
    * What all partitions have reported.
    *
-   * @param activeRevision the highest of any partition, as is {@code hasRecords}. The others are
-   *     the lowest
+   * @param activeRevision the highest of any partition, as is {@code hasRecords}. The other numbers
+   *     are the lowest
    */
   public record Summary(
       long readyRevision,
@@ -57,7 +59,15 @@ public final class ShuffleGroup {
       long activeRevision,
       boolean hasRecords,
       long timeNanos,
-      long floorNanos) {}
+      long floorNanos,
+      HeldTimes heldTimes) {
+    /**
+     * Returns those of the entry after {@code head}, whose time is not below that of {@code head}.
+     */
+    public HeldTimes getHeldTimesAfter(Mark head) {
+      return timeNanos >= head.ingestTimeNanos() ? heldTimes : head.getHeldTimes();
+    }
+  }
 
   ShuffleGroup(ShufflePeers peers, Runnable onClosed) {
     this.peers = peers;
@@ -68,7 +78,7 @@ public final class ShuffleGroup {
     timeRequestNanos = loop.getMonotonicNanos() - MAX_TIME_LAG_NANOS;
     statuses = new Status[peers.partitionCount()];
     for (int index = 0; index < statuses.length; index++) {
-      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0);
+      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0, HeldTimes.NONE);
       peers.getLink(index).join(participant, participant);
     }
   }
@@ -118,8 +128,7 @@ public final class ShuffleGroup {
 
   /** Appends an entry without rows if that advances the time of {@code member}, and returns so. */
   public boolean tryAppendHeartbeat(ShuffleMember member) {
-    return new StreamAppender(member.getLog().getWriter(), summary.timeNanos())
-        .tryAppendHeartbeat();
+    return new StreamAppender(member.getLog().getWriter(), summary).tryAppendHeartbeat();
   }
 
   void onRowsAppended(long ingestTimeNanos) {
@@ -225,12 +234,14 @@ public final class ShuffleGroup {
     long activeRevision = 0;
     boolean hasRecords = false;
     long timeNanos = Long.MAX_VALUE;
+    HeldTimes heldTimes = HeldTimes.NONE;
     for (Status status : statuses) {
       readyRevision = Math.min(readyRevision, status.readyRevision());
       minCommittedRevision = Math.min(minCommittedRevision, status.committedRevision());
       maxCommittedRevision = Math.max(maxCommittedRevision, status.committedRevision());
       activeRevision = Math.max(activeRevision, status.activeRevision());
       hasRecords |= status.hasRecords();
+      heldTimes = heldTimes.addAll(status.heldTimes());
       timeNanos = Math.min(timeNanos, status.timeNanos());
       floorNanos = Math.min(floorNanos, status.floorNanos());
     }
@@ -242,7 +253,8 @@ public final class ShuffleGroup {
         activeRevision,
         hasRecords,
         hasTime ? timeNanos : 0,
-        floorNanos);
+        floorNanos,
+        heldTimes.markRekeyed());
   }
 
   /** Repeats all messages once a partition has moved, or a session has been reset. */

@@ -1,6 +1,7 @@
 package dev.penstock.engine.shuffle;
 
 import dev.penstock.core.Backoff;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
@@ -117,6 +118,13 @@ public final class ShuffleSender {
         .mapToLong(step -> Math.max(0, step.getOrigin().ingestTimeNanos() - 1))
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the held times of the steps with uncommitted rows. */
+  public HeldTimes getPendingTimes() {
+    return steps.stream()
+        .map(step -> step.rows.header.mark().getHeldTimes())
+        .reduce(HeldTimes.NONE, HeldTimes::addAll);
   }
 
   /** Returns the partitions that the oldest step needs, if no step has completed for a while. */

@@ -11,12 +11,8 @@ import dev.penstock.operator.Junction;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * Appends entries to one partition of a keyed relay's stream.
- *
- * @param watermarkNanos the ingest time up to which the rows of all inputs have been appended
- */
-record StreamAppender(LogWriter writer, long watermarkNanos) {
+/** Appends entries to one partition of a keyed relay's stream. */
+record StreamAppender(LogWriter writer, ShuffleGroup.Summary summary) {
   /** Appends {@code records}, which are re-keyed and may be empty, with {@code progress}. */
   void appendRows(Records records, StateUpdate.ShuffleProgress progress) {
     int[] originRows = new int[records.getRowCount()];
@@ -30,7 +26,7 @@ record StreamAppender(LogWriter writer, long watermarkNanos) {
   }
 
   boolean tryAppendHeartbeat() {
-    if (watermarkNanos <= getStream().head().ingestTimeNanos()
+    if (summary.timeNanos() <= getStream().head().ingestTimeNanos()
         || getStream().barrierRevision() == 0) {
       return false;
     }
@@ -51,10 +47,11 @@ record StreamAppender(LogWriter writer, long watermarkNanos) {
             stream.partitionId(),
             head.nextRecordNumber(),
             revision,
-            Math.max(head.ingestTimeNanos(), watermarkNanos)),
+            Math.max(head.ingestTimeNanos(), summary.timeNanos())),
         Mark.getPosition(writer.getUniqueEndOffset()),
         head.nextRecordNumber() + rowCount,
         new RevisionRange(revision, revision),
+        summary.getHeldTimesAfter(head),
         marksGap ? body.withGap() : body,
         updates);
   }

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.RevisionRange;
@@ -27,7 +28,13 @@ final class BarrierWriter {
     }
     // An input log can have restored the barrier at a position that this log has passed.
     long position = Math.max(entry.getPosition(), stream.head().getNextEntryPosition());
-    writer.appendBarrier(header.origin(), position, header.mark().revisions(), barrier, List.of());
+    writer.appendBarrier(
+        header.origin(),
+        position,
+        header.mark().revisions(),
+        header.mark().getHeldTimes(),
+        barrier,
+        List.of());
     return true;
   }
 
@@ -42,6 +49,7 @@ final class BarrierWriter {
       Barrier barrier,
       long oldestHeldRevision,
       long watermarkNanos,
+      HeldTimes heldTimes,
       boolean followsRecords,
       List<StateUpdate> updates) {
     StreamState stream = writer.getState().getStream(writer.getLog().getLogId());
@@ -54,6 +62,7 @@ final class BarrierWriter {
             Math.max(head.ingestTimeNanos(), watermarkNanos)),
         Mark.getPosition(writer.getUniqueEndOffset()),
         new RevisionRange(oldestHeldRevision, barrier.revision()),
+        heldTimes,
         barrier,
         updates);
   }

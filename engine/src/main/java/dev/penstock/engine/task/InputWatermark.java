@@ -6,7 +6,9 @@ import dev.penstock.engine.clock.ClockLeads;
 import dev.penstock.engine.clock.IngestorRanking;
 import dev.penstock.engine.clock.InputCuts;
 import dev.penstock.engine.clock.PartitionClocks;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
@@ -50,12 +52,13 @@ final class InputWatermark {
   private final ClockLeads leads;
   private final PartitionClocks clocks;
   private final InputCuts cuts;
+  private final InputHeldTimes heldTimes;
   private final HeartbeatScheduler heartbeats;
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
-  /** For each partition that has had to wait, the ingest time of the entry at which it did. */
-  private final Map<Long, Long> waitingTimes = new HashMap<>();
+  /** For each partition that has had to wait, the entry at which it did. */
+  private final Map<Long, Mark> waitingMarks = new HashMap<>();
 
   private @Nullable Junction junction;
   private Set<Long> inputPartitionIds = Set.of();
@@ -85,6 +88,7 @@ final class InputWatermark {
     this.lanes = lanes;
     clockRequestNanos = loop.getMonotonicNanos() - HeartbeatScheduler.MIN_INTERVAL_NANOS;
     leads = new ClockLeads(loop);
+    heldTimes = new InputHeldTimes(lanes, this::getProgressMark);
     clocks = new PartitionClocks(links, this::onLanesChanged);
     cuts =
         new InputCuts(
@@ -209,7 +213,7 @@ final class InputWatermark {
         }
         hasLaterEntry |=
             stream.head().ingestTimeNanos() > input.ingestTimeNanos()
-                || waitingTimes.getOrDefault(lane.getPartitionId(), 0L) >= input.ingestTimeNanos();
+                || getWaitingNanos(lane.getPartitionId()) >= input.ingestTimeNanos();
       }
     }
     return hasLaterEntry;
@@ -225,13 +229,27 @@ final class InputWatermark {
   }
 
   /** Notes that {@code next} is its partition's first unprocessed entry, and has to wait. */
-  void onWaiting(Origin next) {
-    waitingTimes.put(next.partitionId(), next.ingestTimeNanos());
+  void onWaiting(StreamHeader next) {
+    waitingMarks.put(next.origin().partitionId(), next.mark());
     slowestPartitionId = 0;
   }
 
   boolean isWaitingAt(long partitionId, long timeNanos) {
-    return waitingTimes.getOrDefault(partitionId, 0L) == timeNanos;
+    return getWaitingNanos(partitionId) == timeNanos;
+  }
+
+  private long getWaitingNanos(long partitionId) {
+    return waitingMarks.getOrDefault(partitionId, Mark.START).ingestTimeNanos();
+  }
+
+  private Mark getProgressMark(long partitionId) {
+    Mark head = state.getStream(partitionId).head();
+    Mark waiting = waitingMarks.getOrDefault(partitionId, Mark.START);
+    return waiting.position() > head.position() ? waiting : head;
+  }
+
+  InputHeldTimes getHeldTimes() {
+    return heldTimes;
   }
 
   void onSliceChanged(
@@ -247,6 +265,7 @@ final class InputWatermark {
     isStale = true;
     slowestPartitionId = 0;
     heartbeats.onLanesChanged();
+    heldTimes.onLanesChanged();
   }
 
   /**
@@ -323,7 +342,7 @@ final class InputWatermark {
     lineage = lineage.withInputs(inputPartitionIds);
     requestClocks(inputPartitionIds);
 
-    waitingTimes.keySet().retainAll(inputPartitionIds);
+    waitingMarks.keySet().retainAll(inputPartitionIds);
     connections.clear();
     leads.updateBase(inputPartitionIds);
     isStale = false;
@@ -386,8 +405,7 @@ final class InputWatermark {
   }
 
   private long getProgressNanos(StreamState stream) {
-    return Math.max(
-        stream.head().ingestTimeNanos(), waitingTimes.getOrDefault(stream.partitionId(), 0L));
+    return Math.max(stream.head().ingestTimeNanos(), getWaitingNanos(stream.partitionId()));
   }
 
   /** Returns a time before whose entries, in any partition, {@code stream} has no unread record. */

@@ -1,10 +1,12 @@
 package dev.penstock.engine.task;
 
 import com.google.common.collect.Sets;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
+import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
@@ -56,8 +58,9 @@ final class JunctionState {
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
   }
 
-  /** Returns the contexts of a call for the entry {@code input}. */
-  JunctionRunner.ContextFactory createContexts(Program program, Origin input) {
+  /** Returns the contexts of a call for the entry {@code header}. */
+  JunctionRunner.ContextFactory createContexts(Program program, StreamHeader header) {
+    Origin input = header.origin();
     return isSnapshot ->
         new Junction.StateContext(
             store,
@@ -69,7 +72,8 @@ final class JunctionState {
             watermark.getOtherIngestorsNanos(input),
             log.getLogId(),
             watermark.getLineage(),
-            restoreEpoch);
+            restoreEpoch,
+            watermark.getHeldTimes().collectRekeyed(header));
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
@@ -84,7 +88,8 @@ final class JunctionState {
         Long.MAX_VALUE,
         log.getLogId(),
         InputLineage.NONE,
-        restoreEpoch);
+        restoreEpoch,
+        HeldTimes.NONE);
   }
 
   /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */

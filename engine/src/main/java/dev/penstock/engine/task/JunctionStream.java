@@ -286,11 +286,18 @@ final class JunctionStream implements Scheduler.Pollable {
       }
     }
     recordInputChange(due, arrivals);
+    long watermarkNanos = services.watermark().getLowWatermarkNanos(0);
+    OutputHeldTimes heldTimes = services.results().getHeldTimes();
+    heldTimes.onBarrier(
+        previous == null || holder == null
+            ? null
+            : holder.getHeldTimes(services.state().createContext(previous, revision)));
     BarrierWriter.appendOwnBarrier(
         log.getWriter(),
         due.barrier(),
         oldestHeldRevision,
-        services.watermark().getLowWatermarkNanos(0),
+        watermarkNanos,
+        heldTimes.computeAfter(services.results().getOwnStream().head(), watermarkNanos, null),
         arrivals.stream().anyMatch(StreamAlignment.Arrival::followsRecords),
         services.state().drainUpdates());
     arrivals.stream()

@@ -77,7 +77,7 @@ final class LogOutput implements TaskOutput {
     usage = share.getWriteWindow().openUsage();
     failures = new FailureOutbox(context.links(), log, usage, this::wakeTask);
     capacity = new LogCapacity(context.loop(), log, this::wakeTask);
-    results = new ResultWriter(log, counters, usage, failures);
+
     skippedSteps = new SkippedSteps(context.loop(), writer);
     runner =
         new JunctionRunner(
@@ -90,6 +90,13 @@ final class LogOutput implements TaskOutput {
             log,
             () -> lanes.stream().anyMatch(Lane::hasInput),
             this::wakeTask);
+    results =
+        new ResultWriter(
+            log,
+            counters,
+            usage,
+            failures,
+            new OutputHeldTimes(watermark.getHeldTimes(), handover));
     junctionState = new JunctionState(context, log, watermark, handover);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity, handover);
     alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
@@ -166,7 +173,7 @@ final class LogOutput implements TaskOutput {
     if (junction == null) {
       return true;
     }
-    if (junction.hasWindow() && !admitsHeldEntry(program, origin)) {
+    if (junction.hasWindow() && !admitsHeldEntry(program, step.getHeader())) {
       return isAppended(step.getHeader());
     }
     if (!memory.isMemoryShort(junction) || isAppended(step.getHeader()) || !step.hasRows()) {
@@ -184,7 +191,7 @@ final class LogOutput implements TaskOutput {
     }
     capacity.reportShortage(shortage);
     if (state.getStoreTasks().isEmpty()) {
-      watermark.onWaiting(origin);
+      watermark.onWaiting(step.getHeader());
       evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
       sweepWhileWaiting(program, step.getHeader());
     }
@@ -278,12 +285,12 @@ final class LogOutput implements TaskOutput {
     Barrier.FlowChange change = entry.findFlowChange(log.getNodeKey());
     if (program.hasSort()) {
       // Otherwise another input seems to wait for this partition, and the drain skips that input.
-      watermark.onWaiting(header.origin());
+      watermark.onWaiting(header);
     }
     times.onBarrierReached(partitionId, barrier.revision());
     if (!admitsDrain(program, header.origin(), barrier)
         || !ownStream.admitsBarrier(entry, isConnected ? program : null)) {
-      watermark.onWaiting(header.origin());
+      watermark.onWaiting(header);
       if (isConnected && memory.isMemoryShort(junction)) {
         sweepWhileWaiting(program, header);
       }
@@ -369,7 +376,8 @@ final class LogOutput implements TaskOutput {
     usage.close();
   }
 
-  private boolean admitsHeldEntry(Program program, Origin entry) {
+  private boolean admitsHeldEntry(Program program, StreamHeader header) {
+    Origin entry = header.origin();
     if (!ownStream.admitsRecords(entry.partitionId())) {
       return false;
     }
@@ -381,7 +389,7 @@ final class LogOutput implements TaskOutput {
     if (runner.findPendingMark(entry.partitionId()) != null) {
       runner.finishTasks(entry.partitionId());
     }
-    watermark.onWaiting(entry);
+    watermark.onWaiting(header);
     return false;
   }
 
@@ -413,8 +421,7 @@ final class LogOutput implements TaskOutput {
       runner.finishTasks(origin.partitionId());
       List<Junction.Output> runs =
           input == null ? List.of() : List.of(new Junction.Output(input, null, List.of()));
-      appendStep(
-          program, step, runner.encodeResult(new Holder.Emission(runs, inputFailures, 0, 0)));
+      appendStep(program, step, runner.encodeResult(new Holder.Emission(runs, inputFailures)));
       if (junction != null && step.getEntry().getRecordCount() == 0) {
         evictor.startEviction(program, watermark.getOldestPendingNanos(origin));
       }
@@ -428,7 +435,7 @@ final class LogOutput implements TaskOutput {
                 step.getHeader().mark(),
                 input.getRowCount(),
                 step.getEntry().isDivisible() ? Division.RECORDS : Division.NONE,
-                junctionState.createContexts(program, origin),
+                junctionState.createContexts(program, step.getHeader()),
                 (stateContext, _) ->
                     addFailures(invokeJunction(junction, input, stateContext), inputFailures),
                 result -> appendStep(program, step, result)),
@@ -443,7 +450,7 @@ final class LogOutput implements TaskOutput {
       return holder.processRecords(input, stateContext);
     }
     Junction.Output output = junction.process(input, stateContext);
-    return new Holder.Emission(List.of(output), output.failures(), 0, 0);
+    return new Holder.Emission(List.of(output), output.failures());
   }
 
   private static Holder.Emission addFailures(
@@ -454,7 +461,8 @@ final class LogOutput implements TaskOutput {
             emission.runs(),
             Stream.concat(earlier.stream(), emission.failures().stream()).toList(),
             emission.reorderedCount(),
-            emission.oldestHeldRevision());
+            emission.oldestHeldRevision(),
+            emission.heldTimes());
   }
 
   private void appendStep(Program program, Step step, JunctionRunner.Result result) {

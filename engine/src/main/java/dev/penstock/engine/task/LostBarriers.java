@@ -103,6 +103,7 @@ final class LostBarriers {
                     : new RevisionRange(
                         Math.min(revisions.oldestHeldRevision(), barrier.revision()),
                         barrier.revision()),
+                head.getHeldTimes(),
                 barrier,
                 List.of());
       }

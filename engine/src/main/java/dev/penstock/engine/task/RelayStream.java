@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.clock.InputCuts;
@@ -193,6 +194,7 @@ final class RelayStream implements ShuffleMember {
           due.barrier(),
           revision,
           summary.timeNanos(),
+          summary.getHeldTimesAfter(getStream().head()),
           summary.hasRecords(),
           List.of());
       alignment.removeArrivals(revision);
@@ -261,7 +263,10 @@ final class RelayStream implements ShuffleMember {
         activation.getActiveRevision(),
         followsRecords || getStream().head().nextRecordNumber() > 0,
         publishedNanos,
-        publishedFloorNanos);
+        publishedFloorNanos,
+        listInputIds().stream()
+            .map(id -> marksByInputId.getOrDefault(id, Mark.START).getHeldTimes())
+            .reduce(sender.getPendingTimes(), HeldTimes::addAll));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.EntryBody;
@@ -31,21 +32,35 @@ final class ResultWriter {
    */
   private static final long MIN_TIME_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** The ingest time that every input has reached, and what is held of the records up to it. */
+  private record Progress(long watermarkNanos, HeldTimes heldTimes) {}
+
   private final LogWriter writer;
   private final LogState state;
   private final long streamId;
   private final Counters counters;
   private final WriteWindow.Usage usage;
   private final FailureOutbox failures;
+  private final OutputHeldTimes heldTimes;
 
-  ResultWriter(ServingLog log, Counters counters, WriteWindow.Usage usage, FailureOutbox failures) {
+  ResultWriter(
+      ServingLog log,
+      Counters counters,
+      WriteWindow.Usage usage,
+      FailureOutbox failures,
+      OutputHeldTimes heldTimes) {
+    this.heldTimes = heldTimes;
     writer = log.getWriter();
     state = writer.getState();
     streamId = log.getLogId();
     this.counters = counters;
     this.usage = usage;
     this.failures = failures;
-    appendPendingRuns(0);
+    appendPendingRuns(new Progress(0, getOwnStream().head().getHeldTimes()));
+  }
+
+  OutputHeldTimes getHeldTimes() {
+    return heldTimes;
   }
 
   boolean admitsFailures() {
@@ -79,6 +94,7 @@ final class ResultWriter {
                 mark.position(),
                 mark.nextRecordNumber(),
                 mark.revisions(),
+                mark.getHeldTimes(),
                 step.hasDiscardedRows() ? body.withGap() : body,
                 result.updates()));
   }
@@ -98,7 +114,8 @@ final class ResultWriter {
                 head.byteCount(),
                 mark.ingestTimeNanos(),
                 head.countSkippedNumbers(origin.firstRecordNumber()),
-                mark.revisions()));
+                mark.revisions(),
+                mark.getHeldTimes()));
     state.apply(progress);
     result.updates().add(progress);
   }
@@ -152,8 +169,15 @@ final class ResultWriter {
               EntryFormat.NO_BYTES,
               EntryFormat.NO_BYTES));
     }
+    heldTimes.onEmission(emission);
+    Progress progress =
+        new Progress(
+            watermarkNanos,
+            runs.isEmpty()
+                ? head.getHeldTimes()
+                : heldTimes.computeAfter(head, watermarkNanos, input));
     if (readInput != null) {
-      appendAfterEmptyEntry(readInput, runs, watermarkNanos, result);
+      appendAfterEmptyEntry(readInput, runs, progress, result);
       return;
     }
     if (runs.size() > 1) {
@@ -168,8 +192,8 @@ final class ResultWriter {
             if (runs.isEmpty()) {
               writer.appendUpdates(result.updates(), false);
             } else {
-              appendRun(runs.getFirst(), watermarkNanos, result.updates());
-              appendPendingRuns(watermarkNanos);
+              appendRun(runs.getFirst(), progress, result.updates());
+              appendPendingRuns(progress);
             }
           });
     }
@@ -178,7 +202,7 @@ final class ResultWriter {
   private void appendAfterEmptyEntry(
       StreamHeader input,
       List<StateUpdate.Run> runs,
-      long watermarkNanos,
+      Progress progress,
       JunctionRunner.Result result) {
     Mark mark = input.mark();
     result.updates().add(new StateUpdate.PendingRuns(runs));
@@ -192,9 +216,10 @@ final class ResultWriter {
               mark.position(),
               mark.nextRecordNumber(),
               mark.revisions(),
+              mark.getHeldTimes(),
               EntryBody.EMPTY,
               result.updates());
-          appendPendingRuns(watermarkNanos);
+          appendPendingRuns(progress);
         });
   }
 
@@ -217,29 +242,30 @@ final class ResultWriter {
     return runs;
   }
 
-  private void appendPendingRuns(long watermarkNanos) {
+  private void appendPendingRuns(Progress progress) {
     List<StateUpdate.Run> runs = state.getPendingRuns();
     for (int i = 0; i < runs.size(); i++) {
       if (runs.get(i).firstRecordNumber() >= getOwnStream().head().nextRecordNumber()) {
         appendRun(
             runs.get(i),
-            watermarkNanos,
+            progress,
             i < runs.size() - 1 ? List.of() : List.of(new StateUpdate.PendingRuns(List.of())));
       }
     }
   }
 
-  private void appendRun(StateUpdate.Run run, long watermarkNanos, List<StateUpdate> updates) {
+  private void appendRun(StateUpdate.Run run, Progress progress, List<StateUpdate> updates) {
     StreamState stream = getOwnStream();
     writer.appendRecords(
         new Origin(
             streamId,
             run.firstRecordNumber(),
             run.revision(),
-            Math.max(stream.head().ingestTimeNanos(), watermarkNanos)),
+            Math.max(stream.head().ingestTimeNanos(), progress.watermarkNanos)),
         Mark.getPosition(writer.getUniqueEndOffset()),
         run.firstRecordNumber() + run.rowCount(),
         new RevisionRange(run.oldestHeldRevision(), stream.barrierRevision()),
+        progress.heldTimes,
         new EntryBody(run.prefix(), run.rows()),
         updates);
   }

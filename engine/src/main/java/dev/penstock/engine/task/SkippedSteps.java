@@ -64,6 +64,7 @@ final class SkippedSteps {
           last.mark().position(),
           last.mark().nextRecordNumber(),
           last.mark().revisions(),
+          last.mark().getHeldTimes(),
           run.hasDiscardedRows ? EntryBody.EMPTY.withGap() : EntryBody.EMPTY,
           List.of());
     }

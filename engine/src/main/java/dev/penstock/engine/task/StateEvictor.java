@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
@@ -71,7 +72,8 @@ final class StateEvictor {
             Long.MAX_VALUE,
             log.getLogId(),
             InputLineage.NONE,
-            RestoreEpoch.NONE);
+            RestoreEpoch.NONE,
+            HeldTimes.NONE);
     Junction junction = Objects.requireNonNull(program.getJunction());
     state.callStore(
         log.getStateAccount().getStoreWorker(),

@@ -100,7 +100,7 @@ final class TimeAlignment {
   /** A sort's drain waits, so that it overtakes no record that was ingested before the change. */
   boolean admitsDrain(Origin input, StreamBarrier drain, long streamRevision) {
     drains.headMap(streamRevision, true).clear();
-    watermark.onWaiting(input);
+
     drains.put(drain.barrier().revision(), drain);
     return admitsPartition(
         input.partitionId(), createChangeWait(drain.barrier().revision(), input.ingestTimeNanos()));

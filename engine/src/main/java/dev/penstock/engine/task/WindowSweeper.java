@@ -129,7 +129,7 @@ final class WindowSweeper {
         header.mark(),
         MAX_KEY_COUNT,
         Division.WINDOWS,
-        services.state().createContexts(program, origin),
+        services.state().createContexts(program, header),
         (context, keyCount) -> holder.emitDue(request, context, keyCount),
         result -> {
           services.results().appendToOwnStream(null, 0, result, 0, false);

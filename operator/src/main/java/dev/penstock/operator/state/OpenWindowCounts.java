@@ -1,5 +1,6 @@
 package dev.penstock.operator.state;
 
+import dev.penstock.core.data.HeldTimes;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,13 +11,24 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Counts a table's open windows by the stream revision at which they opened. It reads the header
  * that every value of a window table starts with: a version byte, the number of windows, and pairs
- * of a revision and a count that add up to that number. One thread writes, and any may read.
+ * of a revision and a count that add up to that number. If that is not 0, three times in {@link
+ * #TIME_UNIT_NANOS} follow: the first start, and the last nanosecond of the windows that end first
+ * and last, each relative to the previous. One thread writes, and any may read the counts.
  */
 public final class OpenWindowCounts {
   /** Values of this version, which releases before 0.4.0 have stored, have no pairs. */
   public static final int VERSION_WITHOUT_REVISIONS = 1;
 
-  /** The revision of the windows in such a value. */
+  /** Values up to this version have no times. */
+  public static final int VERSION_WITHOUT_TIMES = 2;
+
+  /** The resolution of {@link #getHeldTimes}. It bounds the memory that a sort needs for them. */
+  public static final long TIME_UNIT_NANOS = 100_000_000;
+
+  /** Keeps the stored unit of the first start from being negative. */
+  public static final long START_UNIT_BIAS = Long.MAX_VALUE / TIME_UNIT_NANOS + 1;
+
+  /** The revision of the windows in a value without revisions. */
   public static final long UNKNOWN_REVISION = 0;
 
   private final NavigableMap<Long, AtomicLong> counts = new ConcurrentSkipListMap<>();
@@ -24,6 +36,15 @@ public final class OpenWindowCounts {
   // Consecutive writes mostly belong to one revision. Only its count can be 0.
   private long lastRevision = -1;
   private AtomicLong lastCount = new AtomicLong();
+
+  private final TimeCoverage spans = new TimeCoverage();
+  private final TimeCoverage ends = new TimeCoverage();
+
+  // Consecutive writes mostly have the same times, so these reach the coverages as one change.
+  private long pendingStartUnit;
+  private long pendingFirstEndUnit;
+  private long pendingLastEndUnit;
+  private long pendingCount;
 
   /** The offset of the next varint in the header that is being read. */
   private int position;
@@ -41,6 +62,42 @@ public final class OpenWindowCounts {
       long count = readVarint(page);
       addCount(revision, sign * count);
       remainingCount -= count;
+    }
+    if (page.getByte(offset) > VERSION_WITHOUT_TIMES) {
+      long startUnit = readVarint(page) - START_UNIT_BIAS;
+      long firstEndUnit = startUnit + readVarint(page);
+      addTimes(startUnit, firstEndUnit, firstEndUnit + readVarint(page), sign);
+    }
+  }
+
+  /**
+   * Returns the times of the open windows. The caller must have the store.
+   *
+   * @param isIdle whether the junction has no input, and so can afford a more exact result
+   */
+  public HeldTimes getHeldTimes(boolean isIdle) {
+    flushTimes();
+    return new HeldTimes(spans.getUnion(isIdle), ends.getUnion(isIdle), false);
+  }
+
+  private void addTimes(long startUnit, long firstEndUnit, long lastEndUnit, int sign) {
+    if (startUnit != pendingStartUnit
+        || firstEndUnit != pendingFirstEndUnit
+        || lastEndUnit != pendingLastEndUnit) {
+      flushTimes();
+      pendingStartUnit = startUnit;
+      pendingFirstEndUnit = firstEndUnit;
+      pendingLastEndUnit = lastEndUnit;
+    }
+    pendingCount += sign;
+  }
+
+  private void flushTimes() {
+    if (pendingCount != 0) {
+      spans.addRange(pendingStartUnit, pendingLastEndUnit, pendingCount);
+      // A windowEnd is one nanosecond after the window's last.
+      ends.addRange(pendingFirstEndUnit, pendingLastEndUnit + 1, pendingCount);
+      pendingCount = 0;
     }
   }
 

@@ -14,7 +14,8 @@ public final class StreamHistory {
   /** The table outlasts every step, because a new step needs the input changes before it. */
   static final String TABLE_NAME = "stream";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int VERSION_WITHOUT_OFFSET = 1;
   private static final byte[] HISTORY_KEY = {0};
 
   /**
@@ -33,6 +34,7 @@ public final class StreamHistory {
   private long inputChangeRevision;
   private long inputChangeNanos;
   private long gapNanos;
+  private TimeOffset timeOffset = TimeOffset.UNKNOWN;
 
   private StreamHistory(PagedStateStore store) {
     this.store = store;
@@ -82,6 +84,17 @@ public final class StreamHistory {
     writeEntry();
   }
 
+  public TimeOffset getTimeOffset() {
+    return timeOffset;
+  }
+
+  public void setTimeOffset(TimeOffset offset) {
+    if (!offset.equals(timeOffset)) {
+      timeOffset = offset;
+      writeEntry();
+    }
+  }
+
   /**
    * Adds the input changes and gaps in an entry of a former instance, whose ranges have ended.
    * Idempotent.
@@ -92,6 +105,7 @@ public final class StreamHistory {
       former.readEntry(value);
       inputChangeCount = Math.max(inputChangeCount, former.inputChangeCount);
       inputChangeNanos = Math.max(inputChangeNanos, former.inputChangeNanos);
+      timeOffset = timeOffset.equals(TimeOffset.UNKNOWN) ? former.timeOffset : timeOffset;
       addGap(former.gapNanos);
     }
   }
@@ -138,7 +152,7 @@ public final class StreamHistory {
 
   private void readEntry(ByteReader input) {
     int version = input.readByte();
-    if (version != VERSION) {
+    if (version != VERSION && version != VERSION_WITHOUT_OFFSET) {
       throw new IllegalStateException("Unsupported stream history: version=" + version);
     }
     firstRevision = input.readVarint();
@@ -146,6 +160,7 @@ public final class StreamHistory {
     inputChangeRevision = input.readVarint();
     inputChangeNanos = input.readLong();
     gapNanos = input.readLong();
+    timeOffset = version == VERSION ? TimeOffset.readOffset(input) : TimeOffset.UNKNOWN;
     for (int count = input.readLength(); count > 0; count--) {
       ranges.add(
           new ClosedRange(
@@ -161,6 +176,7 @@ public final class StreamHistory {
     output.writeVarint(inputChangeRevision);
     output.writeLong(inputChangeNanos);
     output.writeLong(gapNanos);
+    timeOffset.writeOffset(output);
     output.writeVarint(ranges.size());
     for (ClosedRange range : ranges) {
       output.writeVarint(range.closeRevision);

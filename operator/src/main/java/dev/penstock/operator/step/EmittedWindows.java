@@ -1,6 +1,5 @@
 package dev.penstock.operator.step;
 
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.penstock.core.data.Batch;
@@ -9,18 +8,22 @@ import dev.penstock.core.data.Column;
 import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Provenance;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.data.TimeRanges;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.StreamHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * Collects the windows or sorted records that one call emits, and builds their rows. Those have
@@ -56,12 +59,7 @@ final class EmittedWindows {
           new Field("fields", FieldType.BYTES, false),
           new Field("aggregates", FieldType.BYTES, false));
 
-  private record Row(
-      OpenWindow window,
-      byte[] key,
-      long incompleteUntilNanos,
-      boolean isLate,
-      boolean hasSeveralSources) {}
+  private record Row(OpenWindow window, byte[] key, long incompleteUntilNanos, boolean isLate) {}
 
   private final WindowStep step;
   private final Junction.StateContext state;
@@ -99,13 +97,7 @@ final class EmittedWindows {
       }
     }
     fixedWidthKey = entry.fixedWidthKey;
-    rows.add(
-        new Row(
-            window,
-            key,
-            incompleteUntilNanos,
-            isLate,
-            entry.progress != null && entry.progress.sources.size() > 1));
+    rows.add(new Row(window, key, incompleteUntilNanos, isLate));
     originRows.add(originRow);
   }
 
@@ -161,7 +153,8 @@ final class EmittedWindows {
               step.timing().boundaries() == null ? window.isPartialRecord : isPartial,
               // A drain has the time of its input stream, which can precede that of a re-keyed row.
               Math.max(nowNanos, window.arrivalNanos),
-              row.hasSeveralSources ? hashKey(row.key) : 0));
+              getKind(),
+              step.timing().isSort() ? window.startNanos : numbers[END][index]));
     }
     List<Column> columns = new ArrayList<>(SCHEMA.size());
     for (long[] values : numbers) {
@@ -183,8 +176,30 @@ final class EmittedWindows {
         : RestoreTags.tagRows(records, state.restoreEpoch(), i -> rows.get(i).window.recordNumber);
   }
 
-  private long hashKey(byte[] key) {
-    return Hashing.murmur3_128().newHasher().putLong(state.stateId()).putBytes(key).hash().asLong();
+  /** Returns the times of {@code rows}, which have {@link #SCHEMA}. */
+  static HeldTimes getTimes(Records rows) {
+    if (rows.getRowCount() == 0) {
+      return HeldTimes.NONE;
+    }
+    LongSummaryStatistics starts = summarizeColumn(rows, START);
+    LongSummaryStatistics ends = summarizeColumn(rows, END);
+    return new HeldTimes(
+        TimeRanges.of(starts.getMin(), ends.getMax() - 1),
+        TimeRanges.of(ends.getMin() - 1, ends.getMax()),
+        false);
+  }
+
+  private static LongSummaryStatistics summarizeColumn(Records rows, int index) {
+    long[] values = ((LongColumn) rows.batch().columns().get(index)).values();
+    return Arrays.stream(values, 0, rows.getRowCount()).summaryStatistics();
+  }
+
+  private Provenance.Kind getKind() {
+    return switch (step.timing().kind()) {
+      case FIXED, SESSION -> Provenance.Kind.WINDOW;
+      case SORT -> Provenance.Kind.SORTED_RECORD;
+      case SILENCE -> Provenance.Kind.RECORD;
+    };
   }
 
   private long getEmissionRevision(OpenWindow window) {

@@ -38,7 +38,9 @@ final class IdleSweep {
     origin = request.inputOrigin();
     remainingKeyCount = maxKeyCount;
     table = step.declaration().openTable(state);
-    closer = new WindowCloser(step, state, history, origin, origin.ingestTimeNanos(), false);
+    closer =
+        new WindowCloser(
+            step, state, history, history.getTimeOffset(), origin, origin.ingestTimeNanos(), false);
     emitted = new EmittedWindows(step, state, history);
   }
 

@@ -15,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyProgress {
   /** One partition's records of the key. */
   static final class Source {
-    /**
-     * Behind a keyed relay, it can be the hash of a key upstream. Negated for the progress that all
-     * inputs of that partition's window or sort have made.
-     */
+    /** Negated for the progress that all inputs of that partition's window or sort have made. */
     final long partitionId;
 
     /**

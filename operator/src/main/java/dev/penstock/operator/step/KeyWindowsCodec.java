@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored form of {@link KeyWindows}. It starts with the header of {@link OpenWindowCounts}. */
 final class KeyWindowsCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** The number of times in the header. */
+  private static final int TIME_COUNT = 3;
 
   /** Durations and zone offsets are whole milliseconds. */
   private static final long SIZE_UNIT_NANOS = 1_000_000;
@@ -41,10 +44,10 @@ final class KeyWindowsCodec {
     if (version == OpenWindowCounts.VERSION_WITHOUT_REVISIONS) {
       return Version1Windows.readEntry(input, step, table, address, state);
     }
-    if (version != VERSION) {
+    if (version != VERSION && version != OpenWindowCounts.VERSION_WITHOUT_TIMES) {
       throw new IllegalStateException("Unsupported window state: version=" + version);
     }
-    int windowCount = readWindowCount(input);
+    int windowCount = readWindowCount(input, version);
     int flags = input.readByte();
     KeyWindows entry = new KeyWindows();
     if ((flags & SORT_FLAG) != 0) {
@@ -84,7 +87,7 @@ final class KeyWindowsCodec {
     if (input.readByte() != VERSION) {
       return true;
     }
-    var _ = readWindowCount(input);
+    var _ = readWindowCount(input, VERSION);
     int flags = input.readByte();
     return (flags & DUE_FLAG) != 0
         || ((flags & SORT_FLAG) != 0 && input.readLong() <= arrivalNanos);
@@ -120,6 +123,9 @@ final class KeyWindowsCodec {
     output.clear();
     output.writeByte(VERSION);
     writeWindowCounts(entry.windows, output);
+    if (!entry.windows.isEmpty()) {
+      writeTimes(entry.windows, output);
+    }
     output.writeByte(
         (entry.fixedWidthKey ? FIXED_WIDTH_FLAG : 0)
             | (entry.progress != null ? PROGRESS_FLAG : 0)
@@ -169,12 +175,33 @@ final class KeyWindowsCodec {
     return isSession ? 1 : SIZE_UNIT_NANOS;
   }
 
-  private static int readWindowCount(ByteReader input) {
+  private static int readWindowCount(ByteReader input, int version) {
     int windowCount = input.readLength();
     for (int remaining = windowCount; remaining > 0; remaining -= input.readLength()) {
       input.readVarint();
     }
+    for (int i = 0; i < TIME_COUNT && windowCount > 0 && version == VERSION; i++) {
+      input.readVarint();
+    }
     return windowCount;
+  }
+
+  private static void writeTimes(List<OpenWindow> windows, ByteWriter output) {
+    long firstEndNanos = Long.MAX_VALUE;
+    long lastEndNanos = Long.MIN_VALUE;
+    for (int i = 0; i < windows.size(); i++) {
+      firstEndNanos = Math.min(firstEndNanos, windows.get(i).endNanos);
+      lastEndNanos = Math.max(lastEndNanos, windows.get(i).endNanos);
+    }
+    long startUnit = getTimeUnit(windows.getFirst().startNanos);
+    long firstEndUnit = getTimeUnit(firstEndNanos - 1);
+    output.writeVarint(startUnit + OpenWindowCounts.START_UNIT_BIAS);
+    output.writeVarint(firstEndUnit - startUnit);
+    output.writeVarint(getTimeUnit(lastEndNanos - 1) - firstEndUnit);
+  }
+
+  private static long getTimeUnit(long timeNanos) {
+    return Math.floorDiv(timeNanos, OpenWindowCounts.TIME_UNIT_NANOS);
   }
 
   private static void writeWindowCounts(List<OpenWindow> windows, ByteWriter output) {

@@ -35,7 +35,9 @@ final class RevisionSweep {
     this.endRevision = endRevision;
     remainingRowCount = maxRowCount;
     table = step.declaration().openTable(state);
-    closer = new WindowCloser(step, state, history, origin, origin.ingestTimeNanos(), false);
+    closer =
+        new WindowCloser(
+            step, state, history, history.getTimeOffset(), origin, origin.ingestTimeNanos(), false);
     emitted = new EmittedWindows(step, state, history);
   }
 

@@ -63,7 +63,13 @@ final class SilenceBatch {
     // Rows can be ahead of their stream, whose time is that of its slowest input.
     closer =
         new WindowCloser(
-            step, state, history, input.origin(), input.origin().ingestTimeNanos(), false);
+            step,
+            state,
+            history,
+            history.getTimeOffset(),
+            input.origin(),
+            input.origin().ingestTimeNanos(),
+            false);
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(state);
     lookup = new TableLookup(table, keys);

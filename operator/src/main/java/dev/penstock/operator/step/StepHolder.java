@@ -1,6 +1,7 @@
 package dev.penstock.operator.step;
 
 import com.google.common.hash.Hashing;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
@@ -13,12 +14,14 @@ import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StreamHistory;
 import dev.penstock.operator.state.StreamHistory.ClosedRange;
+import dev.penstock.operator.state.TimeOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +64,7 @@ final class StepHolder implements Holder {
     window.observeEntry(input.origin(), state);
     Records emitted = windowStage.runSteps(input, state, evictionTimeNanos, failures);
     window.finishBatch(state);
-    return createEmission(emitted, state, evictionTimeNanos, failures);
+    return createEmission(emitted, state, evictionTimeNanos, failures, false);
   }
 
   @Override
@@ -69,7 +72,8 @@ final class StepHolder implements Holder {
     long evictionTimeNanos = StateDeclaration.advanceEvictionTime(request.inputOrigin(), state);
     window.observeEntry(request.inputOrigin(), state);
     Records emitted = window.emitDueWindows(request, maxKeyCount, state, evictionTimeNanos);
-    return createEmission(emitted, state, evictionTimeNanos, new ArrayList<>(0));
+    return createEmission(
+        emitted, state, evictionTimeNanos, new ArrayList<>(0), !request.hasInput());
   }
 
   @Override
@@ -115,6 +119,11 @@ final class StepHolder implements Holder {
   }
 
   @Override
+  public UnaryOperator<HeldTimes> getHeldTimes(StateContext state) {
+    return captureHeldTimes(state, HeldTimes.NONE, true);
+  }
+
+  @Override
   public boolean holdsRecords(StateContext state) {
     return window.declaration().openTable(state).getOpenKeyCount() > 0;
   }
@@ -157,7 +166,7 @@ final class StepHolder implements Holder {
     RevisionSweep sweep =
         new RevisionSweep(
             window, state, StreamHistory.read(state.store()), origin, endRevision, maxRowCount);
-    return createEmission(sweep.emitWindows(), state, 0, new ArrayList<>(0));
+    return createEmission(sweep.emitWindows(), state, 0, new ArrayList<>(0), false);
   }
 
   /** Passes each row of {@link EmittedWindows} through the output stage of its revision. */
@@ -165,7 +174,8 @@ final class StepHolder implements Holder {
       Records emitted,
       StateContext state,
       long evictionTimeNanos,
-      List<FailedRecords.Chunk> failures) {
+      List<FailedRecords.Chunk> failures,
+      boolean isIdle) {
     List<Output> outputs = new ArrayList<>(1);
     for (Records run : RevisionRuns.divideRows(emitted)) {
       long revision = RevisionRuns.getRevision(run);
@@ -189,7 +199,19 @@ final class StepHolder implements Holder {
         outputs,
         failures.isEmpty() ? List.of() : new FailedRecords(failures),
         window.timing().isSort() ? countLateRows(emitted) : 0,
-        getOldestHeldRevision(state));
+        getOldestHeldRevision(state),
+        captureHeldTimes(state, EmittedWindows.getTimes(emitted), isIdle));
+  }
+
+  private UnaryOperator<HeldTimes> captureHeldTimes(
+      StateContext state, HeldTimes emitted, boolean isIdle) {
+    WindowTiming timing = window.timing();
+    if (timing.isSilence()) {
+      return input -> HeldTimes.NONE.addAll(input);
+    }
+    HeldTimes own = getCounts(state).getHeldTimes(isIdle).addAll(emitted);
+    TimeOffset offset = StreamHistory.read(state.store()).getTimeOffset();
+    return input -> own.addAll(timing.getOutputTimes(offset.getEventTimes(input)));
   }
 
   private static int countLateRows(Records emitted) {

@@ -10,6 +10,7 @@ import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.state.StreamHistory;
 import dev.penstock.operator.state.TableLookup;
+import dev.penstock.operator.state.TimeOffset;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,6 @@ final class WindowBatch {
 
   /** A key with more open windows stores its large records in {@link LargeFields}. */
   private static final int MAX_INLINE_WINDOW_COUNT = 2;
-
-  /** Each row scans the sources of its key, so no further upstream key becomes one beyond this. */
-  private static final int MAX_SOURCE_COUNT = 1024;
 
   private final WindowStep step;
   private final WindowTiming timing;
@@ -40,6 +38,7 @@ final class WindowBatch {
   private final TableLookup lookup;
   private final KeyWindows[] entries;
   private final Vector times;
+  private final TimeOffset timeOffset;
   private final Vector[] arguments;
   private final List<Vector> keptFields;
   private final ByteWriter scratch = new ByteWriter(128);
@@ -67,13 +66,16 @@ final class WindowBatch {
         step.declaration()
             .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     AllocationBudget.chargeBytes(input.getSizeBytes());
+    times = new Vector(input.batch().columns().get(step.timeIndex()), rowCount);
+    timeOffset = computeTimeOffset();
     closer =
-        new WindowCloser(step, attempt.getState(), history, input.origin(), nowNanos, isRekeyed);
+        new WindowCloser(
+            step, attempt.getState(), history, timeOffset, input.origin(), nowNanos, isRekeyed);
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
     lookup = new TableLookup(table, keys);
     entries = new KeyWindows[keys.getGroupCount()];
-    times = new Vector(input.batch().columns().get(step.timeIndex()), rowCount);
+
     arguments =
         aggregates.stream()
             .map(aggregate ->
@@ -95,6 +97,17 @@ final class WindowBatch {
     }
     attempt.deferWrite(this::storeEntries);
     return emitted.buildRows(input.origin(), nowNanos);
+  }
+
+  private TimeOffset computeTimeOffset() {
+    TimeOffset offset = history.getTimeOffset();
+    Provenance provenance = input.provenance();
+    for (int row = 0; provenance != null && row < input.getRowCount(); row++) {
+      if (!times.isNull(row)) {
+        offset = offset.addRow(provenance, row, times.getLong(row));
+      }
+    }
+    return offset;
   }
 
   private KeyWindows loadEntry(int address, int row) {
@@ -367,7 +380,7 @@ final class WindowBatch {
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
     long watermarkNanos = timeNanos - timing.latenessNanos();
-    long sourceId = isRekeyed ? selectRekeyedSource(progress, row) : entry.partitionId;
+    long sourceId = isRekeyed ? input.getPartitionId(row) : entry.partitionId;
     // A predecessor's last rows can pass a keyed relay after the first ones of its successor.
     if (keys.getFirstRow(keys.getGroup(row)) == row
         || progress.findSource(sourceId, isRekeyed) == null) {
@@ -384,19 +397,6 @@ final class WindowBatch {
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
       entry.progress = null;
     }
-  }
-
-  /**
-   * A window or sort upstream holds a key back while one of the key's partitions lags, and lets the
-   * other keys of those partitions pass. So such a key is a source of its own.
-   */
-  private long selectRekeyedSource(KeyProgress progress, int row) {
-    long keyHash = Objects.requireNonNull(input.provenance()).getSourceKeyHash(row);
-    return keyHash != 0
-            && (progress.sources.size() < MAX_SOURCE_COUNT
-                || progress.findSource(keyHash, true) != null)
-        ? keyHash
-        : input.getPartitionId(row);
   }
 
   private OpenWindow createWindow(
@@ -434,6 +434,7 @@ final class WindowBatch {
   }
 
   private void storeEntries() {
+    history.setTimeOffset(timeOffset);
     emitted.deleteLargeFields();
     LargeFields largeFields = new LargeFields(step.declaration(), attempt.getState());
     ByteWriter value = new ByteWriter(256);

@@ -1,9 +1,11 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.TimeRanges;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StreamHistory;
+import dev.penstock.operator.state.TimeOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +17,9 @@ import java.util.function.Supplier;
  *
  * <p>A window becomes <i>due</i> when a record's event time passes it, but not before its end in
  * ingest time, so a fast clock closes no window early. It is complete once every ingestor has been
- * read up to that ingest time, so a record that lags inside the graph is never missed.
+ * read up to that ingest time, so a record that lags inside the graph is never missed. Behind a
+ * keyed relay, it also waits while a window or sort upstream holds a row that can belong to it. If
+ * that takes longer than {@code idleTimeout}, it is partial.
  */
 final class WindowCloser {
   /** Beyond this many open windows, a key's oldest ones stop waiting and are partial. */
@@ -30,6 +34,11 @@ final class WindowCloser {
    */
   private static final long SOURCE_DISCOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** How often a key is examined at most while its window waits for a row upstream. */
+  private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int POLL_BACKOFF_DIVISOR = 4;
+
   private final WindowStep step;
   private final Junction.StateContext state;
   private final StreamHistory history;
@@ -37,6 +46,9 @@ final class WindowCloser {
   private final long nowNanos;
   private final boolean isRekeyed;
   private final InputOutage outage;
+
+  /** The event times that any key can still get from a window or sort before a keyed relay. */
+  private final TimeRanges upstreamTimes;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
@@ -50,6 +62,7 @@ final class WindowCloser {
       WindowStep step,
       Junction.StateContext state,
       StreamHistory history,
+      TimeOffset timeOffset,
       Origin origin,
       long nowNanos,
       boolean isRekeyed) {
@@ -57,6 +70,10 @@ final class WindowCloser {
     this.state = state;
     this.history = history;
     this.isRekeyed = isRekeyed;
+    upstreamTimes =
+        step.timing().isSilence()
+            ? TimeRanges.NONE
+            : timeOffset.getEventTimes(state.rekeyedHeldTimes());
     outage = step.timing().isSilence() ? InputOutage.read(step, state) : InputOutage.NONE;
     partitionId = origin.partitionId();
     this.nowNanos = nowNanos;
@@ -150,7 +167,7 @@ final class WindowCloser {
       if (!isComplete && entry.windows.size() <= MAX_WINDOW_COUNT) {
         break;
       }
-      window.partial |= !isComplete;
+      window.partial |= !isComplete || isHeldUpstream(entry, window);
       removed.add(entry.windows.remove(i));
       // A sort accepts another record with the time of one that it has released.
       entry.watermarkNanos =
@@ -267,6 +284,9 @@ final class WindowCloser {
     for (OpenWindow window : entry.windows) {
       if (isEmittable(window)) {
         long dueNanos = getCompletionNanos(entry, window);
+        if (dueNanos != Long.MAX_VALUE && isHeldUpstream(entry, window)) {
+          dueNanos = Math.min(dueNanos, getPollNanos(window));
+        }
         if (step.timing().isSort()) {
           dueNanos =
               Math.min(dueNanos, entry.getOldestArrivalNanos() + step.timing().maxHoldNanos());
@@ -279,6 +299,25 @@ final class WindowCloser {
     }
   }
 
+  /** The result is a multiple of the interval, so that a key's repeated deferrals are equal. */
+  private long getPollNanos(OpenWindow window) {
+    long fromNanos = Math.max(nowNanos, window.dueNanos);
+    long intervalNanos =
+        Long.highestOneBit(
+            Math.max(MIN_POLL_NANOS, (fromNanos - window.dueNanos) / POLL_BACKOFF_DIVISOR));
+    return (fromNanos / intervalNanos + 1) * intervalNanos;
+  }
+
+  /** Returns whether the emission of {@code window} can make a row late that is held upstream. */
+  private boolean isHeldUpstream(KeyWindows entry, OpenWindow window) {
+    if (step.timing().isSort()) {
+      return entry.watermarkNanos < window.startNanos
+          && upstreamTimes.overlaps(entry.watermarkNanos, window.startNanos);
+    }
+    long marginNanos = window.isSession ? step.timing().sizeNanos() : 0;
+    return upstreamTimes.overlaps(window.startNanos - marginNanos, window.endNanos);
+  }
+
   /** Returns the progress at which {@code window} is complete, unless another record arrives. */
   private long getCompletionNanos(KeyWindows entry, OpenWindow window) {
     KeyProgress progress = entry.progress;
@@ -289,7 +328,7 @@ final class WindowCloser {
       return Long.MAX_VALUE;
     }
     long idleNanos = step.timing().idleNanos();
-    long completionNanos = window.dueNanos;
+    long completionNanos = window.dueNanos + (isHeldUpstream(entry, window) ? idleNanos : 0);
     if (progress.countSources(true) > 0) {
       completionNanos =
           Math.max(

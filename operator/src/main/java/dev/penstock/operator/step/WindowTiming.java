@@ -2,12 +2,15 @@ package dev.penstock.operator.step;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
+import dev.penstock.core.data.HeldTimes;
+import dev.penstock.core.data.TimeRanges;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +144,32 @@ record WindowTiming(
     }
     return timeNanos > Long.MIN_VALUE + marginNanos
         && timeNanos <= Long.MAX_VALUE - marginNanos - (kind == Kind.SESSION ? 1 : 0);
+  }
+
+  /** Returns the times of the outputs that records with the event times {@code times} cause. */
+  HeldTimes getOutputTimes(TimeRanges times) {
+    WindowBoundaries rule = boundaries;
+    if (rule == null || times.isEmpty()) {
+      return new HeldTimes(times, times, false);
+    }
+    if (kind == Kind.SESSION) {
+      LongUnaryOperator addGap = nanos -> LongMath.saturatedAdd(nanos, sizeNanos);
+      return new HeldTimes(
+          times.mapBounds(nanos -> nanos, addGap), times.mapBounds(addGap, addGap), false);
+    }
+    int lastIndex = 2 * rule.stepCount() - 1;
+    return new HeldTimes(
+        times.mapBounds(
+            nanos -> getBoundary(rule, nanos, 0, 0),
+            nanos -> getBoundary(rule, nanos, lastIndex, -1)),
+        times.mapBounds(
+            nanos -> getBoundary(rule, nanos, rule.stepCount(), 0),
+            nanos -> getBoundary(rule, nanos, lastIndex, 0)),
+        false);
+  }
+
+  private long getBoundary(WindowBoundaries rule, long timeNanos, int index, long addedNanos) {
+    return isInRange(timeNanos) ? rule.listBoundaries(timeNanos)[index] + addedNanos : timeNanos;
   }
 
   /** A window that starts before the result may lack records that a split {@code window} had. */

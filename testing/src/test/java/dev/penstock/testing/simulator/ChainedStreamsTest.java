@@ -6,16 +6,12 @@ import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.core.data.Batch;
 import dev.penstock.engine.api.EngineLimits;
-import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,50 +72,6 @@ final class ChainedStreamsTest {
     assertThat(cluster.getOutputs())
         .singleElement()
         .satisfies(output -> assertThat(output.fields()).containsEntry("partial", false));
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, 60})
-  void awaitsAnUpstreamWindowThatWaitsForAnIngestorBehindAKeyedRelay(long lagStartSeconds) {
-    String steps = WINDOW.formatted(3600);
-    cluster.applyChange(
-        List.of(
-            createNode("p.in", "data-1", INGESTOR),
-            createNode("p.other", "data-2", INGESTOR),
-            createJunction(
-                "minutes",
-                "'in', 'other'",
-                steps
-                    + ", {'set': {'region': 1}}, {'drop': ['windowStart', 'windowEnd', 'recordCount', 'partial']}"),
-            createNode(
-                "p.relay", "data-3", "'kind': 'relay', 'key': 'region', 'inputs': ['minutes']"),
-            createJunction("last", "'relay'", steps.replace("60s", "120s")),
-            createEmitter("p.out", "data-2", "last", 1)));
-    for (long seconds = 0; seconds <= 300; seconds += 60) {
-      appendReading("p.in", "steady", seconds);
-      appendReading("p.in", "shared", seconds);
-      if (seconds <= lagStartSeconds || seconds == 300) {
-        appendReading("p.other", "shared", seconds);
-      }
-      cluster.simulation.runFor(Duration.ofSeconds(5));
-    }
-
-    List<Object> recordCounts =
-        cluster.getOutputs().stream().map(output -> output.fields().get("recordCount")).toList();
-    assertThat(recordCounts).isNotEmpty();
-    if (lagStartSeconds == 0) {
-      KnownBugs.expectFailure("new-14", () -> assertThat(recordCounts).containsExactly(4L, 4L));
-    } else {
-      assertThat(recordCounts).containsExactly(4L, 4L);
-    }
-  }
-
-  private void appendReading(String nodeId, String key, long seconds) {
-    Batch batch =
-        Batch.fromRows(
-            ScriptedCluster.SCHEMA, List.of(List.of(key, TimeUnit.SECONDS.toNanos(seconds))));
-    assertThat(cluster.submitBatch(cluster.getNode(nodeId), batch))
-        .isInstanceOf(AppendResult.Accepted.class);
   }
 
   private void startGraph(String chain) {

@@ -69,6 +69,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void computesExactTotalsOfRekeyedWindowsAndSortedRecords() throws InterruptedException {
+    checkSeeds(RekeyRun::runSeedWithHolder, 16);
+  }
+
+  @Test
   void deliversHeldRecordsAfterLaterSegmentsOfAnotherSinkHaveRetired() {
     assertThat(StreamRun.runSeed(3976).outputCount()).isPositive();
   }

@@ -126,7 +126,9 @@ final class RekeyChecker {
     Map<Window, Map<Long, Long>> actual = new HashMap<>();
     for (RunHistory.Output output : outputs) {
       Map<String, Object> fields = output.fields();
-      long startSeconds = TimeUnit.NANOSECONDS.toSeconds((Long) fields.get("windowStart"));
+      long startSeconds =
+          TimeUnit.NANOSECONDS.toSeconds((Long) fields.get("windowStart"))
+              - graphs.getFirst().holder().shiftSeconds;
       Window window =
           new Window((String) fields.get("feeder"), startSeconds / RekeyGraph.WINDOW_SECONDS);
       Long previous =
@@ -138,6 +140,9 @@ final class RekeyChecker {
       }
       if (fields.get("partial").equals(false)) {
         RunChecker.requireEqual("P5: part count of " + output, 1, expected.get(window).size());
+      } else if (graphs.size() == 1
+          && expected.containsKey(new Window(window.feeder, window.index + 1))) {
+        throw new AssertionError("P5: a window that its feeder has passed is partial: " + output);
       }
     }
     RunChecker.requireEqual("P1: windows", "equal", Maps.difference(expected, actual).toString());

@@ -6,6 +6,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import dev.penstock.graph.Operation;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,9 +15,15 @@ import java.util.List;
  *
  * @param inputVersion the field {@code before}, which is set upstream of the relay
  * @param outputVersion the field {@code after}, which is set downstream of it
+ * @param holder with one, the windows read it through a relay of their own
  */
 record RekeyGraph(
-    int ingestorCount, int feederCount, int meterCount, long inputVersion, long outputVersion) {
+    int ingestorCount,
+    int feederCount,
+    int meterCount,
+    long inputVersion,
+    long outputVersion,
+    RekeyHolder holder) {
   static final String INGESTOR_ID = "grid.meters";
   static final String RELAY_ID = "grid.byFeeder";
   static final int RECORD_SINK = 1;
@@ -31,28 +38,36 @@ record RekeyGraph(
           new Field("mask", FieldType.INT, false));
 
   List<Operation> listOperations() {
-    return List.of(
-        createPut(
-            "meters",
-            "'kind': 'ingestor', 'key': 'meter', 'partitions': %d, 'schema':"
-                + " {'meter': 'int', 'feeder': 'string?', 'time': 'timestamp', 'mask': 'int'}",
-            ingestorCount),
-        createJunction("enrich", "meters", "{'set': {'before': '" + inputVersion + "'}}"),
-        createRelay("byFeeder", "enrich", "feeder", feederCount),
-        createJunction("label", "byFeeder", "{'set': {'after': '" + outputVersion + "'}}"),
-        createEmitter("label", RECORD_SINK),
-        createJunction(
-            "count",
-            "label",
-            "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}"),
-        createRelay("byMeter", "count", "meter", meterCount),
-        createEmitter("byMeter", COUNT_SINK),
-        createJunction(
-            "total",
-            "byFeeder",
-            "{'window': {'time': 'time', 'size': '%ds', 'idleTimeout': '1d', 'aggregates': {'mask': {'sum': 'mask'}}}}"
-                .formatted(WINDOW_SECONDS)),
-        createEmitter("total", WINDOW_SINK));
+    List<Operation> operations =
+        new ArrayList<>(
+            List.of(
+                createPut(
+                    "meters",
+                    "'kind': 'ingestor', 'key': 'meter', 'partitions': %d, 'schema':"
+                        + " {'meter': 'int', 'feeder': 'string?', 'time': 'timestamp', 'mask': 'int'}",
+                    ingestorCount),
+                createJunction("enrich", "meters", "{'set': {'before': '" + inputVersion + "'}}"),
+                createRelay("byFeeder", "enrich", "feeder", feederCount),
+                createJunction("label", "byFeeder", "{'set': {'after': '" + outputVersion + "'}}"),
+                createEmitter("label", RECORD_SINK),
+                createJunction(
+                    "count",
+                    "label",
+                    "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}"),
+                createRelay("byMeter", "count", "meter", meterCount),
+                createEmitter("byMeter", COUNT_SINK),
+                createJunction(
+                    "total",
+                    holder == RekeyHolder.NONE ? "byFeeder" : "heldByFeeder",
+                    "{'window': {'time': 'time', 'size': '%ds', 'idleTimeout': '1d', 'aggregates': {'mask': {'sum': 'mask'}}}}"
+                        .formatted(WINDOW_SECONDS)),
+                createEmitter("total", WINDOW_SINK)));
+    if (holder != RekeyHolder.NONE) {
+      operations.add(
+          createJunction("hold", "enrich", "{'filter': 'feeder != null'}, " + holder.steps));
+      operations.add(createRelay("heldByFeeder", "hold", "feeder", meterCount));
+    }
+    return operations;
   }
 
   private static Operation createJunction(String name, String input, String steps) {

@@ -33,20 +33,26 @@ final class RekeyRun {
 
   private static final int MAX_RELEASE_COUNT = 60;
 
+  /** Three heartbeat intervals. */
+  private static final Duration HOLDER_RELEASE_DURATION = Duration.ofMinutes(3);
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
   private final FaultSchedule faults;
   private final RekeyChecker checker = new RekeyChecker();
+  private final RekeyHolder holder;
   private final int maxSendGapMillis;
   private final int maxChangeGapMillis;
+  private final boolean hasChanges;
   private NodePlacement ingestor;
   private long seconds;
   private int pendingRequestCount;
   private boolean isChanging;
   private boolean isStopped;
 
-  private RekeyRun(long seed) {
+  private RekeyRun(long seed, RekeyHolder holder) {
+    this.holder = holder;
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
@@ -54,11 +60,22 @@ final class RekeyRun {
     faults.stepsClocks = false;
     maxSendGapMillis = random.nextBoolean() ? 10 : 300;
     maxChangeGapMillis = 500 << random.nextInt(5);
+    hasChanges = holder == RekeyHolder.NONE || random.nextInt(3) > 0;
   }
 
   /** Runs a seed, and throws an error that describes the run on any violation. */
   static ClusterRun.Summary runSeed(long seed) {
-    RekeyRun run = new RekeyRun(seed);
+    return runSeed(seed, RekeyHolder.NONE);
+  }
+
+  /** As {@link #runSeed(long)}, with a window or a sort before the relay of the windows. */
+  static ClusterRun.Summary runSeedWithHolder(long seed) {
+    RekeyHolder[] holders = RekeyHolder.values();
+    return runSeed(seed, holders[1 + Math.floorMod(seed, holders.length - 1)]);
+  }
+
+  private static ClusterRun.Summary runSeed(long seed, RekeyHolder holder) {
+    RekeyRun run = new RekeyRun(seed, holder);
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {
@@ -70,7 +87,7 @@ final class RekeyRun {
   private ClusterRun.Summary runPhases() {
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(5));
-    submitGraph(new RekeyGraph(pickCount(), pickCount(), pickCount(), 0, 0));
+    submitGraph(new RekeyGraph(pickCount(), pickCount(), pickCount(), 0, 0, holder));
     simulation.runUntil(() -> !isChanging, StreamCluster.CONVERGENCE_TIMEOUT);
     scheduleWithin(maxSendGapMillis, this::sendReadings);
     if (random.nextInt(4) > 0) {
@@ -82,6 +99,9 @@ final class RekeyRun {
     faults.heal();
     simulation.runUntil(
         () -> pendingRequestCount == 0 && !isChanging, StreamCluster.CONVERGENCE_TIMEOUT);
+    if (holder != RekeyHolder.NONE) {
+      releaseHolder();
+    }
     releaseAndCheck();
     return new ClusterRun.Summary(
         simulation.getTraceHash(),
@@ -89,6 +109,13 @@ final class RekeyRun {
         cluster.history.outputs.size(),
         checker.graphs.size(),
         faults.getLog().size());
+  }
+
+  /** Makes the meters idle, but not the feeders, whose windows must wait for the meters' last. */
+  private void releaseHolder() {
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(2)));
+    simulation.runFor(HOLDER_RELEASE_DURATION);
   }
 
   /** Makes every key idle, until the outputs are right and every change has retired. */
@@ -174,7 +201,8 @@ final class RekeyRun {
             random.nextInt(4) == 0 ? pickCount() : base.feederCount(),
             random.nextInt(4) == 0 ? pickCount() : base.meterCount(),
             base.inputVersion() + (random.nextInt(4) == 0 ? 1 : 0),
-            base.outputVersion() + random.nextInt(2));
+            base.outputVersion() + random.nextInt(2),
+            holder);
     if (graph.equals(base)) {
       editGraph();
     } else {
@@ -205,7 +233,10 @@ final class RekeyRun {
                 placement -> {
                   ingestor = placement;
                   isChanging = false;
-                  scheduleWithin(random.nextInt(4) == 0 ? 20 : maxChangeGapMillis, this::editGraph);
+                  if (hasChanges) {
+                    scheduleWithin(
+                        random.nextInt(4) == 0 ? 20 : maxChangeGapMillis, this::editGraph);
+                  }
                 }));
   }
 

@@ -1,0 +1,59 @@
+package dev.penstock.engine.task;
+
+import dev.penstock.core.data.HeldTimes;
+import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.StreamHeader;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the {@link HeldTimes} of a junction's inputs. */
+final class InputHeldTimes {
+  private final Collection<Lane> lanes;
+  private final LongFunction<Mark> getProgressMark;
+
+  /** The lanes that do not read the stream of an ingestor; null if they may have changed. */
+  private @Nullable List<Lane> streamLanes;
+
+  /** {@code getProgressMark} returns the entry whose ingest time a partition has reached. */
+  InputHeldTimes(Collection<Lane> lanes, LongFunction<Mark> getProgressMark) {
+    this.lanes = lanes;
+    this.getProgressMark = getProgressMark;
+  }
+
+  void onLanesChanged() {
+    streamLanes = null;
+  }
+
+  /** Returns those of all inputs. {@code input} is being processed, or has just been. */
+  HeldTimes collectAll(@Nullable StreamHeader input) {
+    return collectTimes(input, false);
+  }
+
+  /** As {@link #collectAll}, for the inputs that are the stream of a keyed relay. */
+  HeldTimes collectRekeyed(StreamHeader input) {
+    return collectTimes(input, true);
+  }
+
+  private HeldTimes collectTimes(@Nullable StreamHeader input, boolean isRekeyedOnly) {
+    if (streamLanes == null) {
+      streamLanes = lanes.stream().filter(this::mayReadStream).toList();
+    }
+    HeldTimes result = HeldTimes.NONE;
+    for (Lane lane : streamLanes) {
+      long partitionId = lane.getPartitionId();
+      boolean isInput = input != null && input.origin().partitionId() == partitionId;
+      Mark mark = input != null && isInput ? input.mark() : getProgressMark.apply(partitionId);
+      if ((isInput || lane.hasInput()) && (mark.getHeldTimes().isRekeyed() || !isRekeyedOnly)) {
+        result = result.addAll(mark.getHeldTimes());
+      }
+    }
+    return result;
+  }
+
+  private boolean mayReadStream(Lane lane) {
+    Mark mark = getProgressMark.apply(lane.getPartitionId());
+    return mark.revisions() != null || mark.equals(Mark.START);
+  }
+}
