@@ -39,7 +39,7 @@ Sinks keep the highest `version`, and a replay can compute fewer or more version
 
 An independent test found eight further wrong answers, all with `exact: true`. `ExactnessCheck` now lists what is modeled, and everything else needs `allowPartial`.
 Comparing the second evaluation with the live outputs would be a proof, but a junction's log is not retained. Two refusals have a known fix that is not built:
-installing the state of windows with their live version numbers, and naming a window after the log in which it opened.
+installing the state of windows (since built otherwise: `replays-in-the-simulator.md`), and naming a window after the log in which it opened.
 
 Making replayed windows wait for several partitions, as live ones do, at first made them wait for the partitions from before an edit of `partitions` too: 0 of 64 outputs.
 `LayoutLineage` ends that wait. The cost of the second evaluation has not been measured.

@@ -74,7 +74,7 @@ public record NodeLogic(
   }
 
   /** Returns whether the node has a {@code window} with {@code correctFor}. */
-  boolean correctsWindows() {
+  public boolean correctsWindows() {
     return holdingStep != null && holdingStep.properties.has("correctFor");
   }
 

@@ -66,6 +66,20 @@ public record StateLineage(
         followsFormerWindow);
   }
 
+  /** Returns {@code logic} as it is after a reset of its state. */
+  public static JsonNode removeFromLogic(JsonNode logic) {
+    return logic
+        .asObject()
+        .deepCopy()
+        .remove(
+            List.of(
+                "tableIds",
+                "windowHash",
+                "windowFields",
+                "inheritsWindowTable",
+                "followsFormerWindow"));
+  }
+
   /** Returns the text of a junction's logic with this lineage. */
   public String addToLogic(String logicJson) {
     if (equals(NONE)) {

@@ -160,7 +160,7 @@ public final class SimulatedServer {
     clockOffsetNanos += step.toNanos();
   }
 
-  long getClockOffsetNanos() {
+  public long getClockOffsetNanos() {
     return clockOffsetNanos;
   }
 

@@ -1,14 +1,20 @@
 package dev.penstock.cli.repair;
 
 import dev.penstock.cli.api.ApiClient;
+import dev.penstock.cli.api.ApiCommand;
 import dev.penstock.cli.terminal.ConfirmationOption;
 import dev.penstock.cli.terminal.Terminal;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -16,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     description =
         "Run an emitter's retained input under the current revision, and deliver it with the same ids.")
-public final class ReplayCommand extends NodeCommand {
+public final class ReplayCommand extends ApiCommand {
   static final class Start {
     @Option(
         names = "--from-revision",
@@ -31,8 +37,15 @@ public final class ReplayCommand extends NodeCommand {
     @Nullable String time;
   }
 
-  @ArgGroup(multiplicity = "1")
-  private Start start = new Start();
+  @Spec private @Nullable CommandSpec specification;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "NODE",
+      description = "The emitter's id, as pipeline.node. Not needed with --resume.")
+  private @Nullable String nodeId;
+
+  @ArgGroup private Start start = new Start();
 
   @Mixin private IdSuffixOption idSuffix = new IdSuffixOption();
 
@@ -72,8 +85,7 @@ public final class ReplayCommand extends NodeCommand {
 
   @Option(
       names = "--install-state",
-      description =
-          "Replay up to the present, and replace the live keyed state by the rebuilt one.")
+      description = "Replace the live state by the rebuilt one, and replay up to that change.")
   private boolean installState;
 
   @Option(names = "--detach", description = "Return once the cluster has started the replay.")
@@ -99,6 +111,11 @@ public final class ReplayCommand extends NodeCommand {
   }
 
   private JsonNode startReplay(ApiClient api, Terminal terminal) throws IOException {
+    if (nodeId == null || (start.revision == null && start.time == null)) {
+      throw new ParameterException(
+          Objects.requireNonNull(specification).commandLine(),
+          "Expected NODE with --from-revision or --from-time, or --resume ID");
+    }
     ObjectNode body =
         ApiClient.createCommandBody()
             .put("node", nodeId)

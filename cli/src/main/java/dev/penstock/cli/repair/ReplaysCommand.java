@@ -101,7 +101,7 @@ public final class ReplaysCommand extends ApiCommand {
     if (!replay.path("state").asString().equals("done")) {
       throw new IOException(
           replay.path("error").asString("The replay was cancelled")
-              + "\nTo continue, repeat the command 'replay' with --resume "
+              + "\nTo continue: penstock replay --resume "
               + id);
     }
     if (replay.has("installedRevision") && !isJson) {

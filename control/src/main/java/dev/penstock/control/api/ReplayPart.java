@@ -22,7 +22,10 @@ public record ReplayPart(
     List<String> notes,
     long installedRevision,
     @Nullable String error) {
-  /** A restart can return to {@code WARMING_UP}, but not from {@code INSTALLING}. */
+  /**
+   * A restart can return to {@code WARMING_UP}, but not from {@code INSTALLING}. The end of an
+   * installation does.
+   */
   public enum Phase {
     WARMING_UP,
     REPLAYING,

@@ -63,7 +63,9 @@ final class InstallationLocks {
         .toList();
   }
 
-  /** Returns the junctions with keyed state upstream of the replay's emitter. */
+  /**
+   * Returns the junctions with keyed state or {@code correctFor} upstream of the replay's emitter.
+   */
   private Set<String> listJunctionIds(ReplayJob replay) {
     Set<String> junctionIds = new HashSet<>();
     Set<String> visitedIds = new HashSet<>();
@@ -72,7 +74,7 @@ final class InstallationLocks {
       GraphNode node = state.getGraph().findNode(queue.remove());
       if (node != null && visitedIds.add(node.nodeId())) {
         node.inputs().forEach(input -> queue.add(input.nodeId()));
-        if (node.getLogic().hasKeyedState()) {
+        if (node.getLogic().hasKeyedState() || node.getLogic().correctsWindows()) {
           junctionIds.add(node.nodeId());
         }
       }

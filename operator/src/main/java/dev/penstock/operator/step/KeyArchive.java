@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,11 @@ final class KeyArchive {
       byte[] page = readPage(table, key, index, Long.MIN_VALUE);
       inlinePages.put(index, page == null ? EXPIRED_PAGE : page);
     }
+  }
+
+  /** Converts the pages that {@link #inlineAllPages} has copied. */
+  void replaceInlinePages(UnaryOperator<byte[]> conversion) {
+    inlinePages.replaceAll((_, page) -> page.length == 0 ? page : conversion.apply(page));
   }
 
   private static byte[] createKey(byte[] key, long index) {

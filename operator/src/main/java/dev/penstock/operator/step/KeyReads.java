@@ -60,6 +60,35 @@ final class KeyReads {
     encodeReads(recentReads, output);
   }
 
+  /** Returns whether the values of {@code table} are entries, and not pages. */
+  static boolean isEntryTable(StateTable table) {
+    return table.getName().startsWith("/resample/", table.getName().indexOf('/'))
+        && !table.getName().endsWith(StateTable.HISTORY_SUFFIX);
+  }
+
+  /** Copies an entry with inline pages, and adds {@code baseVersion} to each version but 0. */
+  static void raiseVersions(ByteReader input, long baseVersion, ByteWriter output) {
+    // The encoding of a read does not depend on the length of an interval.
+    KeyReads entry = readEntry(input, 0);
+    raiseVersions(entry.recentReads, baseVersion);
+    entry.archive.replaceInlinePages(page -> {
+      List<CounterRead> reads = new ArrayList<>();
+      entry.decodeReads(new ByteReader(page, 0), reads);
+      raiseVersions(reads, baseVersion);
+      ByteWriter raised = new ByteWriter(2 * page.length);
+      entry.encodeReads(reads, raised);
+      return raised.toByteArray();
+    });
+    entry.writeEntry(output);
+  }
+
+  private static void raiseVersions(List<CounterRead> reads, long baseVersion) {
+    for (CounterRead read : reads) {
+      read.version += read.version == 0 ? 0 : baseVersion;
+      read.gapVersion += read.gapVersion == 0 ? 0 : baseVersion;
+    }
+  }
+
   /** Returns the value at {@code address} with the pages that {@code pageTable} has of its key. */
   static ByteWriter inlinePages(StateTable table, int address, StateTable pageTable) {
     int length = table.getValueLength(address);

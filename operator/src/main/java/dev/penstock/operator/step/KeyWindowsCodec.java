@@ -47,6 +47,15 @@ final class KeyWindowsCodec {
     if (version != VERSION && version != OpenWindowCounts.VERSION_WITHOUT_TIMES) {
       throw new IllegalStateException("Unsupported window state: version=" + version);
     }
+    return readFields(input, version);
+  }
+
+  /** Reads a value that this release has written. */
+  static KeyWindows readCurrentEntry(ByteReader input) {
+    return readFields(input, input.readByte());
+  }
+
+  private static KeyWindows readFields(ByteReader input, int version) {
     int windowCount = readWindowCount(input, version);
     int flags = input.readByte();
     KeyWindows entry = new KeyWindows();

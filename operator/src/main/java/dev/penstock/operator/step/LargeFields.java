@@ -57,7 +57,7 @@ public record LargeFields(StateDeclaration declaration, Junction.StateContext st
     StateTable pages =
         ((PagedStateStore) store).findTable(table.getName() + StateTable.HISTORY_SUFFIX);
     if (!table.holdsWindows()) {
-      return pages != null && table.getName().startsWith("/resample/", table.getName().indexOf('/'))
+      return pages != null && KeyReads.isEntryTable(table)
           ? KeyReads.inlinePages(table, address, pages)
           : null;
     }

@@ -65,9 +65,7 @@ final class ReplicaPages {
           server -> requests.put(server, inspector.readReplica(server, log.logId(), 0, 0)));
       Map<String, OffsetRanges> stored = new TreeMap<>();
       requests.forEach((server, request) ->
-          request
-              .handle((bounds, _) -> Optional.ofNullable(bounds))
-              .join()
+          awaitResult(request.handle((bounds, _) -> Optional.ofNullable(bounds)))
               .ifPresent(bounds ->
                   stored.put(
                       server,

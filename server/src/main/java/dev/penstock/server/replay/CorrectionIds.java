@@ -112,6 +112,7 @@ final class CorrectionIds implements AutoCloseable {
       ReplayContext context,
       StateHistory history,
       List<ReplayCursor.Range> ranges,
+      long endRevision,
       long startedNanos,
       VersionCounts versions,
       boolean countsVersions,
@@ -125,7 +126,7 @@ final class CorrectionIds implements AutoCloseable {
     horizonNanos =
         WarmUpPlanner.computeHorizonNanos(
             context, context.listStatefulNodes(), Set.of("window", "sort", "resample")::contains);
-    delivered = new DeliveredIntervals(context, history, ranges, this::addDelivered);
+    delivered = new DeliveredIntervals(context, history, ranges, endRevision, this::addDelivered);
   }
 
   /** Call it before each entry of the corrected evaluation, with its ingest time. */
@@ -134,11 +135,6 @@ final class CorrectionIds implements AutoCloseable {
     while (delivered.passNext(nowNanos)) {
       memoryCheck.run();
     }
-  }
-
-  void extendRanges() {
-    delivered.extendRanges();
-    knownUntilNanos = 0;
   }
 
   long getMemoryBytes() {
@@ -222,7 +218,7 @@ final class CorrectionIds implements AutoCloseable {
     List<Id> ids = readIds(freeIds, interval);
     Id selected = ids.remove(Math.max(0, ids.indexOf(own)));
     if (freeIds.getTimeNanos(freeIds.findAddress(interval)) == STILL_OPEN) {
-      context.reportOpenWindows(node);
+      context.reportOpenWindows(node.nodeId());
     }
     writeIds(freeIds, interval, ids, nowNanos);
     return selected;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,15 +30,27 @@ final class DeliveredIntervals implements AutoCloseable {
   private final List<StateHistory.Boundary> boundaries;
   private final ArrayDeque<FormerGraphs.Version> laterVersions;
   private final IdentityHashMap<FlowGraph, ReplayIds> idsByFlow = new IdentityHashMap<>();
+  private final StateHistory history;
+  private final List<Range> ranges;
+
+  /** No entry from this revision on is read. */
+  private final long endRevision;
+
   private FormerGraphs.Version version;
   private long timeNanos;
 
-  /** {@code ranges} are those of the replay. Their partitions are read to the end. */
+  /**
+   * {@code ranges} are those of the replay. Their partitions are read up to {@code endRevision}.
+   */
   DeliveredIntervals(
       ReplayContext context,
       StateHistory history,
       List<Range> ranges,
+      long endRevision,
       ScratchJunctions.IntervalListener listener) {
+    this.history = history;
+    this.ranges = ranges;
+    this.endRevision = endRevision;
     this.context = context;
     boundaries = history.getBoundaries();
     scratch = new ScratchJunctions(context, history, this::getIds, _ -> {}, listener);
@@ -126,18 +139,14 @@ final class DeliveredIntervals implements AutoCloseable {
     return scratch.getMemoryBytes();
   }
 
-  void extendRanges() {
-    merger.extendRanges();
-  }
-
   /** Returns whether all entries and changes have been passed. */
   boolean isFinished() {
-    return laterVersions.isEmpty() && !merger.hasEntry(_ -> true);
+    return laterVersions.isEmpty() && !merger.hasEntry(origin -> origin.revision() < endRevision);
   }
 
   /** Passes one entry or change, and returns false if there is none up to {@code untilNanos}. */
   boolean passNext(long untilNanos) {
-    PartitionMerger.Next next = merger.findNext(laterVersions.peek(), Long.MAX_VALUE);
+    PartitionMerger.Next next = merger.findNext(laterVersions.peek(), endRevision);
     PartitionMerger.Input input = next.input();
     if (next.isChangeDue() && laterVersions.element().timeNanos() <= untilNanos) {
       passChange(laterVersions.remove());
@@ -147,16 +156,20 @@ final class DeliveredIntervals implements AutoCloseable {
       return false;
     }
     timeNanos = Math.max(timeNanos, next.timeNanos());
+    evaluateEntry(scratch, input);
+    return true;
+  }
+
+  private void evaluateEntry(ScratchJunctions junctions, PartitionMerger.Input input) {
     FlowGraph flow = version.flowsByIngestor().get(input.partition.getIngestorId());
     for (Records records : input.reader.takeRecords()) {
       Records projected =
           flow == null ? null : context.projectRecords(flow.getIngestor(), records, _ -> {});
       if (flow != null && projected != null) {
-        scratch.evaluateRecords(
+        junctions.evaluateRecords(
             flow, projected, Math.max(records.origin().revision(), version.revision()));
       }
     }
-    return true;
   }
 
   /** Emits the windows of the keys that have been idle up to {@code nowNanos}. */
@@ -181,6 +194,37 @@ final class DeliveredIntervals implements AutoCloseable {
         .forEach(scratch::switchStream);
     version = next;
     scratch.replaceFlows(next.flowsByIngestor().values(), next.revision());
+    if (!next.installedKeys().isEmpty() && next.revision() < endRevision) {
+      repeatInstallation();
+    }
+  }
+
+  /** The installed state is that of all earlier records under the current {@link #version}. */
+  private void repeatInstallation() {
+    PartitionMerger earlier = new PartitionMerger();
+    earlier.addRanges(context, ranges);
+    ArrayDeque<StateHistory.Boundary> resets =
+        boundaries.stream()
+            .filter(boundary ->
+                boundary.revision() < version.revision() && !boundary.startedNames().isEmpty())
+            .filter(boundary -> version.installedKeys().contains(boundary.node().nodeKey()))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    try (ScratchJunctions rebuilt =
+        new ScratchJunctions(context, history, this::getIds, _ -> {}, (_, _, _) -> {})) {
+      rebuilt.replaceFlows(version.flowsByIngestor().values(), version.revision());
+      earlier.extendRanges();
+      while (true) {
+        PartitionMerger.Next next = earlier.findNext(resets.peek(), version.revision());
+        if (next.isChangeDue()) {
+          rebuilt.passBoundary(resets.remove(), false);
+        } else if (next.input() != null) {
+          evaluateEntry(rebuilt, next.input());
+        } else {
+          break;
+        }
+      }
+      version.installedKeys().forEach(key -> scratch.swapStore(key, rebuilt));
+    }
   }
 
   private List<FlowNode> listHolders() {

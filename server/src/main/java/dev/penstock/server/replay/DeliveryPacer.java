@@ -2,6 +2,7 @@ package dev.penstock.server.replay;
 
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.Futures;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ final class DeliveryPacer {
   private static final long FIRST_DELIVERY_RECORD_COUNT = 100;
   private static final int MAX_DELIVERY_GROWTH = 4;
 
+  private final BlockingRuntime runtime = BlockingRuntime.getCurrent();
   private final Redelivery redelivery;
   private final long recordsPerSecond;
 
@@ -30,7 +32,7 @@ final class DeliveryPacer {
    */
   private long sentRecordCount;
 
-  private long sentNanos = System.nanoTime();
+  private long sentNanos = runtime.getMonotonicNanos();
 
   DeliveryPacer(Redelivery redelivery, long recordsPerSecond, long deliveryRecordCount) {
     this.redelivery = redelivery;
@@ -74,12 +76,13 @@ final class DeliveryPacer {
     boolean isLargest = redelivery.hasOutputs() && recordCount >= getDeliveryLimit();
     finishDelivery();
     long delayNanos =
-        TimeUnit.SECONDS.toNanos(recordCount) / recordsPerSecond - (System.nanoTime() - sentNanos);
+        TimeUnit.SECONDS.toNanos(recordCount) / recordsPerSecond
+            - (runtime.getMonotonicNanos() - sentNanos);
     if (delayNanos > 0) {
       Futures.awaitDelay(Duration.ofNanos(delayNanos));
     }
     sentRecordCount = isLargest ? recordCount : 0;
-    sentNanos = System.nanoTime();
+    sentNanos = runtime.getMonotonicNanos();
     queuedRecordCount = 0;
     redelivery.startDelivery();
   }
@@ -87,7 +90,8 @@ final class DeliveryPacer {
   private void finishDelivery() {
     redelivery.finishDelivery();
     if (sentRecordCount > 0) {
-      double growth = Inspector.DELIVERY_TIMEOUT.toNanos() / 2.0 / (System.nanoTime() - sentNanos);
+      double growth =
+          Inspector.DELIVERY_TIMEOUT.toNanos() / 2.0 / (runtime.getMonotonicNanos() - sentNanos);
       deliveryRecordCount =
           Math.max(
               FIRST_DELIVERY_RECORD_COUNT,

@@ -4,41 +4,41 @@ import com.google.common.collect.Comparators;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.NodeLogic;
 import dev.penstock.graph.StreamChange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
-/** Reports a gap for each part of a replay's paths whose result it cannot guarantee. Used once. */
+/**
+ * A replay is exact if the logs store the history that determines each step's outputs and their
+ * ids, and if it installs the state from which the live graph continues those outputs. This class
+ * reports a gap for each step for which that does not hold. Used once.
+ */
 final class ExactnessCheck {
-  /** The steps whose outputs and ids are a function of the sequence of their inputs. */
-  private static final Set<String> MODELED_STEPS =
-      Set.of(
-          "filter",
-          "set",
-          "drop",
-          "explode",
-          "lookup",
-          "state",
-          "deduplicate",
-          "resample",
-          "window",
-          "sort");
+  /** A part of the history of a step's input. Each includes the ones before it. */
+  private enum History {
+    RECORD("its record"),
+    RECORD_SET("the outputs of an earlier window or sort, merged with other records, with a delay"),
+    SEQUENCE("the records of several ingestors or of a keyed relay, in an order"),
+    TIMING("a timing or a boundary of the live graph");
 
-  /** How well the logs determine the sequence of a key's records, best first. */
-  private enum Order {
-    STORED,
-    /** Several partitions are interleaved. */
-    MERGED,
-    /** As {@link #MERGED}, and a sort has made them one stream. */
-    SORTED
+    final String description;
+
+    History(String description) {
+      this.description = description;
+    }
   }
 
   private final ReplayContext context;
   private final Set<Long> mergingKeys;
-  private final Map<Long, Order> outputOrders = new HashMap<>();
+
+  /** By node key, what the logs store about its outputs. */
+  private final Map<Long, History> storedHistories = new HashMap<>();
+
+  /** By node key, a revision that has edited partitions while requested windows were open. */
+  private final Map<Long, Long> transferRevisions = new HashMap<>();
 
   private ExactnessCheck(ReplayContext context) {
     this.context = context;
@@ -47,86 +47,100 @@ final class ExactnessCheck {
 
   static void checkPaths(ReplayContext context, StateHistory history) {
     ExactnessCheck check = new ExactnessCheck(context);
+    check.findTransfers(history);
     context.flows.flows().forEach(check::checkFlow);
-    check.checkTransfers(history);
+  }
+
+  /** An unknown step needs everything. Raised versions have new ids, so no order matters. */
+  private History getRequiredHistory(FlowNode node, String type) {
+    return switch (type) {
+      case "filter", "set", "drop", "explode", "lookup", "state" -> History.RECORD;
+      case "deduplicate", "resample" ->
+          context.raisesVersions() ? History.RECORD_SET : History.SEQUENCE;
+      case "sort" -> History.RECORD_SET;
+      case "window" ->
+          Objects.requireNonNull(node.getLogic().holdingStep()).properties().has("gap")
+                  || (transferRevisions.containsKey(node.nodeKey()) && !context.raisesVersions())
+              ? History.TIMING
+              : History.RECORD_SET;
+      default -> History.TIMING;
+    };
   }
 
   private void checkFlow(FlowGraph flow) {
     Map<String, Long> keysBySignature = new HashMap<>();
     Set<String> heldSignatures = new HashSet<>();
     for (FlowNode node : flow.nodes()) {
-      Order order =
-          mergingKeys.contains(node.nodeKey()) || node.getLogic().relayKey() != null
-              ? Order.MERGED
-              : Order.STORED;
-      for (FlowNode.Input input : node.inputs()) {
-        order =
-            Comparators.max(
-                order,
-                outputOrders.getOrDefault(keysBySignature.get(input.signature()), Order.STORED));
+      boolean followsHolder =
+          node.inputs().stream().anyMatch(input -> heldSignatures.contains(input.signature()));
+      History stored = History.SEQUENCE;
+      if (mergingKeys.contains(node.nodeKey()) || node.getLogic().relayKey() != null) {
+        stored = followsHolder ? History.RECORD : History.RECORD_SET;
       }
-      if (node.inputs().stream().anyMatch(input -> heldSignatures.contains(input.signature()))) {
-        heldSignatures.add(node.signature());
-        if (node.holdsRows() && order != Order.STORED) {
-          context.reportGap(
-              "%s merges the outputs of an earlier window or sort with other records, and a replay cannot repeat how long it waited for each input"
-                  .formatted(node.nodeId()));
-        }
-      } else if (node.holdsRows()) {
-        heldSignatures.add(node.signature());
+      for (FlowNode.Input input : node.inputs()) {
+        stored =
+            Comparators.min(
+                stored,
+                storedHistories.getOrDefault(
+                    keysBySignature.get(input.signature()), History.SEQUENCE));
       }
       for (String type : node.getLogic().stepTypes()) {
-        order = checkStep(node, type, order);
+        stored = checkStep(node, type, stored);
       }
-      NodeLogic.HoldingStep holding = node.getLogic().holdingStep();
-      if (holding != null && holding.properties().has("gap")) {
-        context.reportGap(
-            "The sessions of %s have no fixed start, so a corrected one can get a second id"
-                .formatted(node.nodeId()));
-      }
-      if (ReplayContext.hasCorrections(node)) {
-        context.reportGap(
-            "%s has correctFor, and its live state has other records or versions than the replay, so a later live correction can be wrong or be ignored"
-                .formatted(node.nodeId()));
+      checkInstallation(node);
+      if (followsHolder || node.holdsRows()) {
+        heldSignatures.add(node.signature());
       }
       keysBySignature.put(node.signature(), node.nodeKey());
-      outputOrders.put(node.nodeKey(), order);
+      storedHistories.put(node.nodeKey(), stored);
     }
   }
 
-  /** Returns the order of the step's outputs. */
-  private Order checkStep(FlowNode node, String type, Order order) {
-    if (!MODELED_STEPS.contains(type)) {
+  /** Returns what the logs store about the step's outputs. */
+  private History checkStep(FlowNode node, String type, History stored) {
+    History required = getRequiredHistory(node, type);
+    if (required.compareTo(stored) > 0) {
+      Long revision = type.equals("window") ? transferRevisions.get(node.nodeKey()) : null;
       context.reportGap(
-          "A replay cannot repeat the step '%s' of %s exactly".formatted(type, node.nodeId()));
+          "The step '%s' of %s depends on %s that no log stores, so an output can differ or get a second id%s"
+              .formatted(
+                  type,
+                  node.nodeId(),
+                  required.description,
+                  revision == null
+                      ? ""
+                      : ": revision "
+                          + revision
+                          + " changed partitions while its windows were open"));
     }
-    boolean selectsByOrder =
-        type.equals("deduplicate")
-            || type.equals("resample")
-            || (type.equals("window") && order == Order.SORTED);
-    if (selectsByOrder && order != Order.STORED) {
+    return switch (type) {
+      case "window" -> History.SEQUENCE;
+      case "sort" -> stored == History.SEQUENCE ? stored : History.RECORD;
+      default -> stored;
+    };
+  }
+
+  /** The live step emits these outputs again, or their successors, from its own state. */
+  private void checkInstallation(FlowNode node) {
+    if (ReplayContext.hasCorrections(node) && !context.raisesVersions()) {
       context.reportGap(
-          "The step '%s' of %s has records of several ingestors or of a keyed relay in an order that no log stores, so an output can get a second id"
-              .formatted(type, node.nodeId()));
-    }
-    if (type.equals("resample")
-        && !context.request.installState()
-        && !ReplayContext.hasCorrections(node)) {
+          "%s has correctFor, so a later live correction is wrong or ignored unless the replay installs its state. %s"
+              .formatted(
+                  node.nodeId(),
+                  context.canRaiseVersions()
+                      ? "Set installState (--install-state)"
+                      : "That needs the field 'version' at the emitter, correctFor in the last stateful step, and no window or sort before that step"));
+    } else if (node.hasStep("resample") && !context.request.installState()) {
       context.reportGap(
           "The live state of the resample in %s can lack the newest read of a key, and then emits its intervals again. Set installState (--install-state)"
               .formatted(node.nodeId()));
     }
-    return switch (type) {
-      case "window" -> Order.STORED;
-      case "sort" -> order == Order.STORED ? order : Order.SORTED;
-      default -> order;
-    };
   }
 
   /**
    * A window's id names a partition and a log, and timing decides whether those are the old ones.
    */
-  private void checkTransfers(StateHistory history) {
+  private void findTransfers(StateHistory history) {
     ReplayRequest request = context.request;
     Set<Long> releasedKeys = new HashSet<>();
     for (StateHistory.Boundary boundary : history.getBoundaries()) {
@@ -141,9 +155,7 @@ final class ExactnessCheck {
           && boundary.revision() >= request.fromRevision()
           && boundary.timeNanos() >= request.fromNanos()
           && !releasedKeys.contains(boundary.node().nodeKey())) {
-        context.reportGap(
-            "Revision %d changed partitions while windows of %s were open, so one of those can get a second id"
-                .formatted(boundary.revision(), boundary.node().nodeId()));
+        transferRevisions.putIfAbsent(boundary.node().nodeKey(), boundary.revision());
       }
     }
   }

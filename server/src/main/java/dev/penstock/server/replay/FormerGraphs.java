@@ -49,13 +49,15 @@ final class FormerGraphs {
    * @param ingestorIds the current ids of the ingestors that have the change's barrier
    * @param flowsByIngestor by the ingestor's current id
    * @param releasedKeys the junctions that emit what they hold at the barrier, upstream first
+   * @param installedKeys the junctions whose state a replay has replaced at the barrier
    */
   record Version(
       long revision,
       long timeNanos,
       Set<String> ingestorIds,
       Map<String, FlowGraph> flowsByIngestor,
-      List<Long> releasedKeys)
+      List<Long> releasedKeys,
+      List<Long> installedKeys)
       implements PartitionMerger.Alignment {}
 
   private final ReplayContext context;
@@ -95,7 +97,7 @@ final class FormerGraphs {
         context
             .callWithRetries(() -> awaitResult(context.services.control().getGraph(revision)))
             .definitionJsonByNodeId());
-    addVersion(revision, 0, new PlanSummary("", List.of(), List.of(), List.of()));
+    addVersion(revision, 0, new PlanSummary("", List.of(), List.of(), List.of()), List.of());
     for (ChangeView change : changes) {
       currentIds = laterIds.remove();
       readChange(change);
@@ -128,13 +130,13 @@ final class FormerGraphs {
                 plan.diff().stream().map(PlanSummary.NodeDiff::node))
             .flatMap(ids -> ids)
             .anyMatch(nodeId -> graph.findNode(nodeId) != null || isTarget(nodeId));
-    if (isAffected && !StateInstaller.isInstallation(change)) {
+    if (isAffected) {
       long timeNanos = Math.max(change.committedNanos(), change.activeNanos());
       if (change.revision() > context.request.fromRevision()
           && timeNanos > context.request.fromNanos()) {
         reportObstacle();
       }
-      addVersion(change.revision(), timeNanos, plan);
+      addVersion(change.revision(), timeNanos, plan, StateInstaller.listInstalledIds(change));
     }
   }
 
@@ -148,7 +150,8 @@ final class FormerGraphs {
     }
   }
 
-  private void addVersion(long revision, long timeNanos, PlanSummary plan) {
+  private void addVersion(
+      long revision, long timeNanos, PlanSummary plan, List<String> installedIds) {
     Map<String, String> newIds = plan.invertRenames();
     List<Long> releasedKeys = new ArrayList<>();
     for (StreamChange stream : plan.streams()) {
@@ -181,7 +184,12 @@ final class FormerGraphs {
             .flatMap(gate -> gate.ingestors().stream())
             .map(this::getCurrentId)
             .collect(Collectors.toSet());
-    versions.add(new Version(revision, timeNanos, ingestorIds, flows, releasedKeys));
+    List<Long> installedKeys =
+        graph.getNodes().stream()
+            .filter(node -> installedIds.contains(node.nodeId()))
+            .map(node -> getKey(node.nodeId(), node.nodeKey()))
+            .toList();
+    versions.add(new Version(revision, timeNanos, ingestorIds, flows, releasedKeys, installedKeys));
   }
 
   /** Returns the graph after a change that had {@code plan}. */

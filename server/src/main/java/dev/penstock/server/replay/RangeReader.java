@@ -7,6 +7,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.response.BlockingRuntime;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,8 +82,8 @@ final class RangeReader {
 
   private CompletableFuture<Inspector.EntryPage> startRead() {
     long offset = nextOffset;
-    return CompletableFuture.supplyAsync(
-        () -> readLog(reader -> reader.readPage(offset, pageBytes)), Thread::startVirtualThread);
+    return BlockingRuntime.getCurrent()
+        .startTask(() -> readLog(reader -> reader.readPage(offset, pageBytes)));
   }
 
   private Inspector.EntryPage readLog(Function<LogReader, Inspector.EntryPage> read) {

@@ -15,6 +15,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.HttpProblem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -157,8 +158,8 @@ public final class Redelivery {
     recordsByEmitter = new TreeMap<>(Comparator.comparingLong(FlowNode::nodeKey));
     queuedBytes = 0;
     delivery =
-        CompletableFuture.supplyAsync(
-            () -> {
+        BlockingRuntime.getCurrent()
+            .startTask(() -> {
               List<ReplayPart.FailureSample> rejected = new ArrayList<>();
               queued.forEach((emitter, records) ->
                   ReplayContext.callWithRetries(retryTimeout, () -> sendRecords(emitter, records))
@@ -167,8 +168,7 @@ public final class Redelivery {
                               new ReplayPart.FailureSample(
                                   failure.id(), emitter.nodeId(), failure.error()))));
               return rejected;
-            },
-            Thread::startVirtualThread);
+            });
   }
 
   void finishDelivery() {

@@ -7,6 +7,7 @@ import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.ReplayCursor.Range;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.Documents;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Replay {
   static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private final BlockingRuntime runtime = BlockingRuntime.getCurrent();
   private final ReplayContext context;
   private final Redelivery redelivery;
   private final DeliveryPacer pacer;
@@ -50,7 +52,7 @@ public final class Replay {
 
   /** Returns once the sink has acknowledged the step's outputs. */
   public void runStep() {
-    startNanos = System.nanoTime();
+    startNanos = runtime.getMonotonicNanos();
     startCount = redelivery.getInputCount();
     while (!ranges.isEmpty() && !isStepOver()) {
       Range rest = replayRange(ranges.removeFirst());
@@ -84,7 +86,8 @@ public final class Replay {
   }
 
   private boolean isStepOver() {
-    return redelivery.getInputCount() > startCount && System.nanoTime() - startNanos >= STEP_NANOS;
+    return redelivery.getInputCount() > startCount
+        && runtime.getMonotonicNanos() - startNanos >= STEP_NANOS;
   }
 
   /** Returns what remains of the range at the end of the step, or null. */

@@ -14,14 +14,17 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.StateLineage;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.repair.StatedSuffixes;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,7 +68,21 @@ public final class ReplayContext {
             ? request.withoutEnd()
             : request;
     this.retryTimeout = retryTimeout;
-    junctions = services.createJunctionCache();
+    junctions = raisesVersions() ? createResetJunctionCache() : services.createJunctionCache();
+  }
+
+  /** Returns the junctions that encode their windows as they will after the installation. */
+  private Function<FlowNode, Junction> createResetJunctionCache() {
+    Map<Long, Junction> cache = new HashMap<>();
+    return node ->
+        cache.computeIfAbsent(
+            node.nodeKey(),
+            _ ->
+                services
+                    .compiler()
+                    .compile(
+                        StateLineage.removeFromLogic(GraphJson.MAPPER.readTree(node.logicJson())),
+                        node.inputSchema()));
   }
 
   /**
@@ -120,6 +137,30 @@ public final class ReplayContext {
             .outputSchema()
             .fields()
             .contains(VersionCounts.VERSION_FIELD);
+  }
+
+  /** Returns whether the replay delivers {@link RaisedVersions}, and installs its window. */
+  boolean raisesVersions() {
+    return request.installState() && canRaiseVersions();
+  }
+
+  /** The emitter's versions must be those of the last state, and only that may hold rows. */
+  boolean canRaiseVersions() {
+    if (!deliversVersions()) {
+      return false;
+    }
+    Set<Long> lastKeys = new HashSet<>();
+    for (FlowGraph flow : flows.flows()) {
+      List<FlowNode> nodes = flow.nodes().stream().filter(FlowEvaluator::isStateful).toList();
+      if (nodes.isEmpty()
+          || !hasCorrections(nodes.getLast())
+          || (nodes.getLast().holdsRows() && nodes.getLast().getLogic().hasLaterState())
+          || nodes.subList(0, nodes.size() - 1).stream().anyMatch(FlowNode::holdsRows)) {
+        return false;
+      }
+      lastKeys.add(nodes.getLast().nodeKey());
+    }
+    return lastKeys.size() == 1;
   }
 
   boolean emitsIntervals() {
@@ -179,12 +220,14 @@ public final class ReplayContext {
 
   /** Repeats {@code call} for {@code timeout} while it fails with status 503. */
   static <T> T callWithRetries(Duration timeout, Supplier<T> call) {
-    long startNanos = System.nanoTime();
+    BlockingRuntime runtime = BlockingRuntime.getCurrent();
+    long startNanos = runtime.getMonotonicNanos();
     while (true) {
       try {
         return call.get();
       } catch (HttpProblem problem) {
-        if (problem.getStatus() != 503 || System.nanoTime() - startNanos >= timeout.toNanos()) {
+        if (problem.getStatus() != 503
+            || runtime.getMonotonicNanos() - startNanos >= timeout.toNanos()) {
           throw problem;
         }
         Futures.awaitDelay(RETRY_DELAY);
@@ -214,10 +257,24 @@ public final class ReplayContext {
     return records.withBatch(records.batch().project(ingestor.outputSchema()));
   }
 
-  void reportOpenWindows(FlowNode node) {
+  /**
+   * Returns the revision before which a window of the junction must have opened to hold a record
+   * that the replay corrects, or 0.
+   */
+  long findWindowEndRevision(String nodeId) {
+    if (statedRequest.beforeRevision() != Long.MAX_VALUE) {
+      return statedRequest.beforeRevision();
+    }
+    long revision =
+        callWithRetries(() -> awaitResult(services.control().getNodeFlows(nodeId)))
+            .getChangedRevision();
+    return revision > request.fromRevision() ? revision : 0;
+  }
+
+  void reportOpenWindows(String nodeId) {
     gaps.add(
         "%s has windows that are still open, and these are not corrected. Replay again once they have closed"
-            .formatted(node.nodeId()));
+            .formatted(nodeId));
   }
 
   void reportGap(FlowGraph flow, String cause) {

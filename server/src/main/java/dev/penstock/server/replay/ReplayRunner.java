@@ -11,6 +11,8 @@ import dev.penstock.control.api.ReplayPart.Phase;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.replay.StatefulReplay.Pass;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.HttpProblem;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +47,7 @@ final class ReplayRunner {
     }
   }
 
+  private final BlockingRuntime runtime = BlockingRuntime.getCurrent();
   private final ClusterServices services;
   private final Job.RunReplay job;
   private final ReplayJob replay;
@@ -52,7 +55,7 @@ final class ReplayRunner {
   private final Redelivery redelivery;
   private final long maxStateBytes;
   private ReplayPart reported;
-  private long reportNanos = System.nanoTime();
+  private long reportNanos = runtime.getMonotonicNanos();
   private boolean mayBePaused;
 
   private ReplayRunner(
@@ -79,9 +82,13 @@ final class ReplayRunner {
 
   private void runAndReport() {
     try {
-      new WorkMeter(_ -> System.nanoTime() - reportNanos > STEP_TIMEOUT_NANOS)
+      new WorkMeter(_ -> runtime.getMonotonicNanos() - reportNanos > STEP_TIMEOUT_NANOS)
           .runMetered(() -> {
+            if (replay.request().installState() && start.installedRevision() == 0) {
+              installState(createContext());
+            }
             ReplayContext context = createContext();
+            new OriginalOutputs(context, () -> reportProgress(reported)).waitForDelivery();
             if (replay.hasState()) {
               replayWithState(context);
             } else {
@@ -113,11 +120,18 @@ final class ReplayRunner {
               awaitResult(
                   services.control().getNodeFlows(replay.request().nodeId(), NodeKind.EMITTER));
           ReplayContext context =
-              new ReplayContext(services, flows, replay.request(), RETRY_TIMEOUT);
+              new ReplayContext(
+                  services,
+                  flows,
+                  replay
+                      .request()
+                      .withRevision(
+                          Math.max(replay.request().revision(), reported.installedRevision())),
+                  RETRY_TIMEOUT);
           if (reported.phase() != Phase.INSTALLING) {
             context.requireReplayable();
           }
-          context.gaps.addAll(start.notes());
+          context.gaps.addAll(reported.notes());
           return context;
         });
   }
@@ -143,87 +157,74 @@ final class ReplayRunner {
 
   private void replayWithState(ReplayContext context) {
     try (VersionCounts versions = new VersionCounts()) {
-      if (context.deliversVersions()) {
-        try (StatefulReplay counting = createSteps(context, versions, true)) {
+      if (context.deliversVersions() && !context.raisesVersions()) {
+        try (StatefulReplay counting = createSteps(context, versions, Pass.COUNT_VERSIONS)) {
           while (counting.runStep()) {
             reportProgress(reported);
           }
         }
       }
-      deliverOutputs(context, versions);
-    }
-  }
-
-  private StatefulReplay createSteps(
-      ReplayContext context, VersionCounts versions, boolean countsVersions) {
-    return new StatefulReplay(
-        context, redelivery, start, replay.startedNanos(), maxStateBytes, versions, countsVersions);
-  }
-
-  private void deliverOutputs(ReplayContext context, VersionCounts versions) {
-    try (StatefulReplay steps = createSteps(context, versions, false)) {
-      runSteps(context, steps, true);
-      long installedRevision = 0;
-      if (replay.request().installState()) {
-        installedRevision = installState(context, steps);
-      } else {
+      try (StatefulReplay steps = createSteps(context, versions, Pass.DELIVER)) {
+        while (steps.runStep()) {
+          Phase phase = steps.getRecordCount() == 0 ? Phase.WARMING_UP : Phase.REPLAYING;
+          reportProgress(context, steps, phase, steps.flushOutputs(), reported.installedRevision());
+        }
         steps.finishHolders();
+        reportProgress(
+            context, steps, Phase.DONE, steps.flushOutputs(), reported.installedRevision());
       }
-      reportProgress(context, steps, Phase.DONE, steps.flushOutputs(), installedRevision);
     }
+  }
+
+  private StatefulReplay createSteps(ReplayContext context, VersionCounts versions, Pass pass) {
+    return new StatefulReplay(
+        context, redelivery, reported, replay.startedNanos(), maxStateBytes, versions, pass);
   }
 
   /**
-   * The order of the entries beyond the planned ranges depends on timing, so their progress is not
-   * {@code isRepeatable}.
+   * Delivers nothing, because the live junctions emit wrong outputs until their state is replaced,
+   * and those would replace their corrections.
    */
-  private void runSteps(ReplayContext context, StatefulReplay steps, boolean isRepeatable) {
-    while (steps.runStep()) {
-      Phase phase = steps.getRecordCount() == 0 ? Phase.WARMING_UP : Phase.REPLAYING;
-      long deliveredCount = steps.flushOutputs();
-      reportProgress(
-          context,
-          steps,
-          reported.phase() == Phase.INSTALLING ? Phase.INSTALLING : phase,
-          isRepeatable ? deliveredCount : reported.deliveredCount(),
-          0);
+  private void installState(ReplayContext context) {
+    try (VersionCounts versions = new VersionCounts();
+        StatefulReplay steps = createSteps(context, versions, Pass.BUILD_STATE)) {
+      buildState(context, steps);
+      // A successor does not catch up first, because it could pass the barriers of its
+      // predecessor's change.
+      while (reported.phase() != Phase.INSTALLING) {
+        long startNanos = runtime.getMonotonicNanos();
+        long startCount = steps.getRecordCount();
+        steps.extendRanges();
+        buildState(context, steps);
+        if (runtime.getMonotonicNanos() - startNanos < MAX_CATCH_UP_NANOS
+            || steps.getRecordCount() - startCount < MAX_CATCH_UP_RECORD_COUNT) {
+          createContext();
+          reportProgress(context, steps, Phase.INSTALLING, 0, 0);
+        }
+      }
+      StateInstaller installer = new StateInstaller(context, replay);
+      mayBePaused = true;
+      ChangeView change = installer.resetState();
+      if (change.refusal() != null) {
+        mayBePaused = false;
+        throw new HttpProblem(
+            409,
+            "The state was not installed, so start the replay again: " + change.refusal().detail());
+      }
+      steps.endAtRevision(change.revision());
+      while (steps.runStep()) {
+        reportNanos = runtime.getMonotonicNanos();
+      }
+      installer.copyState(steps.getScratch(), change.revision());
+      mayBePaused = false;
+      reportProgress(context, steps, Phase.WARMING_UP, 0, change.revision());
     }
   }
 
-  private long installState(ReplayContext context, StatefulReplay steps) {
-    // A successor does not catch up first, because it could pass the barriers of its predecessor's
-    // change.
-    while (reported.phase() != Phase.INSTALLING) {
-      long startNanos = System.nanoTime();
-      long startCount = steps.getRecordCount();
-      steps.extendRanges();
-      runSteps(context, steps, false);
-      steps.flushOutputs();
-      if (System.nanoTime() - startNanos < MAX_CATCH_UP_NANOS
-          || steps.getRecordCount() - startCount < MAX_CATCH_UP_RECORD_COUNT) {
-        createContext();
-        reportProgress(context, steps, Phase.INSTALLING, reported.deliveredCount(), 0);
-      }
-    }
-    StateInstaller installer = new StateInstaller(context, replay);
-    mayBePaused = true;
-    ChangeView change = installer.resetState();
-    if (change.refusal() != null) {
-      mayBePaused = false;
-      throw new HttpProblem(
-          409,
-          "The state was not installed, so start the replay again: " + change.refusal().detail());
-    }
-    steps.endAtChange(change);
-    steps.withholdOutputs();
-    steps.extendRanges();
+  private void buildState(ReplayContext context, StatefulReplay steps) {
     while (steps.runStep()) {
-      reportNanos = System.nanoTime();
+      reportProgress(context, steps, reported.phase(), 0, 0);
     }
-    installer.copyState(steps.getScratch(), change.revision());
-    mayBePaused = false;
-    installer.waitForOriginals(change.revision());
-    return change.revision();
   }
 
   private void reportProgress(
@@ -248,7 +249,7 @@ final class ReplayRunner {
   private void reportProgress(ReplayPart progress) {
     sendReport(services, job, progress);
     reported = progress;
-    reportNanos = System.nanoTime();
+    reportNanos = runtime.getMonotonicNanos();
     if (progress.phase() == Phase.WARMING_UP || progress.phase() == Phase.REPLAYING) {
       createContext();
     }

@@ -5,12 +5,9 @@ import dev.penstock.server.inspection.ClusterServices;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 
 /** Runs the parts of replays that the leader gives to this server. Thread-safe. */
 public final class ReplayService {
-  private static final int THREAD_COUNT = 4;
 
   /** For each part. */
   private static final long MAX_STATE_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -20,10 +17,10 @@ public final class ReplayService {
   private final Executor executor;
   private final Set<Job.RunReplay> jobs = ConcurrentHashMap.newKeySet();
 
-  public ReplayService(ClusterServices services, String serverName, ThreadFactory threads) {
+  public ReplayService(ClusterServices services, String serverName, Executor executor) {
     this.services = services;
     this.serverName = serverName;
-    executor = Executors.newFixedThreadPool(THREAD_COUNT, threads);
+    this.executor = executor;
   }
 
   /** Has no effect while the part runs or waits for a thread. */

@@ -106,6 +106,13 @@ final class ScratchJunctions implements AutoCloseable {
     return stores.computeIfAbsent(node.nodeKey(), _ -> StateStore.create());
   }
 
+  /** Exchanges the state of one junction with that in {@code other}. */
+  void swapStore(long nodeKey, ScratchJunctions other) {
+    StateStore own = stores.computeIfAbsent(nodeKey, _ -> StateStore.create());
+    stores.put(
+        nodeKey, Objects.requireNonNullElseGet(other.stores.put(nodeKey, own), StateStore::create));
+  }
+
   long getMemoryBytes() {
     return stores.values().stream().mapToLong(StateStore::getMemoryBytes).sum();
   }
@@ -237,9 +244,13 @@ final class ScratchJunctions implements AutoCloseable {
     }
   }
 
-  boolean holdsRows(FlowNode node) {
-    return Objects.requireNonNull(context.junctions.apply(node).getHolder())
-        .holdsRecords(new Junction.StateContext(getStore(node), node.stateId(), 0));
+  /** Counts the open windows that have opened before {@code endRevision}. */
+  static long countOpenWindows(List<StateStore.TableUsage> tables, long endRevision) {
+    return tables.stream()
+        .flatMap(table -> table.openWindowCounts().entrySet().stream())
+        .filter(count -> count.getKey() < endRevision)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   @Override

@@ -74,43 +74,24 @@ final class StateHistory {
   private @Nullable Departure latestDeparture;
   private final Set<Long> editRevisions = new TreeSet<>();
 
-  /** Reads the changes up to {@code lastRevision}. */
-  StateHistory(ReplayContext context, long lastRevision) {
-    this(context);
-    context
-        .listStatefulNodes()
-        .forEach(node ->
-            olderNames.putAll(
-                node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
-    for (long revision = lastRevision; revision > 0 && !olderNames.isEmpty(); ) {
-      List<ChangeView> page = context.readHistory(revision, PAGE_SIZE);
-      page.forEach(this::readChange);
-      revision = page.isEmpty() ? 0 : page.getLast().revision() - 1;
-    }
-  }
-
-  private StateHistory(ReplayContext context) {
+  /** Reads the changes up to the replay's revision. */
+  StateHistory(ReplayContext context) {
     context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
     context.flows.flows().forEach(flow -> ingestorNames.add(flow.getIngestor().nodeId()));
     context
         .listStatefulNodes()
         .forEach(node ->
             streams.put(node.nodeKey(), new ScratchStream(1, node.nodeKey(), node.logCount())));
-  }
-
-  /**
-   * Returns the boundaries of a change that follows the replay's revision, for the junctions that
-   * hold rows.
-   */
-  static List<Boundary> listStreamBoundaries(ReplayContext context, ChangeView change) {
-    StateHistory history = new StateHistory(context);
-    context.listNodes().stream()
-        .filter(FlowNode::holdsRows)
+    context
+        .listStatefulNodes()
         .forEach(node ->
-            history.olderNames.putAll(
+            olderNames.putAll(
                 node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
-    history.readChange(change);
-    return history.boundaries;
+    for (long revision = context.request.revision(); revision > 0 && !olderNames.isEmpty(); ) {
+      List<ChangeView> page = context.readHistory(revision, PAGE_SIZE);
+      page.forEach(this::readChange);
+      revision = page.isEmpty() ? 0 : page.getLast().revision() - 1;
+    }
   }
 
   Map<Long, ScratchStream> getFirstStreams() {
@@ -180,10 +161,12 @@ final class StateHistory {
         }
       }
       ScratchStream later = Objects.requireNonNull(streams.get(node.nodeKey()));
+      boolean isInstalled = StateInstaller.listInstalledIds(change).contains(nodeId);
       // An edit of partitions ends one stream and starts another.
       StreamChange stream =
           plan.streams().stream()
               .filter(candidate -> candidate.node().equals(formerId) && node.holdsRows())
+              .filter(_ -> !isInstalled)
               .min(Comparator.comparing(candidate -> candidate.nodeKey() == later.nodeKey()))
               .orElse(null);
       if (stream != null && stream.nodeKey() != later.nodeKey()) {

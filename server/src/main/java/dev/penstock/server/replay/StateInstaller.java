@@ -11,11 +11,12 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Operation;
+import dev.penstock.graph.PlanSummary;
 import dev.penstock.operator.state.DeltaTables;
 import dev.penstock.operator.state.KeyPartitioning;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTransfer;
-import dev.penstock.operator.step.LargeFields;
+import dev.penstock.operator.step.InstalledEntries;
 import dev.penstock.server.response.HttpProblem;
 import java.util.List;
 import java.util.Map;
@@ -64,16 +65,17 @@ final class StateInstaller {
             "The token is limited to %s, so it cannot install the state of %s"
                 .formatted(context.request.scopes(), node.nodeId()));
       }
-      if (awaitResult(context.services.control().getNodeFlows(node.nodeId())).flows().stream()
-          .flatMap(flow -> flow.nodes().stream())
-          .anyMatch(FlowNode::holdsRows)) {
+      if (!context.raisesVersions()
+          && awaitResult(context.services.control().getNodeFlows(node.nodeId())).flows().stream()
+              .flatMap(flow -> flow.nodes().stream())
+              .anyMatch(FlowNode::holdsRows)) {
         throw new HttpProblem(
             409,
             "Cannot install the state of %s, because it has or follows a window or sort; omit installState (--install-state)"
                 .formatted(node.nodeId()));
       }
     }
-    return "At the end, a change replaces the state of %s, for all consumers, and no record passes until it is copied"
+    return "Before the first delivery, a change replaces the state of %s, for all consumers, and no record passes until it is copied"
         .formatted(junctions.stream().map(FlowNode::nodeId).collect(Collectors.joining(" and ")));
   }
 
@@ -86,9 +88,20 @@ final class StateInstaller {
         && Strings.nullToEmpty(change.message()).startsWith(MESSAGE_PREFIX);
   }
 
+  /** Returns the junctions whose state {@code change} has installed. */
+  static List<String> listInstalledIds(ChangeView change) {
+    return !isInstallation(change)
+        ? List.of()
+        : Objects.requireNonNull(change.plan()).discards().stream()
+            .filter(discard -> discard.reason() == PlanSummary.Discard.Reason.RESET)
+            .map(PlanSummary.Discard::node)
+            .distinct()
+            .toList();
+  }
+
   private static List<FlowNode> listJunctions(ReplayContext context) {
     return context.listStatefulNodes().stream()
-        .filter(node -> node.getLogic().hasKeyedState())
+        .filter(node -> node.getLogic().hasKeyedState() || context.raisesVersions())
         .toList();
   }
 
@@ -155,34 +168,21 @@ final class StateInstaller {
     setPaused(false);
   }
 
-  /**
-   * Waits until the emitter has delivered what the old state gave, so that the last corrections
-   * follow it.
-   */
-  void waitForOriginals(long revision) {
-    try {
-      context.callWithRetries(() -> {
-        NodeFlows flows = context.readCurrentFlows();
-        if (flows.segments().stream().anyMatch(segment -> segment.closeRevision() == revision)) {
-          throw new HttpProblem(
-              503, "the emitter still has a backlog from before revision " + revision);
-        }
-        return flows;
-      });
-    } catch (HttpProblem problem) {
-      context.gaps.add(
-          "Outputs of the old state can follow their corrections: " + problem.getMessage());
-    }
-  }
-
   private void copyStore(
       StateStore store, FlowNode target, KeyPartitioning partitioning, long revision) {
+    if (target.holdsRows()
+        && !Objects.equals(
+            context.junctions.apply(target).getWindowFormat(),
+            context.services.createJunctionCache().apply(target).getWindowFormat())) {
+      throw new HttpProblem(
+          409, "The reset has changed the encoding of the windows of " + target.nodeId());
+    }
     for (StateTransfer.ScanPosition position = StateTransfer.ScanPosition.START;
         position != null; ) {
       StateTransfer.ScanPage page =
           StateTransfer.scanEntries(
               store,
-              LargeFields::inlineFields,
+              new InstalledEntries(revision, new RaisedVersions(revision).getInstalledBase()),
               position,
               partitioning,
               PAGE_BYTES * Math.min(8, partitioning.logCount()));

@@ -1,7 +1,6 @@
 package dev.penstock.server.replay;
 
 import com.google.common.math.LongMath;
-import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.data.Origin;
@@ -12,6 +11,7 @@ import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.PartitionMerger.Input;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.HttpProblem;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -28,8 +28,15 @@ import org.jspecify.annotations.Nullable;
  * successor repeats it and skips what was delivered. Blocks; confined to one thread.
  */
 final class StatefulReplay implements AutoCloseable {
-  private static final long MAX_WITHHELD_BYTES = 32 << 20;
+  /** What one pass over the records is for. */
+  enum Pass {
+    /** Fills the {@link VersionCounts} for a later pass. */
+    COUNT_VERSIONS,
+    BUILD_STATE,
+    DELIVER
+  }
 
+  private final BlockingRuntime runtime = BlockingRuntime.getCurrent();
   private final ReplayContext context;
   private final ReplayRequest request;
   private final Redelivery redelivery;
@@ -47,8 +54,10 @@ final class StatefulReplay implements AutoCloseable {
   /** Whether a window with requested records can have the id of a later record. */
   private final boolean mergesPartitions;
 
-  /** Null without a window or a resample. */
+  /** Null unless a corrected window or interval takes the id of the delivered one. */
   private final @Nullable CorrectionIds correctionIds;
+
+  private final @Nullable RaisedVersions raisedVersions;
 
   private final ArrayDeque<StateHistory.Boundary> boundaries;
   private final long plannedCount;
@@ -66,16 +75,11 @@ final class StatefulReplay implements AutoCloseable {
   private long warmUpCount;
   private long lastRequestedNanos;
   private long endRevision = Long.MAX_VALUE;
-  private final ArrayDeque<Records> withheldOutputs = new ArrayDeque<>();
+  private long latestNanos;
   private @Nullable Input lastInput;
-  private long withheldBytes;
   private boolean hasFinishedHolders;
-  private long maxWithheldBytes;
 
-  /**
-   * With {@code countsVersions}, it delivers nothing, and only fills {@code versions} for another
-   * replay.
-   */
+  /** After an installation, it ends at that revision. */
   StatefulReplay(
       ReplayContext context,
       Redelivery redelivery,
@@ -83,15 +87,15 @@ final class StatefulReplay implements AutoCloseable {
       long startedNanos,
       long maxStateBytes,
       VersionCounts versions,
-      boolean countsVersions) {
-    this.countsVersions = countsVersions;
+      Pass pass) {
+    countsVersions = pass == Pass.COUNT_VERSIONS;
     this.startedNanos = startedNanos;
     this.maxStateBytes = maxStateBytes;
     this.context = context;
     this.redelivery = redelivery;
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
-    StateHistory history = new StateHistory(context, request.revision());
+    StateHistory history = new StateHistory(context);
     scratch =
         new ScratchJunctions(
             context, history, context::getIds, this::addOutputs, this::addIntervals);
@@ -105,19 +109,30 @@ final class StatefulReplay implements AutoCloseable {
     List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
     merger.addRanges(context, ranges);
     plannedCount = ranges.stream().mapToLong(ReplayCursor.Range::recordCount).sum();
-    skippedStepCount = countsVersions ? Long.MAX_VALUE : part.deliveredCount();
+    skippedStepCount = pass == Pass.DELIVER ? part.deliveredCount() : Long.MAX_VALUE;
+    if (part.installedRevision() != 0) {
+      endAtRevision(part.installedRevision());
+    }
     correctionIds =
-        context.emitsIntervals()
+        context.emitsIntervals() && !context.raisesVersions() && pass != Pass.BUILD_STATE
             ? new CorrectionIds(
-                context, history, ranges, startedNanos, versions, countsVersions, this::checkMemory)
+                context,
+                history,
+                ranges,
+                endRevision,
+                startedNanos,
+                versions,
+                countsVersions,
+                this::checkMemory)
             : null;
+    raisedVersions = context.raisesVersions() ? new RaisedVersions(endRevision) : null;
   }
 
   /** Evaluates for about a second. Returns false once nothing remains. */
   boolean runStep() {
-    long startNanos = System.nanoTime();
+    long startNanos = runtime.getMonotonicNanos();
     while (passNext() || finishCounting()) {
-      if (System.nanoTime() - startNanos >= Replay.STEP_NANOS) {
+      if (runtime.getMonotonicNanos() - startNanos >= Replay.STEP_NANOS) {
         checkMemory();
         return true;
       }
@@ -130,18 +145,24 @@ final class StatefulReplay implements AutoCloseable {
    * that remain open.
    */
   void finishHolders() {
-    if (merger.hasEntry(_ -> true)) {
+    if (merger.hasEntry(origin -> origin.revision() < endRevision)) {
       return;
     }
     stepCount++;
     advanceTime(startedNanos);
     for (FlowNode node : holders) {
-      scratch.emitIdleRows(node, startedNanos);
+      if (raisedVersions != null) {
+        // The reset has emitted the open windows of the former state.
+        scratch.releaseRows(node, endRevision, latestNanos);
+      }
+      scratch.emitIdleRows(node, latestNanos);
       if (node.getLogic().hasWindow()
           && unreleasedKeys.contains(node.nodeKey())
-          && request.beforeRevision() != Long.MAX_VALUE
-          && scratch.holdsRows(node)) {
-        context.reportOpenWindows(node);
+          && ScratchJunctions.countOpenWindows(
+                  scratch.getStore(node).getTableUsages(),
+                  context.findWindowEndRevision(node.nodeId()))
+              > 0) {
+        context.reportOpenWindows(node.nodeId());
       }
     }
   }
@@ -151,28 +172,20 @@ final class StatefulReplay implements AutoCloseable {
    * outputs.
    */
   long flushOutputs() {
-    releaseOutputs(0);
+
     pacer.flushRecords();
     return Math.max(stepCount, skippedStepCount);
-  }
-
-  /** Keeps the newest outputs in memory until {@link #flushOutputs}. */
-  void withholdOutputs() {
-    maxWithheldBytes = MAX_WITHHELD_BYTES;
   }
 
   /** Adds the records that have been committed since the ranges were planned or last extended. */
   void extendRanges() {
     merger.extendRanges();
-    if (correctionIds != null) {
-      correctionIds.extendRanges();
-    }
   }
 
-  /** Makes the replay end with the barriers of {@code change}. */
-  void endAtChange(ChangeView change) {
-    endRevision = change.revision();
-    boundaries.addAll(StateHistory.listStreamBoundaries(context, change));
+  /** Makes the replay end at the barriers of {@code revision}, which is active. */
+  void endAtRevision(long revision) {
+    endRevision = revision;
+    extendRanges();
   }
 
   ScratchJunctions getScratch() {
@@ -222,13 +235,16 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   private void advanceTime(long timeNanos) {
+    latestNanos = Math.max(latestNanos, timeNanos);
     if (correctionIds != null) {
       correctionIds.advanceTime(timeNanos);
     }
   }
 
   private void addIntervals(FlowNode node, long splitRevision, Intervals intervals) {
-    Objects.requireNonNull(correctionIds).addCorrected(node, splitRevision, intervals);
+    if (correctionIds != null) {
+      correctionIds.addCorrected(node, splitRevision, intervals);
+    }
   }
 
   /** Passes one entry or boundary, and returns false if there is none. */
@@ -337,16 +353,8 @@ final class StatefulReplay implements AutoCloseable {
     }
     Junction.Output output = outputs.get(emitter.nodeKey());
     if (output != null) {
-      withheldOutputs.add(selectRequestedRows(output.records()));
-      withheldBytes += withheldOutputs.getLast().getSizeBytes();
-      releaseOutputs(maxWithheldBytes);
-    }
-  }
-
-  private void releaseOutputs(long maxBytes) {
-    while (!withheldOutputs.isEmpty() && withheldBytes >= maxBytes) {
-      withheldBytes -= withheldOutputs.getFirst().getSizeBytes();
-      queueRecords(withheldOutputs.remove());
+      Records requested = selectRequestedRows(output.records());
+      queueRecords(raisedVersions == null ? requested : raisedVersions.raiseVersions(requested));
     }
   }
 

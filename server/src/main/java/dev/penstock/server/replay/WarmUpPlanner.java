@@ -11,6 +11,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.ReplayCursor.Range;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.slice.Barrier;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +43,7 @@ final class WarmUpPlanner {
     this.context = context;
     this.notes = notes;
     request = context.request;
-    history = new StateHistory(context, request.revision());
+    history = new StateHistory(context);
   }
 
   /**
@@ -109,7 +110,7 @@ final class WarmUpPlanner {
         startRevision = Math.min(startRevision, first.getOrigin().revision());
       }
     }
-    startNanos = Math.min(startNanos, TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()));
+    startNanos = Math.min(startNanos, BlockingRuntime.getCurrent().getEpochNanos());
     List<Range> ranges =
         ReplayedPartition.listPartitions(context.flows).stream().map(this::createRange).toList();
     StateHistory.Departure departure = history.getLatestDeparture();

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Lets a request's thread wait for the control plane or for another server. */
@@ -20,7 +19,8 @@ public final class Futures {
   /** Returns the future's value, or throws the {@link HttpProblem} for its failure. */
   public static <T> T awaitResult(CompletableFuture<T> future) {
     try {
-      return future.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      return BlockingRuntime.getCurrent()
+          .waitForResult(future, Duration.ofSeconds(TIMEOUT_SECONDS));
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       if (cause instanceof HttpProblem problem) {
@@ -53,8 +53,6 @@ public final class Futures {
   }
 
   public static void awaitDelay(Duration delay) {
-    awaitResult(
-        new CompletableFuture<Boolean>()
-            .completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS));
+    awaitResult(BlockingRuntime.getCurrent().startTimer(delay));
   }
 }

@@ -48,6 +48,11 @@ final class Change {
     return this;
   }
 
+  Change setGuard(String duration) {
+    request.putObject("guard").put("duration", duration);
+    return this;
+  }
+
   void addRevisionListener(Consumer<Long> listener) {
     revisionListeners.add(listener);
   }

@@ -1,50 +1,27 @@
 package dev.penstock.testing.repair;
 
 import static dev.penstock.testing.KnownBugs.expectFailure;
-import static dev.penstock.testing.repair.RepairTest.parseJson;
-import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.penstock.cli.api.ApiClient;
-import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A command does what was shown, and at most once, on real processes. */
-@SuppressWarnings("NullAway.Init")
-final class ConfirmedCommandTest {
+final class ConfirmedCommandTest extends RepairFixture {
   private static final String PASS = "{filter: value >= 0}";
   private static final String COUNT = "{state: {count: {initial: 0, update: state.count + 1}}}";
 
-  @TempDir private static Path directory;
-  private static ApiClient api;
-  private static RecordingSink sink;
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    sink = new RecordingSink();
-    sink.setStatus("dead", 503);
-    api = new ApiClient(LocalCluster.start(directory, 1, 1));
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    LocalCluster.stop(directory);
-    api.close();
-    sink.close();
+  ConfirmedCommandTest() {
+    super(1);
   }
 
   @Test
@@ -671,11 +648,11 @@ final class ConfirmedCommandTest {
         .isOne();
   }
 
-  private static List<String> listIds(String sinkPath) {
+  private List<String> listIds(String sinkPath) {
     return sink.getRecords(sinkPath).stream().map(record -> record.path("_id").asString()).toList();
   }
 
-  private static String formatEmitter(String nodeId, String properties, String sinkPath) {
+  private String formatEmitter(String nodeId, String properties, String sinkPath) {
     return "{'op':'put','node':'%s','definition':{'kind':'emitter',%s,'sink':{'type':'http','url':'%s'}}}"
         .formatted(nodeId, properties, sink.getUrl(sinkPath));
   }
@@ -684,7 +661,7 @@ final class ConfirmedCommandTest {
     return "{'op':'delete','node':'%s'}".formatted(nodeId);
   }
 
-  private static void applyOperations(String... operations) throws IOException {
+  private void applyOperations(String... operations) throws IOException {
     api.post(
         "/v1/changes",
         parseJson(
@@ -692,11 +669,7 @@ final class ConfirmedCommandTest {
                 .formatted(UUID.randomUUID(), String.join(",", operations))));
   }
 
-  private static Pipeline createPipeline(String name) {
-    return new Pipeline(directory, api, sink, name);
-  }
-
-  private static Pipeline createPartlyDeliveredBacklog(String name) throws IOException {
+  private Pipeline createPartlyDeliveredBacklog(String name) throws IOException {
     Pipeline pipeline = createPipeline(name);
     pipeline.sinkProperties = ", maxRequestBytes: 1KiB";
     sink.failAfterFirstRequest(name);
@@ -708,17 +681,17 @@ final class ConfirmedCommandTest {
     return pipeline;
   }
 
-  private static void pauseJunction(Pipeline pipeline, String nodeId) {
+  private void pauseJunction(Pipeline pipeline, String nodeId) {
     pipeline.runJson("pause", nodeId, "--yes");
     waitUntil(() ->
         assertThat(api.get("/v1/nodes/" + nodeId).path("error").asString("")).contains("paused"));
   }
 
-  private static JsonNode listLetters(String nodeId) throws IOException {
+  private JsonNode listLetters(String nodeId) throws IOException {
     return api.get("/v1/dead-letters?node=" + nodeId).path("records");
   }
 
-  private static List<Long> countBacklog(String nodeId) throws IOException {
+  private List<Long> countBacklog(String nodeId) throws IOException {
     return api.get("/v1/nodes/" + nodeId + "/backlog")
         .path("segments")
         .valueStream()

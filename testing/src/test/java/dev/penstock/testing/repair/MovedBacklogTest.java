@@ -1,44 +1,24 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.cli.api.ApiClient;
-import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A backlog keeps its order when its emitter gets another address, on real processes. */
-@SuppressWarnings("NullAway.Init")
-final class MovedBacklogTest {
+final class MovedBacklogTest extends RepairFixture {
   private static final String PASS = "{filter: value >= 0}";
 
-  @TempDir private static Path directory;
-  private static ApiClient api;
-  private static RecordingSink sink;
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    sink = new RecordingSink();
-    api = new ApiClient(LocalCluster.start(directory, 1, 1));
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    LocalCluster.stop(directory);
-    api.close();
-    sink.close();
+  MovedBacklogTest() {
+    super(1);
   }
 
   @Test
   void refusesARedirectOnceASortCanReleaseLaterRecords() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "idle");
+    Pipeline pipeline = createPipeline("idle");
     String steps =
         "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 1s, idleTimeout: 5s}}";
     sink.setStatus("idle-old", 503);
@@ -59,7 +39,7 @@ final class MovedBacklogTest {
 
   @Test
   void refusesARedirectAfterARerouteBehindAPausedJunction() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "lag");
+    Pipeline pipeline = createPipeline("lag");
     String steps = "{state: {count: {initial: 0, update: state.count + 1}}}";
     sink.setStatus("lag-1", 503);
     for (int value = 1; value <= 8; value += 7) {
@@ -80,7 +60,7 @@ final class MovedBacklogTest {
 
   @Test
   void keepsIdsDistinctWhenOneChangeRedirectsTwoBacklogsToOneSink() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "pair");
+    Pipeline pipeline = createPipeline("pair");
     sink.setStatus("pair-a", 503);
     sink.setStatus("pair-b", 503);
     Path file = Path.of(pipeline.writeGraph(PASS, "pair-a"));
@@ -103,7 +83,7 @@ final class MovedBacklogTest {
 
   @Test
   void requiresAllowReorderAndASuffixForARedirectToTheSinkOfADeletedSort() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "gone");
+    Pipeline pipeline = createPipeline("gone");
     sink.setStatus("gone-b", 503);
     Path file =
         Path.of(
@@ -140,7 +120,7 @@ final class MovedBacklogTest {
 
   @Test
   void comparesKnownAliasesForIdsAndRedirects() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "two");
+    Pipeline pipeline = createPipeline("two");
     Path file = Path.of(pipeline.writeGraph(PASS, "two"));
     String graph = Files.readString(file);
     String second =
@@ -165,7 +145,7 @@ final class MovedBacklogTest {
 
   @Test
   void keepsTheOrderOfASortThatTwoEmittersOfOneSinkDivide() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "split");
+    Pipeline pipeline = createPipeline("split");
     String graph =
         """
         pipelines:
@@ -199,7 +179,7 @@ final class MovedBacklogTest {
 
   @Test
   void requiresRedirectBacklogForAnotherHostWithoutAnyLag() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "host");
+    Pipeline pipeline = createPipeline("host");
     pipeline.applyGraph(PASS, "host");
     Path file = Path.of(pipeline.writeGraph(PASS, "host"));
     String graph = Files.readString(file).replace("127.0.0.1", "127.0.0.2");
@@ -227,7 +207,7 @@ final class MovedBacklogTest {
 
   @Test
   void revertsAnEditOfTheHostWithItsBacklog() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "undo");
+    Pipeline pipeline = createPipeline("undo");
     pipeline.applyGraph(PASS, "undo");
     Path file = Path.of(pipeline.writeGraph(PASS, "undo"));
     Files.writeString(file, Files.readString(file).replace("http://", "https://"));
@@ -272,8 +252,8 @@ final class MovedBacklogTest {
     waitUntil(() -> assertThat(sink.getValues("alias", "value")).startsWith(7L).contains(14L));
   }
 
-  private static Pipeline createStalledPipeline(String name, String sinkPath) throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+  private Pipeline createStalledPipeline(String name, String sinkPath) throws IOException {
+    Pipeline pipeline = createPipeline(name);
     sink.setStatus(sinkPath, 503);
     pipeline.applyGraph(PASS, sinkPath);
     pipeline.sendValues(7, 7);

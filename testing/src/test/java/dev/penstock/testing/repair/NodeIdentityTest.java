@@ -1,22 +1,16 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.cli.api.ApiClient;
-import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Rollbacks and repairs follow a node through renames, on real processes. */
 @SuppressWarnings("NullAway.Init")
-final class NodeIdentityTest {
+final class NodeIdentityTest extends RepairFixture {
   private static final String SOURCE =
       "kind: ingestor, key: key, schema: {key: string, value: int}";
   private static final String SUM =
@@ -25,28 +19,16 @@ final class NodeIdentityTest {
   private static final String PASS =
       "kind: junction, inputs: [source], steps: [{filter: value > 0}]";
 
-  @TempDir private static Path directory;
-  private static ApiClient api;
-  private static RecordingSink sink;
   private String name;
   private Pipeline pipeline;
 
-  @BeforeAll
-  static void startCluster() throws IOException {
-    sink = new RecordingSink();
-    api = new ApiClient(LocalCluster.start(directory, 1, 1));
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    LocalCluster.stop(directory);
-    api.close();
-    sink.close();
+  NodeIdentityTest() {
+    super(1);
   }
 
   @Test
   void keepsTheStateInARollbackPastTwoRenames() throws IOException {
-    createPipeline("twice");
+    selectPipeline("twice");
     String revision = applyNodes("source", SOURCE, "a", SUM, "out", formatEmitter("a", ""));
     pipeline.sendValues(7, 7);
     applyNodes("source", SOURCE, "b", SUM + ", renamedFrom: a", "out", formatEmitter("b", ""));
@@ -60,7 +42,7 @@ final class NodeIdentityTest {
 
   @Test
   void exchangesTwoNamesInARollbackAndInItsRevert() throws IOException {
-    createPipeline("swap");
+    selectPipeline("swap");
     String revision =
         applyNodes("source", SOURCE, "a", SUM, "b", COUNT, "out", formatEmitter("a", ""));
     pipeline.sendValues(7, 7);
@@ -93,7 +75,7 @@ final class NodeIdentityTest {
 
   @Test
   void restoresANodeWhoseFormerNameIsInUse() throws IOException {
-    createPipeline("reuse");
+    selectPipeline("reuse");
     applyNodes("source", SOURCE, "a", PASS);
     applyNodes("source", SOURCE, "b", PASS + ", renamedFrom: a");
     String revision = applyNodes("source", SOURCE, "a", PASS, "b", PASS + ", renamedFrom: a");
@@ -108,7 +90,7 @@ final class NodeIdentityTest {
 
   @Test
   void replaysLettersThroughTheRenamedNodeThatWroteThem() throws IOException {
-    createPipeline("letters");
+    selectPipeline("letters");
     applyNodes(
         "source",
         SOURCE,
@@ -142,7 +124,7 @@ final class NodeIdentityTest {
 
   @Test
   void replaysTheLettersOfABacklogUnderANameThatAnotherNodeHad() throws IOException {
-    createPipeline("taken");
+    selectPipeline("taken");
     applyNodes(
         "source",
         SOURCE,
@@ -171,7 +153,7 @@ final class NodeIdentityTest {
 
   @Test
   void replaysNoLetterOfARemovedNodeThroughOneThatTookItsName() throws IOException {
-    createPipeline("gone");
+    selectPipeline("gone");
     applyNodes("source", SOURCE, "a", PASS.replace("value >", "1 / (value - value) >"), "b", PASS);
     pipeline.sendValues(1, 3);
     waitUntil(() -> assertThat(api.get("/v1/dead-letters?node=gone.a").path("records")).hasSize(3));
@@ -184,7 +166,7 @@ final class NodeIdentityTest {
 
   @Test
   void replaysTheLettersOfAReprocessAfterARename() throws IOException {
-    createPipeline("again");
+    selectPipeline("again");
     applyNodes("source", SOURCE, "a", PASS, "out", formatEmitter("a", ""));
     pipeline.runJson("pause", "again.out", "--yes");
     waitUntil(() ->
@@ -211,7 +193,7 @@ final class NodeIdentityTest {
 
   @Test
   void redirectsTheBacklogOfAnEmitterWhoseNameARelayHasTaken() throws IOException {
-    createPipeline("kind");
+    selectPipeline("kind");
     sink.setStatus("kind-dead", 503);
     applyNodes("source", SOURCE, "out", formatEmitter("source", "-dead"));
     pipeline.sendValues(1, 3);
@@ -229,9 +211,9 @@ final class NodeIdentityTest {
     waitUntil(() -> assertThat(sink.getValues(name, "value")).containsOnly(1L, 2L, 3L));
   }
 
-  private void createPipeline(String pipelineName) {
+  private void selectPipeline(String pipelineName) {
     name = pipelineName;
-    pipeline = new Pipeline(directory, api, sink, name);
+    pipeline = createPipeline(name);
   }
 
   private String formatEmitter(String input, String pathSuffix) {

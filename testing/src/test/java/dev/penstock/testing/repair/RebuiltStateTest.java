@@ -1,13 +1,9 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
-import dev.penstock.cli.api.ApiClient;
-import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,24 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Replays through stateful junctions on one cluster of real processes. */
-@SuppressWarnings("NullAway.Init")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class RebuiltStateTest {
+class RebuiltStateTest extends RepairFixture {
   private static final String PASS = "{filter: value >= 0}, ";
   private static final String DROP_ODD = "{filter: value % 2 == 0}, ";
   private static final String TIME = "{set: {time: timestamp(value)}}, ";
@@ -52,28 +44,15 @@ class RebuiltStateTest {
   private static final String COUNT =
       "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {count: state.count}}";
 
-  @TempDir private static Path directory;
-  private static ApiClient api;
-  private static RecordingSink sink;
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    sink = new RecordingSink();
-    api = new ApiClient(LocalCluster.start(directory, 3, 1));
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    LocalCluster.stop(directory);
-    api.close();
-    sink.close();
+  RebuiltStateTest() {
+    super(3);
   }
 
   @Test
   void repairsAFilterBeforeDeduplicateAndStillDropsDuplicates() throws IOException {
     String deduplicate =
         "{set: {reading: value % 70}}, {deduplicate: {fields: [key, reading], within: 10m}}";
-    Pipeline pipeline = new Pipeline(directory, api, sink, "unique");
+    Pipeline pipeline = createPipeline("unique");
     pipeline.applyGraph(PASS + deduplicate, "unique");
     List<String> ids = new ArrayList<>(pipeline.sendValues(0, 29));
     String badRevision = pipeline.applyGraph(DROP_ODD + deduplicate, "unique");
@@ -105,7 +84,7 @@ class RebuiltStateTest {
 
   @Test
   void refusesAWarmUpThatIsTooShort() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "short");
+    Pipeline pipeline = createPipeline("short");
     pipeline.applyGraph(PASS + COUNT, "short");
     pipeline.sendValues(0, 13);
     String revision = pipeline.applyGraph(COUNT, "short");
@@ -144,7 +123,7 @@ class RebuiltStateTest {
    */
   @Test
   void installsTheRebuiltState() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "count");
+    Pipeline pipeline = createPipeline("count");
     pipeline.applyGraph("{set: {count: 0}}", "count");
     pipeline.sendValues(0, 13);
     pipeline.applyGraph(PASS + COUNT, "count");
@@ -199,7 +178,7 @@ class RebuiltStateTest {
       })
   void repeatsTheOutputsOfAJunctionThatHoldsRows(String name, String step) throws IOException {
     String steps = "{set: {time: timestamp(value)}}, " + step;
-    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    Pipeline pipeline = createPipeline(name);
     pipeline.applyGraph(PASS + steps, name);
     pipeline.sendValues(0, 49);
     String revision = pipeline.applyGraph("{filter: value > -1}, " + steps, name);
@@ -243,7 +222,7 @@ class RebuiltStateTest {
       String name, String badFilter, String filter, long recordCount) throws IOException {
     String steps =
         "{filter: %s}, " + TIME + "{window: {time: time, size: 1h}}, {drop: [windowStart]}";
-    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    Pipeline pipeline = createPipeline(name);
     String badRevision = pipeline.applyGraph(steps.formatted(badFilter), name);
     pipeline.sendValues(0, 13);
     pipeline.applyGraph(steps.formatted(filter), name);
@@ -262,7 +241,7 @@ class RebuiltStateTest {
   @Test
   void correctsWindowsThatTheChangesHaveKept() throws IOException {
     String steps = TIME + "{window: {time: time, size: 28s, slide: 14s, onChange: keep}}";
-    Pipeline pipeline = new Pipeline(directory, api, sink, "kept");
+    Pipeline pipeline = createPipeline("kept");
     pipeline.applyGraph(PASS + steps, "kept");
     pipeline.sendValues(0, 20);
     String badRevision = pipeline.applyGraph(DROP_ODD + steps, "kept");
@@ -287,7 +266,7 @@ class RebuiltStateTest {
   void correctsAResampledIntervalUnderItsDeliveredId() throws IOException {
     String steps =
         "{set: {time: timestamp(value / 7), total: (value / 7) * (value / 7)}}, {resample: {time: time, every: 1s, counter: total, as: increase}}";
-    Pipeline pipeline = new Pipeline(directory, api, sink, "reads");
+    Pipeline pipeline = createPipeline("reads");
     String badRevision = pipeline.applyGraph("{filter: value / 7 != 1}, " + steps, "reads");
     pipeline.sendValues(0, 27);
     pipeline.applyGraph(steps, "reads");
@@ -308,7 +287,7 @@ class RebuiltStateTest {
   @Test
   void givesNoTwoCorrectionsOneId() throws IOException {
     String window = "{window: {time: time, size: 7s}}";
-    Pipeline pipeline = new Pipeline(directory, api, sink, "shifted");
+    Pipeline pipeline = createPipeline("shifted");
     String badRevision =
         pipeline.applyGraph("{set: {time: timestamp(value + 7)}}, " + window, "shifted");
     pipeline.sendValues(0, 20);
@@ -343,12 +322,12 @@ class RebuiltStateTest {
               out: {kind: emitter, inputs: [day], sink: {type: http, url: "%s"}}
         """
             .replace("NAME", name);
-    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    Pipeline pipeline = createPipeline(name);
     String url = sink.getUrl(name);
     String badRevision =
         pipeline.applyText(
             graph.formatted("hour", "inputs: [source, " + name + "Stray.source]", TIME, url));
-    new Pipeline(directory, api, sink, name + "Stray").sendValues(0, 6);
+    createPipeline(name + "Stray").sendValues(0, 6);
     pipeline.sendValues(7, 20);
     pipeline.applyText(graph.formatted("hourly", "renamedFrom: hour, inputs: [source]", TIME, url));
     waitUntil(() -> assertThat(getLatestById(name)).hasSize(7));
@@ -382,7 +361,7 @@ class RebuiltStateTest {
               total: {kind: junction, inputs: [byGroup], steps: [{window: {time: time, size: 1h}}]}
               out: {kind: emitter, inputs: [total], sink: {type: http, url: "%s"}}
         """;
-    Pipeline pipeline = new Pipeline(directory, api, sink, "shuffled");
+    Pipeline pipeline = createPipeline("shuffled");
     String badRevision = pipeline.applyText(graph.formatted(DROP_ODD, sink.getUrl("shuffled")));
     for (int first = 0; first < 280; first += 14) {
       pipeline.sendValues(first, first + 13);
@@ -404,7 +383,7 @@ class RebuiltStateTest {
    */
   @Test
   void givesTheLastCorrectionTheHighestDeliveredVersion() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "versions");
+    Pipeline pipeline = createPipeline("versions");
     pipeline.applyGraph(RESAMPLE, "versions");
     sendReads(pipeline, 0, 0, 2);
     String badRevision = pipeline.applyGraph("{filter: value < 0}, " + RESAMPLE, "versions");
@@ -428,9 +407,55 @@ class RebuiltStateTest {
     assertThat(listIncreases("versions")).containsExactly(1L, 3L, 5L, 7L, 9L, 11L, 13L);
   }
 
+  /** The bad change drops a backfill. After the replays, another read fills its gap. */
+  @Test
+  void repairsABillingJobSoThatLaterCorrectionsAreRight() throws IOException {
+    String graph =
+        """
+        pipelines:
+          billing:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+              step: {kind: junction, inputs: [source], steps: [FILTER%s]}
+              totals: {kind: junction, inputs: [step], steps: [{window: {time: intervalStart, size: 2s, correctFor: 1h, aggregates: {increase: {sum: change}}}}, {set: {intervalStart: windowStart}}]}
+              out: {kind: emitter, inputs: [step], sink: {type: http, url: "%s"}}
+              totalsOut: {kind: emitter, inputs: [totals], sink: {type: http, url: "%s"}}
+        """
+            .formatted(RESAMPLE, sink.getUrl("intervals"), sink.getUrl("totals"));
+    Pipeline pipeline = createPipeline("billing");
+
+    pipeline.applyText(graph.replace("FILTER", PASS));
+    sendReads(pipeline, 0, 0, 7);
+    String badRevision = pipeline.applyText(graph.replace("FILTER", "{filter: value < 0}, "));
+    sendReads(pipeline, 1, 1, 2, 4, 5, 6);
+    pipeline.applyText(graph.replace("FILTER", PASS));
+
+    for (String emitterId : List.of("billing.out", "billing.totalsOut")) {
+      JsonNode replay =
+          pipeline.runJson(
+              "replay",
+              emitterId,
+              "--from-revision",
+              badRevision,
+              "--rebuild-state",
+              "--install-state",
+              "--yes");
+      assertThat(replay.path("exact").asBoolean()).isTrue();
+    }
+    assertThat(listIncreases("intervals")).containsExactly(1L, 3L, 6L, 6L, 9L, 11L, 13L);
+    assertThat(listIncreases("totals")).containsExactly(4L, 12L, 20L, 13L);
+    sendReads(pipeline, 2, 3, 9);
+
+    waitUntil(() -> {
+      assertThat(listIncreases("intervals"))
+          .containsExactly(1L, 3L, 5L, 7L, 9L, 11L, 13L, 16L, 16L);
+      assertThat(listIncreases("totals")).startsWith(4L, 12L, 20L, 29L);
+    });
+  }
+
   @Test
   void installsTheReadsOfAResampleTwice() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "installed");
+    Pipeline pipeline = createPipeline("installed");
     String revision = pipeline.applyGraph(RESAMPLE, "installed");
     for (int round = 0; round < 2; round++) {
       sendReads(pipeline, round, 4 * round, 4 * round + 2, 4 * round + 3);
@@ -441,10 +466,8 @@ class RebuiltStateTest {
           revision,
           "--rebuild-state",
           "--install-state",
-          "--allow-partial",
           "--yes");
     }
-
     sendReads(pipeline, 2, 1, 5);
 
     waitUntil(
@@ -453,7 +476,7 @@ class RebuiltStateTest {
 
   @Test
   void refusesAWarmUpThatLacksADisconnectedIngestor() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "departed");
+    Pipeline pipeline = createPipeline("departed");
     String url = sink.getUrl("departed");
     pipeline.applyText(TWO_INGESTORS.formatted("departed", "source, other", COUNT, url));
     pipeline.applyText(TWO_INGESTORS.formatted("departed", "source", COUNT, url));
@@ -473,7 +496,7 @@ class RebuiltStateTest {
   }
 
   /** Returns the increase in the highest version of each interval, in the order of their starts. */
-  private static List<Long> listIncreases(String path) {
+  private List<Long> listIncreases(String path) {
     Map<String, Long> increases = new TreeMap<>();
     getLatestById(path).values().stream()
         .sorted(Comparator.comparingLong(record -> record.path("version").asLong()))
@@ -492,7 +515,7 @@ class RebuiltStateTest {
       })
   void refusesWhatItCannotRepeatExactly(String name, String inputs, String step, String cause)
       throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, name);
+    Pipeline pipeline = createPipeline(name);
     String revision =
         pipeline.applyText(TWO_INGESTORS.formatted(name, inputs, TIME + step, sink.getUrl(name)));
     pipeline.sendValues(0, 6);
@@ -503,7 +526,7 @@ class RebuiltStateTest {
   /** A window waits for each partition that has sent its key, until a successor sends it. */
   @Test
   void closesTheWindowsOfTwoIngestorsAfterAnEditOfPartitions() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "grown");
+    Pipeline pipeline = createPipeline("grown");
     String graph =
         TWO_INGESTORS.formatted(
             "grown",
@@ -547,7 +570,7 @@ class RebuiltStateTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void continuesAfterACancellationAndOnAnotherServer() throws IOException {
-    Pipeline pipeline = new Pipeline(directory, api, sink, "moved");
+    Pipeline pipeline = createPipeline("moved");
     String badRevision = pipeline.applyGraph("{filter: value < 0}, " + COUNT, "moved");
     for (int first = 0; first < 140; first += 14) {
       pipeline.sendValues(first, first + 13);
@@ -567,8 +590,7 @@ class RebuiltStateTest {
     waitUntil(() -> assertThat(api.get("/v1/replays/" + id).path("outputs").asInt()).isPositive());
 
     pipeline.runJson("replays", "--cancel", id);
-    pipeline.runJson(
-        "replay", "moved.out", "--from-revision", badRevision, "--resume", id, "--detach", "--yes");
+    pipeline.runJson("replay", "--resume", id, "--detach", "--yes");
     String server = replay.at("/servers/0").asString();
     for (JsonNode entry :
         JsonMapper.shared().readTree(directory.resolve("cluster.json")).path("servers")) {
@@ -587,7 +609,7 @@ class RebuiltStateTest {
                 .isEqualTo(record.path("value").asLong() / 7 + 1));
   }
 
-  private static Map<String, JsonNode> getLatestById(String path) {
+  private Map<String, JsonNode> getLatestById(String path) {
     Map<String, JsonNode> records = new HashMap<>();
     sink.getRecords(path).forEach(record -> records.put(record.path("_id").asString(), record));
     return records;

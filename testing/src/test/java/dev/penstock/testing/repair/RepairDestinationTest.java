@@ -1,52 +1,35 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.repair.RepairTest.parseJson;
-import static dev.penstock.testing.repair.RepairTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
-import dev.penstock.cli.api.ApiClient;
-import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ids and headers of repaired records after emitters have moved, on real processes. */
 @SuppressWarnings("NullAway.Init")
-final class RepairDestinationTest {
+final class RepairDestinationTest extends RepairFixture {
   private static final String SCALE = "{set: {value: value * 10}}";
-  private static final AtomicInteger pipelineCount = new AtomicInteger();
 
-  @TempDir private static Path directory;
-  private static ApiClient api;
-  private static RecordingSink sink;
+  private int pipelineCount;
+  private String name;
+  private Pipeline pipeline;
 
-  private final String name = "p" + pipelineCount.incrementAndGet();
-  private final Pipeline pipeline = new Pipeline(directory, api, sink, name);
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    sink = new RecordingSink();
-    sink.setStatus("dead", 503);
-    sink.setStatus("rejecting", 400);
-    api = new ApiClient(LocalCluster.start(directory, 1, 1));
+  RepairDestinationTest() {
+    super(1);
   }
 
-  @AfterAll
-  static void stopCluster() throws IOException {
-    LocalCluster.stop(directory);
-    api.close();
-    sink.close();
+  @BeforeEach
+  void selectPipeline() {
+    name = "p" + ++pipelineCount;
+    pipeline = createPipeline(name);
   }
 
   @ParameterizedTest
@@ -558,7 +541,7 @@ final class RepairDestinationTest {
     return "{'op':'delete','node':'%s.%s'}".formatted(name, node);
   }
 
-  private static void applyOperations(String... operations) throws IOException {
+  private void applyOperations(String... operations) throws IOException {
     api.post(
         "/v1/changes",
         parseJson("{'id':'%s','operations':%s}".formatted(UUID.randomUUID(), List.of(operations))));

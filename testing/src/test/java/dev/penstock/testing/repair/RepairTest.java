@@ -11,41 +11,23 @@ import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Previews, taps and repairs on one cluster of real processes. */
-@SuppressWarnings("NullAway.Init")
-class RepairTest {
+class RepairTest extends RepairFixture {
   private static final String PASS = "{filter: value >= 0}";
   private static final String PREVIEW_TIMEOUT = "--preview-timeout=30";
 
-  @TempDir private static Path directory;
-  private static ApiClient api;
-  private static RecordingSink sink;
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    sink = new RecordingSink();
-    api = new ApiClient(LocalCluster.start(directory, 3, 1));
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    LocalCluster.stop(directory);
-    api.close();
-    sink.close();
+  RepairTest() {
+    super(3);
   }
 
   @Test
@@ -828,16 +810,6 @@ class RepairTest {
     }
   }
 
-  /** An assertion that may call the API. */
-  interface Assertion {
-    void check() throws IOException;
-  }
-
-  /** Parses an object that is written with single quotes. */
-  static ObjectNode parseJson(String text) {
-    return GraphJson.MAPPER.readTree(text.replace('\'', '"')).asObject();
-  }
-
   /** Applies {@code source -> first -> step -> out}. */
   private static void applyTwoJunctions(
       Pipeline pipeline, String firstSteps, String steps, String sinkPath, String format)
@@ -859,30 +831,19 @@ class RepairTest {
     pipeline.runJson("apply", "--yes", "--preview-timeout=0", "-f", file.toString());
   }
 
-  private static Pipeline createPipeline(String name) {
-    return new Pipeline(directory, api, sink, name);
-  }
-
-  static void waitUntil(Assertion assertion) {
-    await()
-        .pollDelay(Duration.ZERO)
-        .pollInterval(Duration.ofMillis(20))
-        .untilAsserted(assertion::check);
-  }
-
-  private static void waitForValues(String path, LongStream values) {
+  private void waitForValues(String path, LongStream values) {
     List<Long> expected = values.boxed().toList();
     waitUntil(() ->
         assertThat(sink.getValues(path, "value")).containsExactlyInAnyOrderElementsOf(expected));
   }
 
-  private static void waitForPause(String nodeId) {
+  private void waitForPause(String nodeId) {
     waitUntil(() ->
         assertThat(api.get("/v1/nodes/" + nodeId).path("error").asString(""))
             .isEqualTo("Paused by an operator"));
   }
 
-  private static List<String> getIds(String path) {
+  private List<String> getIds(String path) {
     return sink.getRecords(path).stream().map(record -> record.path("_id").asString()).toList();
   }
 
@@ -904,7 +865,7 @@ class RepairTest {
         .toList();
   }
 
-  private static List<String> getAuditActions() throws IOException {
+  private List<String> getAuditActions() throws IOException {
     return api.get("/v1/audit")
         .path("records")
         .valueStream()

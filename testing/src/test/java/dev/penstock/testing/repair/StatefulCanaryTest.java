@@ -1,6 +1,6 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.repair.RepairTest.waitUntil;
+import static dev.penstock.testing.repair.RepairFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.api.ApiClient;

@@ -49,6 +49,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void repairsBadChangesExactlyThroughFaults() throws InterruptedException {
+    checkSeeds(ReplayRun::runSeed, 16);
+  }
+
+  @Test
   void raisesNoFalseAlertThroughEditsAndFaults() throws InterruptedException {
     checkSeeds(RepartitionRun::runSeedWithOutages, 6);
   }

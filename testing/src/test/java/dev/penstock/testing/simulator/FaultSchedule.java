@@ -23,6 +23,9 @@ final class FaultSchedule {
   /** False if a check needs the order of ingest times on different servers. */
   boolean stepsClocks = true;
 
+  /** False if a check needs the retained records, which a full disk evicts. */
+  boolean fillsDisks = true;
+
   private long firstClockStepNanos = Long.MAX_VALUE;
 
   private final SimulatedCluster cluster;
@@ -209,7 +212,11 @@ final class FaultSchedule {
       default ->
           inject(
               "fill disk " + name,
-              () -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes()),
+              () ->
+                  server
+                      .getDisk()
+                      .setCapacityBytes(
+                          fillsDisks ? server.getDisk().getUsedBytes() : Long.MAX_VALUE / 2),
               () -> server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2));
     }
   }

@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.core.data.RecordFailure;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,6 +97,9 @@ final class RunHistory {
 
   /** In arrival order, duplicates included. */
   final List<Output> outputs = new ArrayList<>();
+
+  /** The indexes in {@link #outputs} of the replayed and reprocessed ones. */
+  final BitSet correctionIndexes = new BitSet();
 
   /** Whether three in four destinations have a {@code rollAfter}. */
   boolean hasRollingSinks;

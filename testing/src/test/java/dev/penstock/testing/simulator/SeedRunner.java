@@ -24,9 +24,9 @@ final class SeedRunner {
    * Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. {@code
    * -Dsimulation.run} selects {@code cluster} (the default), {@code shards}, {@code sharedKeys},
    * {@code streams}, {@code shuffledStreams}, {@code rollingStreams}, {@code repartition}, {@code
-   * repartitionedCluster}, {@code restore} or {@code rekey}, {@code rekeyedChain}. A third of the
-   * seeds spill their keyed state, and with {@code -Dsimulation.alwaysSpills=true} all that have
-   * small limits do.
+   * repartitionedCluster}, {@code restore}, {@code rekey}, {@code rekeyedChain} or {@code replays}.
+   * A third of the seeds spill their keyed state, and with {@code -Dsimulation.alwaysSpills=true}
+   * all that have small limits do.
    */
   static void main(String[] arguments) throws InterruptedException {
     long seedCount = Long.parseLong(arguments[1]);
@@ -49,6 +49,7 @@ final class SeedRunner {
           case "restore" -> RepartitionRun::runSeedWithRestore;
           case "rekey" -> RekeyRun::runSeed;
           case "rekeyedChain" -> RekeyRun::runSeedWithHolder;
+          case "replays" -> ReplayRun::runSeed;
           case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);
         };
     Result result = runSeeds(run, Long.parseLong(arguments[0]), seedCount, threadCount);

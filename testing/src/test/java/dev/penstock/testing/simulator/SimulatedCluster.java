@@ -26,6 +26,7 @@ import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.ShardAddresses;
 import dev.penstock.server.guard.GuardService;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.server.replay.ReplayService;
 import dev.penstock.simulation.SimulatedProcess;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.SimulatedShard;
@@ -76,9 +77,17 @@ final class SimulatedCluster {
   /** The current process of one server. {@code dataPlane} is null on a control server. */
   record Member(
       SimulatedProcess process,
-      ControlClient control,
-      Inspector inspector,
-      SimulatedDataPlanes dataPlane) {}
+      ClusterServices services,
+      SimulatedDataPlanes dataPlane,
+      SimulatedThreads threads) {
+    ControlClient control() {
+      return services.control();
+    }
+
+    Inspector inspector() {
+      return services.inspector();
+    }
+  }
 
   final Simulation simulation;
   final RunHistory history = new RunHistory();
@@ -176,6 +185,11 @@ final class SimulatedCluster {
     if (member != null && member.process().isAlive()) {
       simulation.getServer(server).getShard().execute(() -> action.accept(member));
     }
+  }
+
+  /** Ends the threads of blocking code, which would otherwise outlive the run. */
+  void abortThreads() {
+    members.values().forEach(member -> member.threads().abortThreads());
   }
 
   String getZone(String dataServer) {
@@ -447,17 +461,22 @@ final class SimulatedCluster {
         new ShardInspector(
             new InspectorClient(shard, shard.getNetwork(), hasDataRole ? planes.getFirst() : null),
             name -> agent[0].getShardCount(name));
-    GuardService guards =
-        new GuardService(
-            new ClusterServices(agent[0].getClient(), inspector, COMPILER, sinks),
-            process,
-            process);
+    ClusterServices services =
+        new ClusterServices(agent[0].getClient(), inspector, COMPILER, sinks);
+    GuardService guards = new GuardService(services, process, process);
+    SimulatedThreads threads = new SimulatedThreads(process);
+    ReplayService replays = new ReplayService(services, process.getName(), threads);
     agent[0].setJobListener(job -> {
-      if (job instanceof Job.WatchChange watch) {
-        guards.requestSample(watch);
+      switch (job) {
+        case Job.WatchChange watch -> guards.requestSample(watch);
+        case Job.RunReplay part -> replays.startPart(part);
       }
     });
     agent[0].start();
-    members.put(process.getName(), new Member(process, agent[0].getClient(), inspector, dataPlane));
+    Member former =
+        members.put(process.getName(), new Member(process, services, dataPlane, threads));
+    if (former != null) {
+      former.threads().abortThreads();
+    }
   }
 }

@@ -201,6 +201,7 @@ final class SimulatedSinks implements Connectors {
                     Keys.encodeKey(records.keys(), row),
                     records.getIngestTimeNanos(row)));
           }
+          history.correctionIndexes.set(history.outputs.size(), delivery.isCorrection());
           history.outputs.add(
               new RunHistory.Output(
                   nodeId,

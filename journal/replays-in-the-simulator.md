@@ -1,0 +1,48 @@
+# Replays in the simulator, and exact replays of `correctFor`
+
+## Problem
+
+Replays had only process tests without faults, and testers kept finding wrong results with `exact: true`. The billing job needed `--allow-partial`, and a later
+live correction then overwrote right rows, because the live state lacked the replayed reads.
+
+## Simulation
+
+| Option | Outcome |
+| --- | --- |
+| Rewrite replays for the event loop | Not built: about 4,000 lines of blocking code. |
+| Run the blocking code as coroutines in simulated time (`BlockingRuntime`, `SimulatedThreads`) | Chosen. Two runs of 100 seeds printed the same failures. |
+
+`ReplayRun` compares each sink with the reference evaluator's outputs for a graph without the bad change. Of the first 100 seeds, 22 were refused billing jobs, and 8 had a wrong or missing output:
+
+| Cause | Fix |
+| --- | --- |
+| The emitter had a backlog, so a wrong output arrived after its correction and replaced it | `OriginalOutputs` waits for the cursors on the path, upstream first |
+| An installation delivered while the live junction still emitted from the wrong state | It installs first, and delivers in a second pass. That doubles its evaluation, which was not timed |
+| A kept window of two ingestors was closed in the replay, but still open in the live graph, behind a wrong clock | The replay counts the live windows from before the revert, and reports `exact: false` |
+
+Found by reading: `DeliveredIntervals` ignored earlier installations, so a second replay of a `resample` looked up ids that were never delivered. It now repeats them.
+
+## `correctFor`
+
+| Option | Outcome |
+| --- | --- |
+| Install the rebuilt state with the live version numbers and ids | Not built. Those depend on idle timeouts, merge orders and earlier installations, and each is another case to model. |
+| Send the range through the live `resample` again, as late reads | Not built. It needs no warm-up and repairs all consumers at once, but needs a way to append to one junction's input, and reaches back only `correctFor`. It would remove the main remaining limit, which is that the whole history must be retained. |
+| Add the installation's revision times 10^9 to every version (`RaisedVersions`) | Chosen. It needs nothing from the live graph and no second evaluation. The cost is large numbers, and new ids. |
+
+The installed versions are half a step above the replayed ones, so the two passes need not count alike. Delivering only each interval's last version was rejected: a filter
+behind the step can drop that one and pass an earlier one.
+
+## One rule
+
+`ExactnessCheck` was a list of refused cases. Each step now has the history that determines it, each edge the history that the logs store, and the check compares the two.
+It refuses the same graphs, except those that raised versions make exact.
+
+## Wrong guesses
+
+- A replay that never ended looked like a deadlock. Three disks had been full in turn, which evicts retained records as documented. The run now fills no disk.
+- Missing windows looked like a loss in the replay. The live windows were waiting for a clock that a fault had set back.
+
+## 20 GB from the console
+
+`console/test/deep-history.test.js`, once, on three replicas with a load average near 100: 52.8M readings, of which 50M under the bad filter. Both sinks ended with all of them, each under one id. The two replays took 83 s.

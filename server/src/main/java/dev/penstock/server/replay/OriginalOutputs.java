@@ -1,0 +1,217 @@
+package dev.penstock.server.replay;
+
+import static dev.penstock.server.response.Futures.awaitResult;
+
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.NodePlacement;
+import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphJson;
+import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.NodeKind;
+import dev.penstock.server.response.BlockingRuntime;
+import dev.penstock.server.response.Futures;
+import dev.penstock.server.response.HttpProblem;
+import dev.penstock.slice.SliceItem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Waits until the sink has the live outputs that a replay corrects. One that arrived after its
+ * correction, also as a redelivery, would replace it. Blocks; used once.
+ */
+final class OriginalOutputs {
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The parts of split windows leave at once, and kept windows can stay open for long. */
+  private static final Duration WINDOW_STALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final long MIN_POLL_MILLIS = 50;
+  private static final long MAX_POLL_MILLIS = 1000;
+
+  private record Lane(long logId, long partitionId) {}
+
+  private record Cursor(Lane lane, Inspector.Backlog backlog) {
+    long countRecordsBefore(long endNumber) {
+      return Math.max(
+          0, Math.min(endNumber, backlog.endRecordNumber()) - backlog.nextRecordNumber());
+    }
+  }
+
+  /** Asks each server once. */
+  private final class LogSample {
+    private final Map<String, Inspector.ServerStatus> statuses = new HashMap<>();
+    private final List<Long> splitRevisions;
+
+    LogSample(List<Long> splitRevisions) {
+      this.splitRevisions = splitRevisions;
+    }
+
+    Inspector.LogUsage readLog(String primary, long logId) {
+      return statuses
+          .computeIfAbsent(
+              primary,
+              _ ->
+                  awaitResult(
+                      context.services.inspector().getStatus(primary, null, splitRevisions)))
+          .logs()
+          .stream()
+          .filter(log -> log.logId() == logId)
+          .findFirst()
+          .orElseThrow(() ->
+              new HttpProblem(503, "Server %s does not serve logId=%d".formatted(primary, logId)));
+    }
+  }
+
+  private final BlockingRuntime runtime = BlockingRuntime.getCurrent();
+  private final ReplayContext context;
+  private final Runnable onPoll;
+  private final GraphNode.Sink sink;
+  private final boolean hasState;
+
+  /** {@code onPoll} throws to end the wait. */
+  OriginalOutputs(ReplayContext context, Runnable onPoll) {
+    this.context = context;
+    this.onPoll = onPoll;
+    sink = Objects.requireNonNull(context.flows.node().sink());
+    hasState = !context.listStatefulNodes().isEmpty();
+  }
+
+  /** Reports a gap if a backlog on the path stops advancing. */
+  void waitForDelivery() {
+    if (listSegments(context.flows).isEmpty()) {
+      return;
+    }
+    List<GraphNode> readers =
+        context.listNodes().stream()
+            .filter(node ->
+                node.kind() == NodeKind.EMITTER
+                    || (node.kind() != NodeKind.INGESTOR && node.ownsLog()))
+            .map(FlowNode::nodeId)
+            .map(nodeId -> context.callWithRetries(() -> readFlows(nodeId)).node())
+            .sorted(Comparator.comparingInt(GraphNode::depth))
+            .toList();
+    for (GraphNode reader : readers) {
+      if (!waitForCursors(reader.nodeId())) {
+        context.reportGap(
+            "%s has a backlog that does not advance, and its outputs would replace their corrections. Let it finish, or reprocess or discard it"
+                .formatted(reader.nodeId()));
+        return;
+      }
+      if (reader.getLogic().hasWindow()
+          && !context.raisesVersions()
+          && !waitForWindows(reader.nodeId())) {
+        context.reportOpenWindows(reader.nodeId());
+      }
+    }
+  }
+
+  /** Returns whether the junction has emitted its windows that can have a wrong record. */
+  private boolean waitForWindows(String nodeId) {
+    long endRevision = context.findWindowEndRevision(nodeId);
+    return waitForZero(WINDOW_STALL_TIMEOUT, () -> countOpenWindows(nodeId, endRevision));
+  }
+
+  private long countOpenWindows(String nodeId, long endRevision) {
+    NodePlacement node = awaitResult(context.services.control().getNode(nodeId));
+    LogSample sample = new LogSample(List.of());
+    return IntStream.range(0, node.instances().size())
+        .mapToLong(index ->
+            ScratchJunctions.countOpenWindows(
+                sample
+                    .readLog(node.instances().get(index).primary(), node.nodeKey() + index)
+                    .tables(),
+                endRevision))
+        .sum();
+  }
+
+  /** Returns whether the node has finished the records that its input logs had at the start. */
+  private boolean waitForCursors(String nodeId) {
+    Map<Lane, Long> endNumbers = new HashMap<>();
+    context
+        .callWithRetries(() -> readCursors(nodeId))
+        .forEach(cursor ->
+            endNumbers.merge(cursor.lane(), cursor.backlog().endRecordNumber(), Math::max));
+    return endNumbers.isEmpty()
+        || waitForZero(
+            STALL_TIMEOUT.plus(
+                context
+                    .services
+                    .connectors()
+                    .getRollAfter(GraphJson.MAPPER.readTree(sink.sinkJson()))),
+            () ->
+                readCursors(nodeId).stream()
+                    .mapToLong(cursor ->
+                        cursor.countRecordsBefore(endNumbers.getOrDefault(cursor.lane(), 0L)))
+                    .sum());
+  }
+
+  /** Returns false once {@code counter} has not fallen for {@code timeout}. */
+  private boolean waitForZero(Duration timeout, Supplier<Long> counter) {
+    long lowestCount = Long.MAX_VALUE;
+    long progressNanos = 0;
+    for (long delayMillis = MIN_POLL_MILLIS;
+        ;
+        delayMillis = Math.min(MAX_POLL_MILLIS, 2 * delayMillis)) {
+      long count = context.callWithRetries(counter);
+      if (count == 0) {
+        return true;
+      } else if (count < lowestCount) {
+        lowestCount = count;
+        progressNanos = runtime.getMonotonicNanos();
+      } else if (runtime.getMonotonicNanos() - progressNanos >= timeout.toNanos()) {
+        return false;
+      }
+      Futures.awaitDelay(Duration.ofMillis(delayMillis));
+      onPoll.run();
+    }
+  }
+
+  /** Returns the node's unfinished cursors that can cause an output which the replay corrects. */
+  private List<Cursor> readCursors(String nodeId) {
+    NodeFlows flows = readFlows(nodeId);
+    List<NodeFlows.Segment> segments = listSegments(flows);
+    LogSample sample =
+        new LogSample(
+            flows.segments().stream()
+                .flatMap(segment -> Stream.of(segment.openRevision(), segment.closeRevision()))
+                .distinct()
+                .toList());
+    List<Cursor> cursors = new ArrayList<>();
+    for (SliceItem.Location log : flows.inputLogs()) {
+      for (Inspector.Backlog backlog : sample.readLog(log.primary(), log.logId()).backlogs()) {
+        if (backlog.recordCount() > 0
+            && segments.stream().anyMatch(segment -> segment.containsCursor(backlog.cursor()))) {
+          cursors.add(new Cursor(new Lane(log.logId(), backlog.cursor().partitionId()), backlog));
+        }
+      }
+    }
+    return cursors;
+  }
+
+  /** Without state, an open segment gives the same outputs as the replay. */
+  private List<NodeFlows.Segment> listSegments(NodeFlows flows) {
+    return flows.segments().stream()
+        .filter(segment -> !segment.discarded())
+        .filter(segment ->
+            segment.closeRevision() == 0
+                ? hasState
+                : segment.closeRevision() > context.request.fromRevision())
+        .filter(segment ->
+            segment.node().kind() != NodeKind.EMITTER
+                || sink.destination().equals(segment.node().destination()))
+        .toList();
+  }
+
+  private NodeFlows readFlows(String nodeId) {
+    return awaitResult(context.services.control().getNodeFlows(nodeId));
+  }
+}

@@ -1,0 +1,198 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.RepartitionGraph.put;
+
+import dev.penstock.bench.reference.ReferenceSteps;
+import dev.penstock.graph.Operation;
+import dev.penstock.testing.simulator.RepartitionSource.Row;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The graph of a {@link ReplayRun}. The ingestors feed the junction {@code clean}, which a bad
+ * change edits, and a chain of stages follows. Stage i has an emitter with the destination i.
+ */
+final class ReplayGraph {
+  private static final String RESAMPLE =
+      "{'resample': {'time': 'time', 'every': '15m', 'counter': 'value', 'as': 'wh'%s}}";
+
+  /**
+   * One junction.
+   *
+   * @param identityField identifies an output within its key
+   * @param valueFields those that the reference evaluator determines
+   */
+  record Stage(String steps, String identityField, List<String> valueFields) {}
+
+  /** A chain of stages, and whether its repair needs {@code installState}. */
+  enum Job {
+    STATELESS(false, new Stage("{'set': {'twice': 'value * 2'}}", "index", List.of("twice"))),
+    DEDUPLICATE(
+        true,
+        new Stage(
+            "{'set': {'group': 'index / 3'}}, {'deduplicate': {'fields': ['key', 'group'], 'within': '30d'}}",
+            "index",
+            List.of("value"))),
+    TOTAL(
+        true,
+        new Stage(
+            "{'state': {'total': {'initial': '0', 'update': 'state.total + value'}}}, {'set': {'total': 'state.total'}}",
+            "index",
+            List.of("total"))),
+    WINDOW(
+        false,
+        new Stage(
+            "{'window': {'time': 'time', 'size': '2h', 'idleTimeout': '7d', 'onChange': 'keep', 'aggregates': {'total': {'sum': 'value'}}}}",
+            "windowStart",
+            List.of("total", "recordCount"))),
+    RESAMPLE(
+        true,
+        new Stage(ReplayGraph.RESAMPLE.formatted(""), "intervalStart", List.of("wh", "estimated"))),
+    BILLING(
+        true,
+        new Stage(
+            ReplayGraph.RESAMPLE.formatted(", 'correctFor': '30d'"),
+            "intervalStart",
+            List.of("wh", "estimated")),
+        new Stage(
+            "{'window': {'time': 'intervalStart', 'size': '2h', 'idleTimeout': 'IDLE', 'correctFor': '30d', 'aggregates': {'wh': {'sum': 'change'}}}}",
+            "windowStart",
+            List.of("wh")));
+
+    final boolean installsState;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<Stage> stages;
+
+    Job(boolean installsState, Stage... stages) {
+      this.installsState = installsState;
+      this.stages = List.of(stages);
+    }
+  }
+
+  final Job job;
+  private final RandomGenerator random;
+  private final int[] partitionCounts;
+  private final String idleTimeout;
+  private final boolean hasKeyedRelay;
+
+  ReplayGraph(RandomGenerator random) {
+    this.random = random;
+    job = Job.values()[random.nextInt(Job.values().length)];
+    boolean permitsMerge = job != Job.DEDUPLICATE && job != Job.RESAMPLE;
+    partitionCounts = new int[permitsMerge ? random.nextInt(1, 3) : 1];
+    hasKeyedRelay = job == Job.BILLING && random.nextInt(3) == 0;
+    idleTimeout = random.nextBoolean() ? "300ms" : "7d";
+  }
+
+  static String getEmitterId(int stageIndex) {
+    return "p.out" + stageIndex;
+  }
+
+  List<String> listIngestorIds() {
+    return IntStream.range(0, partitionCounts.length).mapToObj(index -> "p.in" + index).toList();
+  }
+
+  List<Operation> createNodes() {
+    List<Operation> nodes = new ArrayList<>();
+    IntStream.range(0, partitionCounts.length).forEach(index -> nodes.add(repartition(index)));
+    nodes.add(createRevert());
+    if (hasKeyedRelay) {
+      nodes.add(
+          put("p.relay", "'kind': 'relay', 'inputs': ['stage0'], 'key': 'key', 'partitions': 2"));
+    }
+    for (int index = 0; index < job.stages.size(); index++) {
+      nodes.add(putStage(index));
+      nodes.add(RepartitionGraph.putEmitter("stage" + index, index));
+    }
+    return nodes;
+  }
+
+  /** Drops some or all records, or alters their values. */
+  Operation createBadChange() {
+    return switch (random.nextInt(3)) {
+      case 0 -> putClean("index < 0", 1);
+      case 1 -> putClean("index % 3 == 1", 1);
+      default -> putClean("index > 0", 10);
+    };
+  }
+
+  Operation createRevert() {
+    return putClean("index > 0", 1);
+  }
+
+  Operation createRepartitioning() {
+    return repartition(random.nextInt(partitionCounts.length));
+  }
+
+  /** With {@code correctFor}, a third of the records are late. */
+  Row createRow(String key, long number) {
+    return new Row(
+        key,
+        number,
+        job == Job.BILLING
+            ? CorrectionScenario.getTimeNanos(key, number)
+            : TimeUnit.MINUTES.toNanos(20 * number));
+  }
+
+  /**
+   * Returns by id of their records the outputs of a stage in a graph that has never had a bad
+   * change.
+   */
+  Map<String, List<Map<String, Object>>> computeOutputs(
+      int stageIndex, List<RepartitionSource> sources) {
+    List<ReferenceSteps> chain = new ArrayList<>(List.of(createReference(createRevert())));
+    IntStream.rangeClosed(0, stageIndex)
+        .forEach(index -> chain.add(createReference(putStage(index))));
+    Map<String, List<Map<String, Object>>> outputsById = new LinkedHashMap<>();
+    for (RepartitionSource source : sources) {
+      source.idsByRow.forEach((row, id) -> {
+        List<Map<String, Object>> records =
+            List.of(Map.of("key", row.key(), "index", row.number(), "time", row.timeNanos()));
+        for (ReferenceSteps steps : chain) {
+          records =
+              records.stream()
+                  .flatMap(record -> steps.processRecord(row.key(), record).stream())
+                  .toList();
+        }
+        outputsById.put(id, records);
+      });
+    }
+    return outputsById;
+  }
+
+  private static ReferenceSteps createReference(Operation junction) {
+    return new ReferenceSteps(
+        JsonMapper.shared().readTree(((Operation.Put) junction).definitionJson()), _ -> "");
+  }
+
+  private Operation putClean(String filter, int factor) {
+    return put(
+        "p.clean",
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': '%s'}, {'set': {'value': 'index * index * %d'}}]"
+            .formatted(String.join("', '", listIngestorIds()), filter, factor));
+  }
+
+  private Operation putStage(int index) {
+    return put(
+        "p.stage" + index,
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]"
+            .formatted(
+                index == 0 ? "clean" : hasKeyedRelay ? "relay" : "stage" + (index - 1),
+                job.stages.get(index).steps().replace("IDLE", idleTimeout)));
+  }
+
+  private Operation repartition(int index) {
+    partitionCounts[index] = 1 + (partitionCounts[index] + random.nextInt(3)) % 4;
+    return put(
+        "p.in" + index,
+        "'kind': 'ingestor', 'key': 'key', 'partitions': %d, 'retention': '30d', 'schema': {'key': 'string', 'index': 'int', 'code': 'string', 'time': 'timestamp'}"
+            .formatted(partitionCounts[index]));
+  }
+}

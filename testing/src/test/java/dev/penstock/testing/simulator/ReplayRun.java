@@ -1,0 +1,344 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.server.response.Futures.awaitResult;
+
+import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import dev.penstock.graph.Operation;
+import dev.penstock.server.replay.ReplayContext;
+import dev.penstock.server.replay.ReplayPlanner;
+import dev.penstock.server.response.HttpProblem;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.Simulation;
+import dev.penstock.testing.simulator.RepartitionSource.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * One seed of bad changes, their reverts and replays, under load and faults. A replay is repeated
+ * only if it reports open windows. Afterwards, the sinks must satisfy {@link ReplayChecker}.
+ */
+final class ReplayRun {
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Field("key", FieldType.STRING, false),
+          new Field("index", FieldType.INT, false),
+          new Field("code", FieldType.STRING, false),
+          new Field("time", FieldType.TIMESTAMP, false));
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int KEY_COUNT = 6;
+
+  /** Faults can restart a replay so often that it never ends, so they stop at this time. */
+  private static final Duration FAULT_END = Duration.ofSeconds(45);
+
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  /** Bounds the event times, which must stay within {@code correctFor}. */
+  private static final int MAX_ROW_NUMBER = 600;
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final SimulatedCluster cluster;
+  private final FaultSchedule faults;
+  private final ReplayGraph graph;
+  private final List<RepartitionSource> sources = new ArrayList<>();
+  private final Map<String, Long> rowCountsByKey = new LinkedHashMap<>();
+  private final List<String> actionLog = new ArrayList<>();
+  private int runningSourceCount;
+  private int changeCount;
+  private int replayCount;
+  private boolean isStopped;
+  private boolean isHealed;
+
+  private ReplayRun(long seed) {
+    simulation = new Simulation(seed);
+    random = simulation.getRandom();
+    cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
+    faults = new FaultSchedule(cluster);
+    faults.fillsDisks = false;
+    graph = new ReplayGraph(random);
+  }
+
+  /** Runs a seed, and throws an error that describes the run on any violation. */
+  static ClusterRun.Summary runSeed(long seed) {
+    ReplayRun run = new ReplayRun(seed);
+    try {
+      return run.runPhases();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError(
+          "job=%s, faultCount=%d: %s\nfaults=%s\n%s"
+              .formatted(
+                  run.graph.job,
+                  run.faults.getLog().size(),
+                  e,
+                  run.faults.getLog(),
+                  String.join("\n", run.actionLog)),
+          e);
+    } finally {
+      run.cluster.abortThreads();
+    }
+  }
+
+  private ClusterRun.Summary runPhases() {
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(5));
+    applyChange(graph.createNodes());
+    for (String ingestorId : graph.listIngestorIds()) {
+      sources.add(new RepartitionSource(cluster, ingestorId, "source" + sources.size(), SCHEMA));
+    }
+    runningSourceCount = sources.size();
+    IntStream.range(0, sources.size()).forEach(this::sendBatch);
+    if (random.nextInt(4) > 0) {
+      faults.start();
+    }
+    for (int round = random.nextInt(1, 3); round > 0; round--) {
+      repairBadChange();
+    }
+    runLoad();
+    isStopped = true;
+    faults.heal();
+    simulation.runUntil(() -> runningSourceCount == 0, TIMEOUT);
+    alignClocks();
+    sendFinalRows();
+    IntStream.range(0, graph.job.stages.size()).forEach(this::checkSink);
+    return new ClusterRun.Summary(
+        simulation.getTraceHash(),
+        sources.stream().mapToInt(source -> source.idsByRow.size()).sum(),
+        cluster.history.outputs.size(),
+        changeCount,
+        faults.getLog().size());
+  }
+
+  private void repairBadChange() {
+    runLoad();
+    long badRevision = applyChange(List.of(graph.createBadChange()));
+    // The emitters then have a backlog with wrong values when the replay starts.
+    List<Integer> destinations = IntStream.range(0, graph.job.stages.size()).boxed().toList();
+    boolean stallsSinks = random.nextInt(4) == 0;
+    if (stallsSinks) {
+      cluster.deadDestinations.addAll(destinations);
+    }
+    runLoad();
+    long revertRevision = applyChange(List.of(graph.createRevert()));
+    runLoad();
+    if (graph.job == ReplayGraph.Job.WINDOW && random.nextBoolean()) {
+      sendClosingRows();
+    }
+    simulation.schedule(Duration.ofMillis(random.nextInt(3000)), cluster.deadDestinations::clear);
+    List<Integer> stageIndexes = new ArrayList<>(destinations);
+    Collections.shuffle(stageIndexes, new Random(random.nextLong()));
+    boolean hasEnd = graph.job == ReplayGraph.Job.STATELESS || graph.job == ReplayGraph.Job.WINDOW;
+    for (int stageIndex : stageIndexes) {
+      long beforeRevision = hasEnd && random.nextBoolean() ? revertRevision : Long.MAX_VALUE;
+      for (int attemptCount = 1;
+          !runReplay(stageIndex, badRevision, beforeRevision);
+          attemptCount++) {
+        RunChecker.requireEqual(
+            "Only open windows permit another attempt",
+            true,
+            graph.job == ReplayGraph.Job.WINDOW && attemptCount < MAX_ATTEMPT_COUNT);
+        alignClocks();
+        sendClosingRows();
+        simulation.runFor(Duration.ofSeconds(1));
+      }
+    }
+  }
+
+  private void runLoad() {
+    simulation.runFor(Duration.ofMillis(random.nextInt(1000)));
+    if (graph.job != ReplayGraph.Job.WINDOW && random.nextInt(6) == 0) {
+      applyChange(List.of(graph.createRepartitioning()));
+    }
+  }
+
+  /** Returns whether the replay claims to be exact. */
+  private boolean runReplay(int stageIndex, long fromRevision, long beforeRevision) {
+    String replayId = "replay-" + ++replayCount;
+    long recordsPerSecond =
+        random.nextBoolean() ? ReplayRequest.UNLIMITED : random.nextInt(400, 2000);
+
+    ReplayJob planned =
+        callBlocking(member -> {
+          NodeFlows flows =
+              awaitResult(member.control().getNodeFlows(ReplayGraph.getEmitterId(stageIndex)));
+          ReplayRequest request =
+              new ReplayRequest(
+                  flows.node().nodeId(),
+                  flows.revision(),
+                  fromRevision,
+                  0,
+                  beforeRevision,
+                  false,
+                  recordsPerSecond,
+                  null,
+                  Map.of(),
+                  graph.job != ReplayGraph.Job.STATELESS,
+                  ReplayRequest.UNLIMITED,
+                  graph.job.installsState,
+                  List.of());
+          return ReplayPlanner.planReplay(
+              replayId,
+              "operator",
+              new ReplayContext(member.services(), flows, request, Duration.ZERO));
+        });
+    logAction(planned.request());
+    ReplayJob replay = cluster.await(member -> member.control().getJobs().startReplay(planned));
+    for (long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
+        replay.state() != ReplayJob.State.DONE; ) {
+      if (simulation.getNowNanos() > deadlineNanos
+          || (replay.state() == ReplayJob.State.FAILED && faults.getLog().isEmpty())) {
+        throw new AssertionError("The replay has not finished: " + replay);
+      }
+      simulation.runFor(Duration.ofMillis(200));
+      if (!isHealed && simulation.getNowNanos() > FAULT_END.toNanos()) {
+        isHealed = true;
+        faults.heal();
+      }
+      if (replay.state() == ReplayJob.State.FAILED) {
+        logAction("resume after " + replay.parts().stream().map(ReplayPart::error).toList());
+        replay =
+            cluster.await(member -> member.control().getJobs().setReplayRunning(replayId, true));
+      } else {
+        replay = cluster.await(member -> member.control().getJobs().getReplay(replayId));
+      }
+    }
+    logAction(replay);
+    for (ReplayPart part : replay.parts()) {
+      RunChecker.requireEqual("Failures of " + replayId, List.of(), part.counts().samples());
+    }
+    return replay.isExact() && replay.parts().stream().allMatch(part -> part.notes().isEmpty());
+  }
+
+  /** Repeats {@code call} on a thread of a random server while it fails with status 503. */
+  private <T> T callBlocking(Function<SimulatedCluster.Member, T> call) {
+    for (long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
+        simulation.getNowNanos() < deadlineNanos; ) {
+      List<CompletableFuture<T>> results = new ArrayList<>();
+      cluster.runOn(
+          cluster.pickDataServer(),
+          member -> results.add(member.threads().startTask(() -> call.apply(member))));
+      if (simulation.tryRunUntil(
+          () -> !results.isEmpty() && results.getFirst().isDone(), Duration.ofSeconds(5))) {
+        if (!results.getFirst().isCompletedExceptionally()) {
+          return results.getFirst().resultNow();
+        }
+        Throwable failure = results.getFirst().exceptionNow();
+        if (!(failure instanceof HttpProblem problem) || problem.getStatus() != 503) {
+          throw new AssertionError("The replay is refused: " + failure, failure);
+        }
+        simulation.runFor(Duration.ofMillis(200));
+      }
+    }
+    throw new AssertionError("No server has planned the replay");
+  }
+
+  private long applyChange(List<Operation> operations) {
+    logAction(operations);
+    List<Long> revisions = new ArrayList<>();
+    cluster.submitUntilActive(
+        new ChangeRequest("change-" + ++changeCount, "operator", "", null, null, false, operations),
+        view -> revisions.add(view.revision()));
+    simulation.runUntil(() -> !revisions.isEmpty(), TIMEOUT);
+    return revisions.getFirst();
+  }
+
+  private void sendBatch(int sourceIndex) {
+    List<Row> rows = new ArrayList<>();
+    for (int count = random.nextInt(1, 8); count > 0; count--) {
+      // Low indexes are far more frequent.
+      String key = "key%d-%d".formatted(sourceIndex, random.nextInt(1 + random.nextInt(KEY_COUNT)));
+      if (graph.job != ReplayGraph.Job.BILLING
+          || rowCountsByKey.getOrDefault(key, 0L) < MAX_ROW_NUMBER) {
+        rows.add(graph.createRow(key, rowCountsByKey.merge(key, 1L, Long::sum)));
+      }
+    }
+    sources
+        .get(sourceIndex)
+        .sendRows(
+            rows,
+            () ->
+                simulation.schedule(
+                    Duration.ofMillis(random.nextInt(100)),
+                    () -> {
+                      if (isStopped) {
+                        runningSourceCount--;
+                      } else {
+                        sendBatch(sourceIndex);
+                      }
+                    }));
+  }
+
+  /** A window of several ingestors also waits for a clock that a fault has set back. */
+  private void alignClocks() {
+    long latestNanos =
+        simulation.getServers().stream()
+            .mapToLong(SimulatedServer::getClockOffsetNanos)
+            .max()
+            .orElseThrow();
+    simulation
+        .getServers()
+        .forEach(server ->
+            server.stepClock(
+                Duration.ofNanos(latestNanos - server.getClockOffsetNanos()).plusHours(2)));
+  }
+
+  /** Makes every key complete its open window. */
+  private void sendClosingRows() {
+    isStopped = true;
+    simulation.runUntil(() -> runningSourceCount == 0, TIMEOUT);
+    sendFinalRows();
+    isStopped = false;
+    runningSourceCount = sources.size();
+    IntStream.range(0, sources.size()).forEach(this::sendBatch);
+  }
+
+  /**
+   * Sends for each key a record that is later than its open window, and one that ends an interval
+   * there.
+   */
+  private void sendFinalRows() {
+    for (RepartitionSource source : sources) {
+      runningSourceCount++;
+      source.sendRows(
+          source.idsByRow.keySet().stream()
+              .map(row -> (String) row.key())
+              .distinct()
+              .map(key -> graph.createRow(key, rowCountsByKey.merge(key, 40L, Long::sum)))
+              .toList(),
+          () -> runningSourceCount--);
+    }
+    simulation.runUntil(() -> runningSourceCount == 0, TIMEOUT);
+  }
+
+  private void checkSink(int stageIndex) {
+    ReplayChecker checker = new ReplayChecker(cluster.history, graph, stageIndex, sources);
+    // A redelivery of a wrong value could follow the right one.
+    simulation.runFor(Duration.ofSeconds(5));
+    for (int seconds = 0; seconds < 60 && checker.findViolation() != null; seconds += 5) {
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    String violation = checker.findViolation();
+    if (violation != null) {
+      throw new AssertionError(violation + ", taskErrors=" + cluster.listTaskErrors());
+    }
+  }
+
+  private void logAction(Object action) {
+    actionLog.add(simulation.getNowNanos() / 1_000_000 + " ms: " + action);
+  }
+}
