@@ -274,6 +274,13 @@ public final class DataPlane implements SliceConsumer {
                   writer -> writer.paceEntries(pacing.intervalNanos()),
                   () -> tasks.forwardPacing(pacing));
       case LogRequest.ReadHead read -> readHead(server, read);
+      case LogRequest.ReadAvailability read ->
+          Optional.ofNullable(partitions.findPartition(read.logId()))
+              .ifPresentOrElse(
+                  partition ->
+                      partition.readAvailability(
+                          read, response -> responses.send(server, Network.Lane.LIVE, response)),
+                  () -> logs.handleRequest(server, request));
       case LogRequest.ReadIngestTime(long logId, long requestId) ->
           findPartitionWriter(logId)
               .ifPresentOrElse(

@@ -125,6 +125,7 @@ public interface Junction {
    *     are processed; {@link Long#MAX_VALUE} if the junction has no other ingestor
    * @param streamPartitionId the partition that a {@link Holder} emits to
    * @param lineage what has become of the partitions that a key has come from
+   * @param availability {@link InputAvailability#NONE} unless the junction has a {@code silence}
    * @param restoreEpoch tags the ids of outputs whose content a backup does not determine
    * @param rekeyedHeldTimes those of the inputs that come from a keyed relay
    */
@@ -138,6 +139,7 @@ public interface Junction {
       long otherIngestorsNanos,
       long streamPartitionId,
       InputLineage lineage,
+      InputAvailability availability,
       RestoreEpoch restoreEpoch,
       HeldTimes rekeyedHeldTimes) {
 
@@ -153,6 +155,7 @@ public interface Junction {
           Long.MAX_VALUE,
           0L,
           InputLineage.NONE,
+          InputAvailability.NONE,
           RestoreEpoch.NONE,
           HeldTimes.NONE);
     }

@@ -198,6 +198,7 @@ final class JunctionFixture {
             Long.MAX_VALUE,
             0,
             InputLineage.NONE,
+            InputAvailability.NONE,
             RestoreEpoch.NONE,
             HeldTimes.NONE);
     while (junction.evictExpired(context)) {
@@ -228,6 +229,7 @@ final class JunctionFixture {
         otherIngestorsNanos,
         9,
         InputLineage.NONE,
+        InputAvailability.NONE,
         RestoreEpoch.NONE,
         HeldTimes.NONE);
   }

@@ -112,24 +112,29 @@ class OutageStepsTest {
   }
 
   @Test
-  void keepsTheLaterRecordOfTwoIngestors() {
+  void keepsTheRecordOfTheLaterIngestorWhateverTheirClocksShow() {
     JunctionFixture fixture = new JunctionFixture("{steps: [{silence: {after: '5s'}}]}");
     long startNanos = fixture.ingestTimeNanos;
     fixture.otherIngestorsNanos = startNanos;
-    fixture.ingestTimeNanos = startNanos + 4 * SECOND;
-    fixture.processRows(List.of(createReading("a", 0, 1)));
-    fixture.partitionId = 2;
     List<String> lines = new ArrayList<>();
-    for (int second = 0; second <= 9; second++) {
+    // The backlog of partition 2, whose clock is an hour ahead, surrounds its successor's record.
+    for (int partitionId : List.of(2, 1, 2)) {
+      fixture.partitionId = partitionId;
+      fixture.revision = partitionId == 1 ? 2 : 1;
+      fixture.ingestTimeNanos = startNanos + (partitionId == 1 ? 0 : 3600 * SECOND);
+      lines.addAll(fixture.processRows(List.of(createReading("a", 0, partitionId))));
+    }
+    fixture.partitionId = 1;
+    fixture.revision = 2;
+    for (int second = 1; second <= 5; second++) {
       assertThat(lines).isEmpty();
       fixture.ingestTimeNanos = startNanos + second * SECOND;
-      fixture.otherIngestorsNanos = fixture.ingestTimeNanos;
-      fixture.partitionId = second < 5 ? 2 : 1;
-      lines.addAll(
-          fixture.processRows(List.of(createReading(second == 0 ? "a" : "b", 0, 2)), "value"));
+      for (int batch = 0; batch < 8; batch++) {
+        lines.addAll(fixture.processRows(List.of(createReading("b", 0, 0)), "value"));
+      }
     }
 
-    assertThat(lines).containsExactly("1-0/silent~9 silent 1");
+    assertThat(lines).containsExactly("1-1/silent~9 silent 1");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.penstock.engine.clock;
 
+import dev.penstock.engine.link.RepeatedRequest;
 import dev.penstock.engine.entry.StateUpdate.Cut;
 import dev.penstock.engine.protocol.LogResponse;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ final class CutInput {
   /** The cuts that the lane has yet to pass, oldest first. */
   final List<Cut> cuts = new ArrayList<>();
 
-  @Nullable HeadRequest request;
+  @Nullable RepeatedRequest request;
   long requestFloorNanos;
   long connectedNanos;
 

@@ -1,5 +1,7 @@
 package dev.penstock.engine.clock;
 
+import dev.penstock.engine.link.RepeatedRequest;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.core.Backoff;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.link.LogLinks;
@@ -193,7 +195,7 @@ public final class InputCuts {
     inputs.forEach((partitionId, input) -> {
       if (input.request == null) {
         input.requestFloorNanos = floorNanos;
-        input.request = new HeadRequest(links, partitionId, false, head -> addCut(input, head));
+        input.request = new RepeatedRequest(links, partitionId, id -> new LogRequest.ReadHead(partitionId, id, false), head -> addCut(input, (LogResponse.Head) head));
       }
     });
     if (!inputs.isEmpty()) {

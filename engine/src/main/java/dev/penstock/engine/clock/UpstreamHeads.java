@@ -1,6 +1,8 @@
 package dev.penstock.engine.clock;
 
 import dev.penstock.engine.link.LogLinks;
+import dev.penstock.engine.link.RepeatedRequest;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -30,7 +32,7 @@ public final class UpstreamHeads {
   private static final int MAX_ROUND_COUNT = 16;
 
   private static final class Round {
-    final Map<Long, HeadRequest> requests = new TreeMap<>();
+    final Map<Long, RepeatedRequest> requests = new TreeMap<>();
     final List<Consumer<HeadTimes>> waiters = new ArrayList<>();
     HeadTimes times = HeadTimes.EMPTY;
   }
@@ -80,7 +82,7 @@ public final class UpstreamHeads {
     for (long partitionId : new TreeSet<>(partitionIds.get())) {
       round.requests.put(
           partitionId,
-          new HeadRequest(links, partitionId, asksSiblings, head -> addHead(round, head)));
+          new RepeatedRequest(links, partitionId, id -> new LogRequest.ReadHead(partitionId, id, asksSiblings), head -> addHead(round, (LogResponse.Head) head)));
     }
     nextRoundNanos =
         links.getLoop().getMonotonicNanos() + round.requests.size() * ROUND_NANOS_PER_PARTITION;
@@ -118,7 +120,7 @@ public final class UpstreamHeads {
 
   private void removeOldestRound(List<Consumer<HeadTimes>> waiters) {
     Round oldest = rounds.removeFirst();
-    oldest.requests.values().forEach(HeadRequest::cancel);
+    oldest.requests.values().forEach(RepeatedRequest::cancel);
     waiters.addAll(oldest.waiters);
   }
 

@@ -289,6 +289,7 @@ public final class ServingLog {
       case LogRequest.RequestHeartbeat _,
           LogRequest.PaceEntries _,
           LogRequest.ReadHead _,
+          LogRequest.ReadAvailability _,
           LogRequest.ReadIngestTime _ -> {}
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(

@@ -13,26 +13,30 @@ import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.PartitionWriter.Queued;
+import dev.penstock.engine.protocol.LogRequest;
+import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.state.PartitionState;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One ingestor partition on its primary. It decides whether a request is a duplicate, is refused,
- * waits for a barrier or is appended, and when a barrier is appended. Used only on the event loop.
+ * waits for a barrier or a commit, or is appended, and when a barrier is appended. Used only on the event loop.
  */
 public final class Partition {
 
-  private static final long HOLD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final String AWAITS_BARRIER = "The partition is waiting for a change";
+  private static final String AWAITS_COMMIT = "The partition is waiting for a majority of its replicas";
 
   /** A barrier that waits until no partition of the ingestor has a share to forward. */
   private record Drain(Barrier barrier, Runnable onDrained, Runnable onDurable) {}
@@ -50,10 +54,11 @@ public final class Partition {
   private final ProducerExpiry expiry;
   private final ReceiptClock receiptClock;
 
-  /** Requests that wait for the next barrier. The entry points bound their bytes. */
-  private final List<Queued> heldRequests = new ArrayList<>();
+  private final CommitMonitor commits;
+  private final AvailabilityMonitor availability;
+  private final HeldRequests requestsAwaitingBarrier;
+  private final HeldRequests requestsAwaitingCommit;
 
-  private EventLoop.Timer holdTimeout = () -> {};
   private @Nullable Drain drain;
   private Runnable barrierListener = () -> {};
   private long durableRevision;
@@ -76,7 +81,15 @@ public final class Partition {
     expiry = new ProducerExpiry(writer, loop, receiptClock, exchange, outbox, this::getSettings);
     outbox.addDeliveryListener(this::reportIfDrained);
     receipts = new PartitionReceipts(receiptClock, log, budget);
-    entries = new PartitionWriter(loop, log, failures, outbox, receipts);
+    requestsAwaitingBarrier =
+        new HeldRequests(
+            loop, BARRIER_TIMEOUT, new AppendResult.Refused(Reason.BACKPRESSURE, AWAITS_BARRIER, -1));
+    requestsAwaitingCommit =
+        new HeldRequests(
+            loop, COMMIT_TIMEOUT, new AppendResult.Refused(Reason.INTERRUPTED, AWAITS_COMMIT, -1));
+    availability = new AvailabilityMonitor(links, partitionId);
+    commits = new CommitMonitor(loop, writer, this::resumeAfterStall);
+    entries = new PartitionWriter(loop, log, failures, outbox, receipts, commits);
     durableRevision = getRevision();
   }
 
@@ -248,7 +261,7 @@ public final class Partition {
       durableRevision = barrier.revision();
       onDurable.run();
     });
-    takeHeldRequests().forEach(held -> append(held.request(), held.callback()));
+    retryRequests(requestsAwaitingBarrier);
     barrierListener.run();
   }
 
@@ -283,13 +296,19 @@ public final class Partition {
           callback,
           new AppendResult.Refused(
               Reason.NOT_FOUND, "The request has not been appended", lastSequence));
+    } else if (!requestsAwaitingCommit.isEmpty() || (commits.isStalled() && !isFull(request))) {
+      requestsAwaitingCommit.addRequest(new Queued(request, batch, callback));
     } else {
       appendNew(new Queued(request, convertIfValid(request, batch), callback), lastSequence);
     }
   }
 
   void close() {
-    entries.close(takeHeldRequests());
+    availability.close();
+    entries.close(
+        Stream.of(requestsAwaitingBarrier, requestsAwaitingCommit)
+            .flatMap(held -> held.takeRequests().stream())
+            .toList());
   }
 
   private void answerDuplicate(
@@ -367,7 +386,7 @@ public final class Partition {
           new AppendResult.Refused(Reason.SCHEMA_MISMATCH, detail, lastSequence));
     } else if ((isDraining() && request.hasOtherShares())
         || ((!hasCurrentSchema || isDraining()) && request.verdictRevision() > getRevision())) {
-      holdRequest(queued);
+      requestsAwaitingBarrier.addRequest(queued);
     } else if (logic != null && isFull(request)) {
       queued
           .callback()
@@ -396,7 +415,7 @@ public final class Partition {
 
   /** The shares for which a barrier waits may exceed the limits, since no more follow. */
   private boolean isFull(AppendRequest request) {
-    return (log.isLogFull() || log.isBacklogFull(partitionId))
+    return isOutOfCapacity()
         && !(request.isDecided() && isDraining());
   }
 
@@ -406,38 +425,59 @@ public final class Partition {
     return sequence > lastSequence
             && state.getLogic() != null
             && !isDraining()
-            && (log.isLogFull() || log.isBacklogFull(partitionId))
+            && isOutOfCapacity()
         ? new AppendResult.Refused(Reason.BACKPRESSURE, describeBackpressure(), lastSequence)
         : null;
   }
 
-  private void holdRequest(Queued queued) {
-    if (heldRequests.isEmpty()) {
-      AppendResult refusal =
-          new AppendResult.Refused(
-              Reason.BACKPRESSURE, "The partition is waiting for a change", -1);
-      holdTimeout =
-          loop.schedule(
-              HOLD_TIMEOUT_NANOS,
-              () -> takeHeldRequests().forEach(held -> held.callback().accept(refusal)));
-    }
-    heldRequests.add(queued);
+  /** Answers {@code request}, unless the partition is closed first. */
+  public void readAvailability(LogRequest.ReadAvailability request, Consumer<LogResponse> callback) {
+    if (isOutOfCapacity() || commits.isStalled() || failures.isFull()) {
+ availability.markUnavailable();
+}
+    long requestNanos = entries.getIngestTimeNanos();
+    availability.readDuration(
+        request,
+        durationNanos ->
+            callback.accept(
+                new LogResponse.Availability(
+                    partitionId,
+                    request.requestId(),
+                    requestNanos,
+                    entries.getIngestTimeNanos(),
+                    durationNanos)));
   }
 
-  private List<Queued> takeHeldRequests() {
-    holdTimeout.cancel();
-    List<Queued> taken = List.copyOf(heldRequests);
-    heldRequests.clear();
-    return taken;
+  /** Returns whether the log takes no records, and notes that for {@link #readAvailability}. */
+  private boolean isOutOfCapacity() {
+    boolean isFull = log.isLogFull() || log.isBacklogFull(partitionId);
+    if (isFull) {
+      availability.markUnavailable();
+    }
+    return isFull;
+  }
+
+  private void resumeAfterStall() {
+    availability.markUnavailable();
+    if (!requestsAwaitingCommit.isEmpty()) {
+      loop.execute(() -> retryRequests(requestsAwaitingCommit));
+    }
+  }
+
+  private void retryRequests(HeldRequests requests) {
+    requests.takeRequests().forEach(held -> append(held.request(), held.callback()));
   }
 
   /** Returns the limit that keeps the ingestor's source from appending, or null. */
   public @Nullable String findSourceLimit() {
-    if (log.isBacklogFull(partitionId) || log.isLogFull()) {
+    if (isOutOfCapacity()) {
       return describeBackpressure();
     }
     if (isDraining()) {
-      return "The partition is waiting for a change";
+      return AWAITS_BARRIER;
+    }
+    if (commits.isStalled()) {
+      return AWAITS_COMMIT;
     }
     return failures.isFull()
         ? Objects.requireNonNullElse(failures.getError(), "The dead-letter log is behind")

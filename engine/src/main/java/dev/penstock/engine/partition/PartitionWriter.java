@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionWriter {
   private static final long MAX_MERGED_BYTES = 128 << 10;
   private static final long MIN_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-  private static final long MAX_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_FAILURE_LENGTH = 16 << 20;
 
   /** An ingest time that is ahead of the clock runs slower by this fraction, until they agree. */
@@ -59,6 +58,7 @@ public final class PartitionWriter {
   private final FailureOutbox failures;
   private final ShareOutbox outbox;
   private final PartitionReceipts receipts;
+  private final CommitMonitor commits;
   private final PendingAnswers answers;
   private final EntryPacer pacer;
   private final Map<String, Long> queuedSequences = new HashMap<>();
@@ -68,17 +68,15 @@ public final class PartitionWriter {
   private long queuedBytes;
   private byte[] bodyPrefix = EntryFormat.NO_BYTES;
   private boolean isReplacement;
-  private int uncommittedHeartbeatCount;
-
-  /** When a heartbeat last committed, or was appended with no other one uncommitted. */
-  private long lastHeartbeatNanos;
 
   PartitionWriter(
       EventLoop loop,
       ServingLog log,
       FailureOutbox failures,
       ShareOutbox outbox,
-      PartitionReceipts receipts) {
+      PartitionReceipts receipts,
+ CommitMonitor commits) {
+ this.commits = commits;
     this.loop = loop;
     this.log = log;
     this.failures = failures;
@@ -189,6 +187,7 @@ public final class PartitionWriter {
         recordNumber,
         encodeBody(merged.getFirst().request(), Batch.concatenate(batches)),
         updates);
+    commits.observeAppend();
     forwardShares(updates);
     respondToMerged(merged, results);
   }
@@ -259,32 +258,19 @@ public final class PartitionWriter {
     return createOrigin().ingestTimeNanos();
   }
 
-  /**
-   * Appends an entry without records. Later records have at least its ingest time. A log that
-   * cannot commit gets only one, because a {@code silence} takes a heartbeat for proof that sources
-   * could send.
-   */
+  /** Appends an entry without records. Later records have at least its ingest time. */
   public void appendHeartbeat() {
-    if (uncommittedHeartbeatCount > 0
-        && loop.getMonotonicNanos() - lastHeartbeatNanos > MAX_COMMIT_NANOS) {
-      return;
-    }
     Origin origin = createOrigin();
     long idleNanos =
         origin.ingestTimeNanos() - state.getStream(partitionId).head().ingestTimeNanos();
     if (idleNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
         && state.getPartition().getLogic() != null
         && !log.isBacklogFull(partitionId)
-        && !log.isLogFull()) {
+        && !log.isLogFull()
+        && !commits.isStalled()) {
       writer.appendRecords(
           origin, getNextPosition(), origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
-      if (uncommittedHeartbeatCount++ == 0) {
-        lastHeartbeatNanos = loop.getMonotonicNanos();
-      }
-      writer.runAfterCommit(() -> {
-        uncommittedHeartbeatCount--;
-        lastHeartbeatNanos = loop.getMonotonicNanos();
-      });
+      commits.observeAppend();
     }
   }
 
@@ -450,6 +436,7 @@ public final class PartitionWriter {
         letters,
         updates,
         () -> writer.appendRecords(origin, getNextPosition(), nextRecordNumber, body, updates));
+    commits.observeAppend();
   }
 
   private Origin createOrigin() {

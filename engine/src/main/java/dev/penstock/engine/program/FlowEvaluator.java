@@ -14,6 +14,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Holder;
+import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
@@ -397,6 +398,7 @@ public final class FlowEvaluator implements AutoCloseable {
             otherIngestorsNanos,
             0,
             lineage,
+            InputAvailability.NONE,
             RestoreEpoch.NONE,
             HeldTimes.NONE);
     return restoreWindowIds(

@@ -66,6 +66,13 @@ public sealed interface LogRequest {
   record RequestHeartbeat(long logId, long partitionId, boolean releasesHeldRows)
       implements LogRequest {}
 
+  /**
+   * Asks a partition for how long requests have been accepted without interruption.
+   *
+   * @param partitionCount that of the ingestor, to ask for all its partitions; 1 for this one alone
+   */
+  record ReadAvailability(long logId, long requestId, int partitionCount) implements LogRequest {}
+
   /** Asks a partition for its current ingest time. */
   record ReadIngestTime(long logId, long requestId) implements LogRequest {}
 

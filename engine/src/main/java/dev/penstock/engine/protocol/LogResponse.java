@@ -55,6 +55,16 @@ public sealed interface LogResponse {
   record RowsGranted(long logId, long sessionId, List<Long> rowIds, long deferredRevision)
       implements LogResponse {}
 
+  /**
+   * Answers {@link LogRequest.ReadAvailability}, in the partition's ingest time.
+   *
+   * @param durationNanos for how long before {@code responseNanos} requests have been accepted; that
+   *     is known only up to {@code requestNanos}
+   */
+  record Availability(
+      long logId, long requestId, long requestNanos, long responseNanos, long durationNanos)
+      implements LogResponse {}
+
   /** The ingest time that a new entry of the partition would have. It is not logged. */
   record IngestTime(long logId, long requestId, long timeNanos) implements LogResponse {}
 

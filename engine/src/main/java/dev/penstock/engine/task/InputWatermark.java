@@ -2,6 +2,7 @@ package dev.penstock.engine.task;
 
 import com.google.common.collect.Sets;
 import dev.penstock.core.data.Origin;
+import dev.penstock.engine.clock.AvailabilityReader;
 import dev.penstock.engine.clock.ClockLeads;
 import dev.penstock.engine.clock.IngestorRanking;
 import dev.penstock.engine.clock.InputCuts;
@@ -14,6 +15,7 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
@@ -51,6 +53,7 @@ final class InputWatermark {
   private final Collection<Lane> lanes;
   private final ClockLeads leads;
   private final PartitionClocks clocks;
+  private final AvailabilityReader availability;
   private final InputCuts cuts;
   private final InputHeldTimes heldTimes;
   private final HeartbeatScheduler heartbeats;
@@ -87,6 +90,7 @@ final class InputWatermark {
     state = log.getWriter().getState();
     this.lanes = lanes;
     clockRequestNanos = loop.getMonotonicNanos() - HeartbeatScheduler.MIN_INTERVAL_NANOS;
+    availability = new AvailabilityReader(links);
     leads = new ClockLeads(loop);
     heldTimes = new InputHeldTimes(lanes, this::getProgressMark);
     clocks = new PartitionClocks(links, this::onLanesChanged);
@@ -127,6 +131,16 @@ final class InputWatermark {
    */
   InputLineage getLineage() {
     return lineage;
+  }
+
+  /** Returns {@link Junction.StateContext#availability} for the entry {@code input}. */
+  InputAvailability getAvailability(Program program, Origin input) {
+    return program.getNode().getLogic().hasSilence()
+        ? availability.readAvailability(
+            input,
+            state.getStream(input.partitionId()).connectedNanos(),
+            HeartbeatScheduler.getIntervalNanos(Objects.requireNonNull(program.getJunction())))
+        : InputAvailability.NONE;
   }
 
   /** Returns the partitions that had input at the latest {@link #getOldestPendingNanos}. */
@@ -256,6 +270,7 @@ final class InputWatermark {
       SliceItem.Task item, Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
     importsState = item.stateParent() != null;
     lineage = lineage.withSlice(item, flows, loop.getEpochNanos());
+    availability.setFlows(flows);
     successors.setFlows(flows, predecessors);
     onLanesChanged();
   }
@@ -304,6 +319,7 @@ final class InputWatermark {
 
   void close() {
     heartbeats.close();
+    availability.close();
     clocks.requestReadings(Set.of());
     cuts.close();
   }

@@ -14,6 +14,7 @@ import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
@@ -72,6 +73,7 @@ final class JunctionState {
             watermark.getOtherIngestorsNanos(input),
             log.getLogId(),
             watermark.getLineage(),
+ watermark.getAvailability(program, input),
             restoreEpoch,
             watermark.getHeldTimes().collectRekeyed(header));
   }
@@ -88,6 +90,7 @@ final class JunctionState {
         Long.MAX_VALUE,
         log.getLogId(),
         InputLineage.NONE,
+        InputAvailability.NONE,
         restoreEpoch,
         HeldTimes.NONE);
   }

@@ -6,6 +6,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.runtime.EventLoop;
@@ -72,6 +73,7 @@ final class StateEvictor {
             Long.MAX_VALUE,
             log.getLogId(),
             InputLineage.NONE,
+            InputAvailability.NONE,
             RestoreEpoch.NONE,
             HeldTimes.NONE);
     Junction junction = Objects.requireNonNull(program.getJunction());

@@ -7,6 +7,7 @@ import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.state.StreamHistory;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step of the search for windows that no record of their key emits. Input partitions lag
@@ -22,6 +23,7 @@ final class IdleSweep {
   private final Junction.StateContext state;
   private final StateTable table;
   private final WindowCloser closer;
+  private final @Nullable SilenceTimer silence;
   private final EmittedWindows emitted;
   private final EmissionBudget budget = new EmissionBudget();
   private int remainingKeyCount;
@@ -41,13 +43,15 @@ final class IdleSweep {
     closer =
         new WindowCloser(
             step, state, history, history.getTimeOffset(), origin, origin.ingestTimeNanos(), false);
+    silence = step.timing().isSilence() ? new SilenceTimer(step, state, history, origin) : null;
     emitted = new EmittedWindows(step, state, history);
   }
 
   /** Examines the deferred keys, and a part of the table in proportion to the request's rows. */
   Records emitWindows() {
+    long progressNanos = silence == null ? closer.progressNanos : silence.getProgressNanos();
     for (int i = 0; i < MAX_DEFERRED_KEY_COUNT && !isFull(); i++) {
-      byte[] key = table.pollDeferredKey(origin.partitionId(), closer.progressNanos);
+      byte[] key = table.pollDeferredKey(origin.partitionId(), progressNanos);
       if (key == null) {
         break;
       }
@@ -77,15 +81,18 @@ final class IdleSweep {
   }
 
   private void visitEntry(int address, boolean isDeferred) {
+    if (silence != null) {
+      visitSilenceEntry(silence, address);
+      return;
+    }
     long nowNanos = origin.ingestTimeNanos();
     long lastNanos = table.getTimeNanos(address);
     long idleFromNanos = closer.getIdleFromNanos(lastNanos);
     boolean isSilent = nowNanos >= idleFromNanos;
     if (!isSilent
         && !isDeferred
-        && (step.timing().isSilence()
-            || !KeyWindowsCodec.mayHaveDueWindow(
-                table, address, nowNanos - step.timing().maxHoldNanos()))) {
+        && !KeyWindowsCodec.mayHaveDueWindow(
+                table, address, nowNanos - step.timing().maxHoldNanos())) {
       return;
     }
     KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
@@ -93,7 +100,7 @@ final class IdleSweep {
     byte[] key = table.copyKey(address);
     if (entry.partitionId == origin.partitionId()) {
       emitEntry(address, entry, key, closer.progressNanos);
-    } else if (state.inputPartitionIds().isEmpty() || hasFlowEnded(entry.partitionId)) {
+    } else if (state.inputPartitionIds().isEmpty() || hasFlowEnded(state, entry.partitionId)) {
       emitEntry(address, entry, key, Math.min(closer.progressNanos, state.oldestPendingNanos()));
       return;
     }
@@ -104,8 +111,31 @@ final class IdleSweep {
     }
   }
 
+  private void visitSilenceEntry(SilenceTimer timer, int address) {
+    if (timer.isRecent(table, address, origin.ingestTimeNanos())) {
+      return;
+    }
+    KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
+    byte[] key = table.copyKey(address);
+    int recordCount = entry.windows.size();
+    long dueNanos =
+        timer.emitDue(
+            entry,
+            record -> {
+              budget.chargeWindow(record, key);
+              emitted.addWindow(record, entry, key, 0, false);
+            });
+    if (entry.windows.size() < recordCount) {
+      budget.chargeRewrite(KeyWindowsCodec.replaceEntry(entry, step, table, address));
+      remainingKeyCount--;
+    }
+    if (dueNanos <= origin.ingestTimeNanos()) {
+      table.getDeferredKeys().addKey(origin.partitionId(), key, dueNanos);
+    }
+  }
+
   /** A partition can lack a lane for a moment, so the log must show the end of its flow too. */
-  private boolean hasFlowEnded(long partitionId) {
+  static boolean hasFlowEnded(Junction.StateContext state, long partitionId) {
     return !state.inputPartitionIds().contains(partitionId) && state.hasEnded().test(partitionId);
   }
 

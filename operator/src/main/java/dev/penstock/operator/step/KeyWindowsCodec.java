@@ -102,9 +102,20 @@ final class KeyWindowsCodec {
         || ((flags & SORT_FLAG) != 0 && input.readLong() <= arrivalNanos);
   }
 
-  /** Decodes only the header. */
-  static boolean hasWindows(StateTable table, int address) {
-    return table.readValue(address)[1] != 0;
+  /**
+   * Returns whether the entry holds exactly one record, which arrived after {@code arrivalNanos} and
+   * from {@code partitionId}. Decodes only the header.
+   */
+  static boolean holdsOneRecordAfter(
+      StateTable table, int address, long arrivalNanos, long partitionId) {
+    ByteReader input = new ByteReader(table.readValue(address), 0);
+    if (readWindowCount(input, input.readByte()) != 1
+        || (input.readByte() & SORT_FLAG) == 0
+        || input.readLong() <= arrivalNanos) {
+      return false;
+    }
+    input.skipBytes(3 * Long.BYTES);
+    return input.readVarint() == partitionId;
   }
 
   /** Overwrites the stored entry, and keeps its time. Returns the size of its value. */
@@ -117,7 +128,7 @@ final class KeyWindowsCodec {
 
   /** Replaces the content of {@code output}. */
   static void writeEntry(KeyWindows entry, WindowStep step, ByteWriter output, ByteWriter scratch) {
-    writeEntry(entry, step.timing().isSort(), step.layout().aggregates(), output, scratch);
+    writeEntry(entry, step.timing().boundaries() == null, step.layout().aggregates(), output, scratch);
   }
 
   /** {@code aggregates} are needed only for windows whose accumulators are decoded. */

@@ -12,20 +12,13 @@ import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.state.StreamHistory;
 import dev.penstock.operator.state.TableLookup;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One run of a {@code silence}. A key's entry has its last record as its only window. The idle
- * timeout emits that as {@code silent}, which leaves {@link KeyWindows#splitUntilNanos} set.
- */
+/** One run of a {@code silence}, which stores records as {@link SilenceTimer} describes. */
 final class SilenceBatch {
   static final List<String> ROUTE_NAMES = List.of("default", "silent", "restored");
 
-  /** The smallest size that a window can be stored with. */
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private static final byte[] SWEEP_CLOCK_KEY = {2};
   private static final int MAX_SWEPT_KEY_COUNT = 1 << 16;
 
   /** The ratio of {@link StateTable#sweepOpenEntries}. */
@@ -37,7 +30,7 @@ final class SilenceBatch {
   private final Junction.StateContext state;
   private final long nowNanos;
   private final long expiredUntilNanos;
-  private final WindowCloser closer;
+  private final SilenceTimer timer;
   private final KeyIndex keys;
   private final StateTable table;
   private final TableLookup lookup;
@@ -45,7 +38,7 @@ final class SilenceBatch {
   private final List<Vector> keptFields;
   private final ByteWriter scratch = new ByteWriter(128);
 
-  /** Null for a key that has a later record from another partition. */
+  /** Null for a key that has a later record from another ingestor. */
   private final @Nullable KeyWindows[] entries;
 
   SilenceBatch(WindowStep step, Records input, Attempt attempt) {
@@ -60,16 +53,7 @@ final class SilenceBatch {
     expiredUntilNanos =
         step.declaration().getExpiredUntilNanos(state, input.origin().revision(), nowNanos);
     AllocationBudget.chargeBytes(input.getSizeBytes());
-    // Rows can be ahead of their stream, whose time is that of its slowest input.
-    closer =
-        new WindowCloser(
-            step,
-            state,
-            history,
-            history.getTimeOffset(),
-            input.origin(),
-            input.origin().ingestTimeNanos(),
-            false);
+    timer = new SilenceTimer(step, state, history, input.origin());
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(state);
     lookup = new TableLookup(table, keys);
@@ -91,13 +75,16 @@ final class SilenceBatch {
    */
   static Holder.SweepRequest widenSweep(
       WindowStep step, Junction.StateContext state, Holder.SweepRequest request) {
-    long elapsedNanos =
-        InputOutage.advanceClock(
-            step, state, SWEEP_CLOCK_KEY, request.inputOrigin().ingestTimeNanos());
+    if (state.inputPartitionIds().isEmpty()) {
+      return request;
+    }
+    long elapsedNanos = new InputOutages(step, state).advanceSweepClock(request.inputOrigin());
     double share =
         (double) elapsedNanos
             / (double) Junction.getHeartbeatIntervalNanos(step.timing().idleNanos());
-    double keyCount = share * (double) step.declaration().openTable(state).getOpenKeyCount();
+    double keyCount =
+        Math.min(1, share)
+            * (double) step.declaration().openTable(state).getOpenKeyCount();
     return new Holder.SweepRequest(
         request.inputOrigin(),
         request.rowCount() + ROWS_PER_SWEPT_KEY * (int) Math.min(keyCount, MAX_SWEPT_KEY_COUNT),
@@ -123,42 +110,44 @@ final class SilenceBatch {
     return emitted.buildRows(input.origin(), nowNanos);
   }
 
-  /** Emits what the key's first row causes, and returns its new entry without a record. */
+  /** Emits what the key's first row causes, and returns its new entry without its last row. */
   private @Nullable KeyWindows loadEntry(int group, int row) {
-    int address = lookup.getAddress(group);
-    if (address != StateTable.ABSENT) {
-      long lastNanos = table.getTimeNanos(address);
-      if (lastNanos > nowNanos && KeyWindowsCodec.hasWindows(table, address)) {
-        return null;
-      }
-      if (!KeyWindowsCodec.hasWindows(table, address)
-          || closer.getIdleFromNanos(lastNanos) <= closer.progressNanos) {
-        emitEvents(KeyWindowsCodec.readEntry(step, table, address, state), lastNanos, row);
-      }
-    }
     KeyWindows entry = new KeyWindows();
     entry.partitionId = input.origin().partitionId();
     entry.inputChangeCount = 0;
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
+    int address = lookup.getAddress(group);
+    if (address == StateTable.ABSENT || timer.isRecent(table, address, nowNanos)) {
+      return entry;
+    }
+    KeyWindows stored = KeyWindowsCodec.readEntry(step, table, address, state);
+    if (timer.hasLaterRecord(stored)) {
+      return null;
+    }
+    byte[] key = keys.copyKey(group);
+    Consumer<OpenWindow> output =
+        record -> {
+          AllocationBudget.chargeBytes(record.getFieldBytes());
+          emitted.addWindow(record, entry, key, input.originRows()[row], false);
+        };
+    if (stored.mayHaveEmitted() && table.getTimeNanos(address) > expiredUntilNanos) {
+      output.accept(SilenceTimer.createOutput(createRecord(row), false));
+    }
+    entry.windows.addAll(timer.prepareAppend(stored, nowNanos, output));
+    if (!entry.windows.isEmpty() && entry.windows.getLast().dueNanos != 0) {
+      entry.windows.add(createRecord(row));
+    }
+    // The last row replaces the one record that remains if every gap is decided.
+    if (timer.emitGaps(entry, output) == Long.MAX_VALUE) {
+      entry.windows.clear();
+    }
     return entry;
   }
 
-  private void emitEvents(KeyWindows entry, long lastNanos, int row) {
-    byte[] key = keys.copyKey(keys.getGroup(row));
-    boolean hasExpired = entry.windows.isEmpty() && lastNanos <= expiredUntilNanos;
-    for (OpenWindow last : closer.removeDueWindows(entry, lastNanos, closer.progressNanos)) {
-      AllocationBudget.chargeBytes(last.getFieldBytes());
-      emitted.addWindow(last, entry, key, input.originRows()[row], false);
-    }
-    if (entry.mayHaveEmitted() && !hasExpired) {
-      OpenWindow first = createRecord(row);
-      first.laggingInputNanos = 0;
-      emitted.addWindow(first, entry, key, input.originRows()[row], false);
-    }
-  }
-
   private OpenWindow createRecord(int row) {
-    OpenWindow record = new OpenWindow(step.logicHash(), state.streamRevision(), 0, WINDOW_NANOS);
+    OpenWindow record = new OpenWindow(step.logicHash(), state.streamRevision(), 0, 1);
+    record.arrivalNanos = nowNanos;
+    record.recordRevision = input.origin().revision();
     scratch.clear();
     step.layout().writeFields(scratch, keptFields, row);
     record.encodedFields = scratch.toByteArray();

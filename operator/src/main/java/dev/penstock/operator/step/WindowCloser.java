@@ -45,7 +45,6 @@ final class WindowCloser {
   private final long partitionId;
   private final long nowNanos;
   private final boolean isRekeyed;
-  private final InputOutage outage;
 
   /** The event times that any key can still get from a window or sort before a keyed relay. */
   private final TimeRanges upstreamTimes;
@@ -74,7 +73,6 @@ final class WindowCloser {
         step.timing().isSilence()
             ? TimeRanges.NONE
             : timeOffset.getEventTimes(state.rekeyedHeldTimes());
-    outage = step.timing().isSilence() ? InputOutage.read(step, state) : InputOutage.NONE;
     partitionId = origin.partitionId();
     this.nowNanos = nowNanos;
     progressNanos =
@@ -97,9 +95,8 @@ final class WindowCloser {
     return false;
   }
 
-  /** Returns false for a window that neither this version of the step nor a stored one decodes. */
   boolean isEmittable(OpenWindow window) {
-    return window.logicHash == step.logicHash() || window.findClosedRange(history) != null;
+    return step.isEmittable(window, history);
   }
 
   private boolean hasEnded(KeyProgress.Source source) {
@@ -203,7 +200,7 @@ final class WindowCloser {
    * Returns the ingest time from which a key is idle whose latest record came at {@code lastNanos}.
    */
   long getIdleFromNanos(long lastNanos) {
-    return outage.getSilenceStartNanos(lastNanos) + step.timing().idleNanos();
+    return lastNanos + step.timing().idleNanos();
   }
 
   /** Removes the held records that arrived until {@code arrivalNanos}, and all that precede one. */

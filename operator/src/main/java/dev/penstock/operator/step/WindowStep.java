@@ -190,9 +190,14 @@ record WindowStep(
 
   /** Notes the time of an entry, before the step processes it. */
   void observeEntry(Origin origin, Junction.StateContext state) {
-    if (timing.isSilence()) {
-      InputOutage.observeEntry(this, state, origin);
+    if (timing.isSilence() && !state.inputPartitionIds().isEmpty()) {
+      new InputOutages(this, state).observeEntry(origin, state.availability());
     }
+  }
+
+  /** Returns false for a window that neither this version of the step nor a stored one decodes. */
+  boolean isEmittable(OpenWindow window, StreamHistory history) {
+    return window.logicHash == logicHash || window.findClosedRange(history) != null;
   }
 
   /** Evicts expired keys, and emits the due and idle windows of up to {@code maxKeyCount} keys. */

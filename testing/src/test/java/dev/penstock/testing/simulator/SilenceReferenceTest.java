@@ -8,6 +8,7 @@ import dev.penstock.bench.reference.ReferenceSilence;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -21,20 +22,34 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import dev.penstock.operator.Holder;
+import dev.penstock.operator.InputAvailability;
+import dev.penstock.operator.InputLineage;
+import dev.penstock.core.data.RestoreEpoch;
+
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Compares {@code silence} with the reference evaluator, on random ingest times and batches. */
 class SilenceReferenceTest {
   private static final int KEY_COUNT = 6;
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
   private static final Schema SCHEMA =
       Schema.of(new Field("key", FieldType.INT, false), new Field("index", FieldType.INT, false));
 
+    private final JsonNode definition =
+        JsonMapper.shared().readTree("{\"steps\": [{\"silence\": {\"after\": \"5s\"}}]}");
+    private final Junction junction = new JunctionCompiler().compile(definition, SCHEMA);
+
   @Test
   void givesTheOutputsOfTheReferenceEvaluator() {
-    JsonNode definition =
-        JsonMapper.shared().readTree("{\"steps\": [{\"silence\": {\"after\": \"5s\"}}]}");
-    Junction junction = new JunctionCompiler().compile(definition, SCHEMA);
     RandomGenerator random = new SplittableRandom(1);
     StateStore store = StateStore.create();
     ListMultimap<Long, Long> timesByKey = ArrayListMultimap.create();
@@ -53,6 +68,92 @@ class SilenceReferenceTest {
               Records.of(new Origin(1, 0, 1, nowNanos), input, input.columns().getFirst()),
               new Junction.StateContext(store, 1, 1));
       store.drainDelta();
+      addEvents(output, eventsByKey);
+    }
+    store.close();
+
+    checkEvents(eventsByKey, timesByKey, nowNanos);
+  }
+
+  /**
+   * The partition has outages of its own, and learns late of those of the ingestor's other
+   * partitions. The reference gets the time outside both.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void countsOnlyTheTimeInWhichEveryPartitionWasAvailable(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    Holder holder = Objects.requireNonNull(junction.getHolder());
+    StateStore store = StateStore.create();
+    ListMultimap<Long, Long> timesByKey = ArrayListMultimap.create();
+    ListMultimap<Object, ReferenceSilence.Event> eventsByKey = ArrayListMultimap.create();
+    Deque<InputAvailability> readings = new ArrayDeque<>();
+    InputAvailability reading = new InputAvailability(0, _ -> true, 0, 0);
+    long ownOutageEnd = 100;
+    long otherOutageEnd = 0;
+    long observedNanos = 0;
+    for (long second = 100; second < 2000; second++) {
+      boolean hasLoad = second < 1900;
+      observedNanos += second > Math.max(ownOutageEnd, otherOutageEnd) ? SECOND : 0;
+      if (second > otherOutageEnd) {
+        readings.add(new InputAvailability(0, _ -> true, otherOutageEnd * SECOND, second * SECOND));
+        if (hasLoad && random.nextInt(50) == 0) {
+          otherOutageEnd = second + random.nextInt(4, 20);
+        }
+      }
+      if (second < ownOutageEnd) {
+        continue;
+      }
+      List<List<Object>> rows = new ArrayList<>();
+      for (long key = 0; key < KEY_COUNT; key++) {
+        if (hasLoad && random.nextInt(5) == 0) {
+          rows.add(List.of(key, (long) timesByKey.get(key).size()));
+          timesByKey.put(key, observedNanos);
+        }
+      }
+      Origin origin = new Origin(1, 0, 1, second * SECOND);
+      Holder.SweepRequest request = new Holder.SweepRequest(origin, 1000, true);
+      while (!readings.isEmpty() && (!hasLoad || second % 40 > 25)) {
+        reading = readings.remove();
+        addEvents(holder.emitDue(request, createContext(store, reading), 1000), eventsByKey);
+      }
+      Batch batch = Batch.fromRows(SCHEMA, rows);
+      Records input = Records.of(origin, batch, batch.columns().getFirst());
+      addEvents(holder.processRecords(input, createContext(store, reading)), eventsByKey);
+      store.drainDelta();
+      if (hasLoad && random.nextInt(50) == 0) {
+        ownOutageEnd = second + random.nextInt(4, 20);
+      }
+    }
+    store.close();
+
+    checkEvents(eventsByKey, timesByKey, observedNanos);
+  }
+
+  private static Junction.StateContext createContext(
+      StateStore store, InputAvailability availability) {
+    return new Junction.StateContext(
+        store,
+        1,
+        1,
+        0,
+        _ -> false,
+        Set.of(1L),
+        Long.MAX_VALUE,
+        9,
+        InputLineage.NONE,
+        availability,
+        RestoreEpoch.NONE,
+ HeldTimes.NONE);
+  }
+
+  private void addEvents(
+      Holder.Emission emission, ListMultimap<Object, ReferenceSilence.Event> eventsByKey) {
+    emission.runs().forEach(run -> addEvents(run, eventsByKey));
+  }
+
+  private void addEvents(
+      Junction.Output output, ListMultimap<Object, ReferenceSilence.Event> eventsByKey) {
       Batch batch = output.records().batch();
       for (int row = 0; row < batch.rowCount(); row++) {
         eventsByKey.put(
@@ -61,9 +162,12 @@ class SilenceReferenceTest {
                 junction.getRouteNames().get(Objects.requireNonNull(output.routes())[row]),
                 Math.toIntExact((Long) Objects.requireNonNull(batch.getValue(row, 1)))));
       }
-    }
-    store.close();
+  }
 
+  private void checkEvents(
+      ListMultimap<Object, ReferenceSilence.Event> eventsByKey,
+      ListMultimap<Long, Long> timesByKey,
+      long nowNanos) {
     for (long key = 0; key < KEY_COUNT; key++) {
       assertThat(eventsByKey.get(key))
           .isNotEmpty()

@@ -1,14 +1,18 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import dev.penstock.core.data.Column;
+import dev.penstock.core.data.Keys;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,11 +86,70 @@ final class SilenceTimingTest {
   @Test
   void doesNotCountAPeriodWithoutAQuorumInWhichOtherKeysSend() {
     long partitionId = cluster.getNode("p.in").nodeKey();
-    expectFailure(
-        "all-2", () -> checkPeriodWithoutAQuorum(() -> submitWithoutWaiting(partitionId)));
+    checkPeriodWithoutAQuorum(() -> submitWithoutWaiting(partitionId, "k1"));
   }
 
-  private void submitWithoutWaiting(long partitionId) {
+  @Test
+  void doesNotCountAPeriodInWhichAnotherPartitionHasNoQuorum() {
+    cluster.applyChange(
+        List.of(
+            Operation.put(
+                "p.in", ("{" + ScriptedCluster.INGESTOR + ", 'partitions': 8}").replace('\'', '"'))));
+    List<String> keys = listKeysOfFirstPartition();
+    sendHeartbeats(keys, 4);
+    Set<String> sparedServers = new HashSet<>(Set.of("data-3"));
+    for (String nodeId : List.of("p.in", "p.silence")) {
+      sparedServers.addAll(cluster.getNode(nodeId).instances().getFirst().replicas());
+    }
+    cluster.getNode("p.in").instances().stream()
+        .map(instance -> Sets.difference(Set.copyOf(instance.replicas()), sparedServers))
+        .filter(servers -> servers.size() >= 2)
+        .findFirst()
+        .orElseThrow()
+        .stream()
+        .sorted()
+        .forEach(name -> cluster.simulation.getServer(name).kill());
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    cluster.simulation.startAll();
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    sendHeartbeats(keys.subList(1, keys.size()), 10);
+
+    assertThat(listEvents()).filteredOn(event -> keys.contains(event.split(" ", 2)[0])).containsExactly(keys.getFirst() + " true");
+  }
+
+  @Test
+  void doesNotCountAPeriodInWhichAnotherPartitionIsFull() {
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.in", "data-1", ScriptedCluster.INGESTOR + ", 'partitions': 2, 'maxBacklog': '1MiB'"),
+            createNode(
+                "p.raw", "data-3", "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 2}")));
+    cluster.setPaused("p.raw", true);
+    List<String> keys = listKeysOfFirstPartition();
+    sendHeartbeats(keys, 1);
+    long otherId = cluster.getNode("p.in").nodeKey() + 1;
+    submitWithoutWaiting(otherId, "x".repeat(2 << 20));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getOutputs()).isEmpty();
+
+    cluster.setPaused("p.raw", false);
+    sendHeartbeats(keys.subList(1, keys.size()), 10);
+
+    assertThat(listEvents()).filteredOn(event -> keys.contains(event.split(" ", 2)[0])).containsExactly(keys.getFirst() + " true");
+  }
+
+  private List<String> listKeysOfFirstPartition() {
+    Column column = ScriptedCluster.createBatch(KEYS).columns().getFirst();
+    int partitionCount = cluster.getNode("p.in").instances().size();
+    return IntStream.range(0, KEYS.size())
+        .filter(row -> Keys.selectPartition(column, row, partitionCount) == 0)
+        .mapToObj(KEYS::get)
+        .toList();
+  }
+
+  private void submitWithoutWaiting(long partitionId, String key) {
     AppendRequest request =
         new AppendRequest(
             partitionId,
@@ -94,7 +157,7 @@ final class SilenceTimingTest {
             nextSequence++,
             -1,
             0,
-            ScriptedCluster.createBatch(List.of("k1")));
+            ScriptedCluster.createBatch(List.of(key)));
     cluster.members.runOn(
         "data-1", member -> member.dataPlane().getPartitions().append(request, _ -> {}));
   }
@@ -120,7 +183,7 @@ final class SilenceTimingTest {
 
   @Test
   void emitsTheLastRecordOnTimeAfterAClockStepAndARepartitioning() {
-    expectFailure("silence-1", () -> RepartitionRun.runSeedWithOutages(770005));
+    RepartitionRun.runSeedWithOutages(770005);
   }
 
   @Test
@@ -143,6 +206,7 @@ final class SilenceTimingTest {
 
   private List<String> listEvents() {
     return cluster.getOutputs().stream()
+        .filter(output -> output.destination() == 1)
         .map(output -> output.fields().get("key") + " " + output.fields().get("silent"))
         .toList();
   }

@@ -1,32 +1,34 @@
-package dev.penstock.engine.clock;
+package dev.penstock.engine.link;
 
-import dev.penstock.engine.link.LogLink;
-import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
-/** One {@link LogRequest.ReadHead}, until its first response. */
-final class HeadRequest implements LogLink.Participant {
+/** One request to a log, which is repeated until its first response. */
+public final class RepeatedRequest implements LogLink.Participant {
   /** A primary whose task has not started drops the request. */
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final LogLink link;
-  private final LogRequest.ReadHead request;
-  private final Consumer<LogResponse.Head> onHead;
+  private final long requestId;
+  private final LogRequest request;
+  private final Consumer<LogResponse> callback;
   private EventLoop.Timer timer;
 
-  HeadRequest(
-      LogLinks links, long partitionId, boolean isFromSibling, Consumer<LogResponse.Head> onHead) {
-    this.onHead = onHead;
+  /** Sends the request that {@code factory} creates for a request id. */
+  public RepeatedRequest(
+      LogLinks links, long logId, LongFunction<LogRequest> factory, Consumer<LogResponse> callback) {
+    this.callback = callback;
     loop = links.getLoop();
-    link = links.getLink(partitionId);
-    request = new LogRequest.ReadHead(partitionId, link.allocateId(), isFromSibling);
+    link = links.getLink(logId);
+    requestId = link.allocateId();
+    request = factory.apply(requestId);
     timer = loop.schedule(RETRY_NANOS, this::resend);
-    link.join(request.requestId(), this);
+    link.join(requestId, this);
     link.send(request);
   }
 
@@ -40,11 +42,11 @@ final class HeadRequest implements LogLink.Participant {
   @Override
   public void onResponse(LogResponse response) {
     cancel();
-    onHead.accept((LogResponse.Head) response);
+    callback.accept(response);
   }
 
-  void cancel() {
+  public void cancel() {
     timer.cancel();
-    link.leave(request.requestId(), this);
+    link.leave(requestId, this);
   }
 }
