@@ -33,18 +33,36 @@ Each batch rewrites the values of its keys' windows, so `countDistinct` suits se
 | `resample` | 1874, 1318 | 0.85, 1.28 |
 | `lookup` with `asOf` | 942, 785 | 1.69, 2.14 |
 
-## A primary without a quorum
+## Which time counts
 
-An independent test killed two of three servers. The surviving primary kept appending heartbeats, which committed later, so the log had no gap and 7 of 12 healthy meters were silent.
-A log that cannot commit now gets one heartbeat. Requests that it still appends hide the gap in the same way (all-2). Stopping the ingest time meanwhile would cover that, but could put
-good records beyond a window's `maxClockSkew`. An entry that states the outage would follow the entries that raise the alerts. The next design to try is to
-refuse requests while the log cannot commit, which changes what every source sees during a fault.
+Five bugs had two causes: time counted although no source could send, and times of different clocks were compared.
 
-## Time that the step has not seen
+| Bug | Cause |
+| --- | --- |
+| 7 of 12 healthy meters were silent after two of three servers were killed | The surviving primary appended heartbeats, which committed later, so its log had no gap |
+| all-2 | So did requests of sources that do not wait for receipts |
+| An outage right after an edit of `partitions` counted | A child's first entry has no predecessor |
+| silence-1: an alert 20 minutes late, with an earlier record | A key kept the greater of two partitions' times, and one outage record served all clocks |
+| A full or leaderless partition raised alerts in the others | A source that waits for one partition sends to none. Found by reading the code, after the others |
 
-The same test found two more faults. An outage right after an edit of `partitions` counted as silence, because a child's first entry has no predecessor. Unobserved time now never counts,
-so an alert can be up to `after` late once after such an edit. And a key that returned while another ingestor lagged lost both events, because its one stored record was replaced before the gap was certain.
-Trusting the key's own gap would give a false pair when it has moved to the lagging ingestor, and an exact answer needs a list of undecided gaps. So a `silence` takes one ingestor, and the plan refuses more.
+The rules are now:
 
-Seed 770005 of `outages` (silence-1) steps a clock and repartitions. `SilenceBatch` ignores a record whose ingest time precedes the stored one, which is the probable cause.
-Removing that check would let a disconnected ingestor's backlog replace a newer record, so it must instead apply only between different ingestors. That is not tried.
+1. A partition whose oldest entry is uncommitted for 500 ms appends nothing (`CommitMonitor`). Requests wait, and resume at the commit.
+2. Outages are stored for each partition in its own time. A key that has moved starts its timer again, and its last record follows log order and revisions.
+3. With several partitions, time counts once all have confirmed that they accepted requests (`AvailabilityMonitor`). A gap that ends before that is kept undecided in the key's entry.
+
+| Rejected | Why |
+| --- | --- |
+| Stopping the ingest time without a quorum | Good records could fall beyond a window's `maxClockSkew` |
+| An entry that states the outage | It would follow the entries that raise the alerts |
+| Refusing instead of holding requests | A paused primary would refuse requests while its acknowledgements wait in the socket |
+| Only heartbeats as evidence | A junction that lags requests none, and would miss real gaps |
+| Converting the other partitions' times by measured offsets | Built first, and useless: an instance of the junction reads only its own partition |
+| Each instance asks every partition | 1,024 partitions would need a million messages a round |
+
+A key that returned while another ingestor lagged lost both events, so a `silence` takes one ingestor, and the plan refuses more.
+
+## Sessions after a clock step
+
+3 of 16 fresh seeds of `outages` failed before these rules, two of them at the sessions. A forward step is idle time for a window, which splits a session into
+partial ones, and a time from a clock that was ahead delays it (history-43). The checker expected neither. After a step, it now requires that the parts add up to each session.

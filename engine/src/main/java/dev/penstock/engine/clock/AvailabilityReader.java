@@ -55,7 +55,9 @@ public final class AvailabilityReader {
         });
   }
 
-  /** Returns the latest reading for the partition of {@code input}, and requests one that is due. */
+  /**
+   * Returns the latest reading for the partition of {@code input}, and requests one that is due.
+   */
   public InputAvailability readAvailability(Origin input, long connectedNanos, long intervalNanos) {
     long partitionId = input.partitionId();
     long ingestorKey = FlowNode.getNodeKey(partitionId);

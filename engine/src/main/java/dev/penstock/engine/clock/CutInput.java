@@ -1,7 +1,7 @@
 package dev.penstock.engine.clock;
 
-import dev.penstock.engine.link.RepeatedRequest;
 import dev.penstock.engine.entry.StateUpdate.Cut;
+import dev.penstock.engine.link.RepeatedRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.penstock.engine.clock;
 
-import dev.penstock.engine.link.RepeatedRequest;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.core.Backoff;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.link.LogLinks;
+import dev.penstock.engine.link.RepeatedRequest;
 import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
@@ -195,7 +195,12 @@ public final class InputCuts {
     inputs.forEach((partitionId, input) -> {
       if (input.request == null) {
         input.requestFloorNanos = floorNanos;
-        input.request = new RepeatedRequest(links, partitionId, id -> new LogRequest.ReadHead(partitionId, id, false), head -> addCut(input, (LogResponse.Head) head));
+        input.request =
+            new RepeatedRequest(
+                links,
+                partitionId,
+                id -> new LogRequest.ReadHead(partitionId, id, false),
+                head -> addCut(input, (LogResponse.Head) head));
       }
     });
     if (!inputs.isEmpty()) {

@@ -82,7 +82,11 @@ public final class UpstreamHeads {
     for (long partitionId : new TreeSet<>(partitionIds.get())) {
       round.requests.put(
           partitionId,
-          new RepeatedRequest(links, partitionId, id -> new LogRequest.ReadHead(partitionId, id, asksSiblings), head -> addHead(round, (LogResponse.Head) head)));
+          new RepeatedRequest(
+              links,
+              partitionId,
+              id -> new LogRequest.ReadHead(partitionId, id, asksSiblings),
+              head -> addHead(round, (LogResponse.Head) head)));
     }
     nextRoundNanos =
         links.getLoop().getMonotonicNanos() + round.requests.size() * ROUND_NANOS_PER_PARTITION;

@@ -21,7 +21,10 @@ public final class RepeatedRequest implements LogLink.Participant {
 
   /** Sends the request that {@code factory} creates for a request id. */
   public RepeatedRequest(
-      LogLinks links, long logId, LongFunction<LogRequest> factory, Consumer<LogResponse> callback) {
+      LogLinks links,
+      long logId,
+      LongFunction<LogRequest> factory,
+      Consumer<LogResponse> callback) {
     this.callback = callback;
     loop = links.getLoop();
     link = links.getLink(logId);

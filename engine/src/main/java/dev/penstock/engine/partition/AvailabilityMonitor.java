@@ -53,7 +53,9 @@ final class AvailabilityMonitor {
     ownSinceNanos = loop.getMonotonicNanos();
   }
 
-  /** Passes the duration for {@code request} to {@code callback}. It is measured after this call. */
+  /**
+   * Passes the duration for {@code request} to {@code callback}. It is measured after this call.
+   */
   void readDuration(LogRequest.ReadAvailability request, LongConsumer callback) {
     if (request.partitionCount() == 1) {
       callback.accept(loop.getMonotonicNanos() - ownSinceNanos);

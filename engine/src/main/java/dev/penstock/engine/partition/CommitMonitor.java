@@ -41,8 +41,8 @@ final class CommitMonitor {
         awaitsCommit = false;
         observeAppend();
         if (wasStalled) {
- onStallEnd.run();
-}
+          onStallEnd.run();
+        }
       });
     }
   }

@@ -29,14 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One ingestor partition on its primary. It decides whether a request is a duplicate, is refused,
- * waits for a barrier or a commit, or is appended, and when a barrier is appended. Used only on the event loop.
+ * waits for a barrier or a commit, or is appended, and when a barrier is appended. Used only on the
+ * event loop.
  */
 public final class Partition {
 
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
   private static final String AWAITS_BARRIER = "The partition is waiting for a change";
-  private static final String AWAITS_COMMIT = "The partition is waiting for a majority of its replicas";
+  private static final String AWAITS_COMMIT =
+      "The partition is waiting for a majority of its replicas";
 
   /** A barrier that waits until no partition of the ingestor has a share to forward. */
   private record Drain(Barrier barrier, Runnable onDrained, Runnable onDurable) {}
@@ -83,7 +85,9 @@ public final class Partition {
     receipts = new PartitionReceipts(receiptClock, log, budget);
     requestsAwaitingBarrier =
         new HeldRequests(
-            loop, BARRIER_TIMEOUT, new AppendResult.Refused(Reason.BACKPRESSURE, AWAITS_BARRIER, -1));
+            loop,
+            BARRIER_TIMEOUT,
+            new AppendResult.Refused(Reason.BACKPRESSURE, AWAITS_BARRIER, -1));
     requestsAwaitingCommit =
         new HeldRequests(
             loop, COMMIT_TIMEOUT, new AppendResult.Refused(Reason.INTERRUPTED, AWAITS_COMMIT, -1));
@@ -415,26 +419,23 @@ public final class Partition {
 
   /** The shares for which a barrier waits may exceed the limits, since no more follow. */
   private boolean isFull(AppendRequest request) {
-    return isOutOfCapacity()
-        && !(request.isDecided() && isDraining());
+    return isOutOfCapacity() && !(request.isDecided() && isDraining());
   }
 
   /** Returns the refusal of a share by a full log, or null if its rows might get another answer. */
   @Nullable AppendResult findSpaceRefusal(String producerId, long sequence) {
     long lastSequence = entries.getLastSequence(producerId);
-    return sequence > lastSequence
-            && state.getLogic() != null
-            && !isDraining()
-            && isOutOfCapacity()
+    return sequence > lastSequence && state.getLogic() != null && !isDraining() && isOutOfCapacity()
         ? new AppendResult.Refused(Reason.BACKPRESSURE, describeBackpressure(), lastSequence)
         : null;
   }
 
   /** Answers {@code request}, unless the partition is closed first. */
-  public void readAvailability(LogRequest.ReadAvailability request, Consumer<LogResponse> callback) {
+  public void readAvailability(
+      LogRequest.ReadAvailability request, Consumer<LogResponse> callback) {
     if (isOutOfCapacity() || commits.isStalled() || failures.isFull()) {
- availability.markUnavailable();
-}
+      availability.markUnavailable();
+    }
     long requestNanos = entries.getIngestTimeNanos();
     availability.readDuration(
         request,

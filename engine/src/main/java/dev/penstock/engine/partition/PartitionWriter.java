@@ -75,8 +75,8 @@ public final class PartitionWriter {
       FailureOutbox failures,
       ShareOutbox outbox,
       PartitionReceipts receipts,
- CommitMonitor commits) {
- this.commits = commits;
+      CommitMonitor commits) {
+    this.commits = commits;
     this.loop = loop;
     this.log = log;
     this.failures = failures;

@@ -58,8 +58,8 @@ public sealed interface LogResponse {
   /**
    * Answers {@link LogRequest.ReadAvailability}, in the partition's ingest time.
    *
-   * @param durationNanos for how long before {@code responseNanos} requests have been accepted; that
-   *     is known only up to {@code requestNanos}
+   * @param durationNanos for how long before {@code responseNanos} requests have been accepted;
+   *     that is known only up to {@code requestNanos}
    */
   record Availability(
       long logId, long requestId, long requestNanos, long responseNanos, long durationNanos)

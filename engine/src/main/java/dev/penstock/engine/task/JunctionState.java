@@ -73,7 +73,7 @@ final class JunctionState {
             watermark.getOtherIngestorsNanos(input),
             log.getLogId(),
             watermark.getLineage(),
- watermark.getAvailability(program, input),
+            watermark.getAvailability(program, input),
             restoreEpoch,
             watermark.getHeldTimes().collectRekeyed(header));
   }

@@ -92,7 +92,7 @@ final class IdleSweep {
     if (!isSilent
         && !isDeferred
         && !KeyWindowsCodec.mayHaveDueWindow(
-                table, address, nowNanos - step.timing().maxHoldNanos())) {
+            table, address, nowNanos - step.timing().maxHoldNanos())) {
       return;
     }
     KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);

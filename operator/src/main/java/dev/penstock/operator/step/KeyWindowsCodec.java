@@ -103,8 +103,8 @@ final class KeyWindowsCodec {
   }
 
   /**
-   * Returns whether the entry holds exactly one record, which arrived after {@code arrivalNanos} and
-   * from {@code partitionId}. Decodes only the header.
+   * Returns whether the entry holds exactly one record, which arrived after {@code arrivalNanos}
+   * and from {@code partitionId}. Decodes only the header.
    */
   static boolean holdsOneRecordAfter(
       StateTable table, int address, long arrivalNanos, long partitionId) {
@@ -128,7 +128,8 @@ final class KeyWindowsCodec {
 
   /** Replaces the content of {@code output}. */
   static void writeEntry(KeyWindows entry, WindowStep step, ByteWriter output, ByteWriter scratch) {
-    writeEntry(entry, step.timing().boundaries() == null, step.layout().aggregates(), output, scratch);
+    writeEntry(
+        entry, step.timing().boundaries() == null, step.layout().aggregates(), output, scratch);
   }
 
   /** {@code aggregates} are needed only for windows whose accumulators are decoded. */

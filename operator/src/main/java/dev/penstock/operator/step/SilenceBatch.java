@@ -83,8 +83,7 @@ final class SilenceBatch {
         (double) elapsedNanos
             / (double) Junction.getHeartbeatIntervalNanos(step.timing().idleNanos());
     double keyCount =
-        Math.min(1, share)
-            * (double) step.declaration().openTable(state).getOpenKeyCount();
+        Math.min(1, share) * (double) step.declaration().openTable(state).getOpenKeyCount();
     return new Holder.SweepRequest(
         request.inputOrigin(),
         request.rowCount() + ROWS_PER_SWEPT_KEY * (int) Math.min(keyCount, MAX_SWEPT_KEY_COUNT),

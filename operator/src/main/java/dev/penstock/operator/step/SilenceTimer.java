@@ -42,9 +42,7 @@ final class SilenceTimer {
   /** The partition's outages, or null until they are needed. */
   private @Nullable List<Outage> outages;
 
-
-  SilenceTimer(
-      WindowStep step, Junction.StateContext state, StreamHistory history, Origin origin) {
+  SilenceTimer(WindowStep step, Junction.StateContext state, StreamHistory history, Origin origin) {
     this.step = step;
     this.state = state;
     this.history = history;
@@ -88,7 +86,9 @@ final class SilenceTimer {
     if (!sharesClock(entry.partitionId)) {
       emitFormerGaps(entry, output);
       last.arrivalNanos =
-          availability.hasPartition().test(entry.partitionId) ? nowNanos : availability.connectedNanos();
+          availability.hasPartition().test(entry.partitionId)
+              ? nowNanos
+              : availability.connectedNanos();
     }
     if (nowNanos - last.arrivalNanos >= afterNanos) {
       last.dueNanos = nowNanos;
@@ -105,11 +105,7 @@ final class SilenceTimer {
   long emitGaps(KeyWindows entry, Consumer<OpenWindow> output) {
     return entry.windows.size() < 2
         ? Long.MAX_VALUE
-        : emitGaps(
-            entry.windows,
-            getOutages(),
-            progressNanos,
-            output);
+        : emitGaps(entry.windows, getOutages(), progressNanos, output);
   }
 
   /**
@@ -163,8 +159,7 @@ final class SilenceTimer {
   private void emitFormerGaps(KeyWindows entry, Consumer<OpenWindow> output) {
     if (entry.windows.size() > 1) {
       var _ =
-          emitGaps(
-              entry.windows, inputs.listOutages(entry.partitionId), Long.MAX_VALUE, output);
+          emitGaps(entry.windows, inputs.listOutages(entry.partitionId), Long.MAX_VALUE, output);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.penstock.testing.simulator.RepartitionSource.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,35 @@ final class OutageScenario {
   static List<Object> describeSession(Map<String, ?> fields) {
     return Stream.of("windowStart", "windowEnd", "recordCount", "pairCount")
         .<Object>map(fields::get)
+        .toList();
+  }
+
+  /**
+   * Checks that each output is an expected session or a partial part of one, and returns the keys
+   * for which the parts do not add up to each session's record count.
+   */
+  static List<Object> checkSessionParts(
+      Map<Object, List<List<Object>>> sessionsByKey, List<RunHistory.Output> outputs) {
+    Map<List<Object>, Long> recordCounts = new HashMap<>();
+    for (RunHistory.Output output : outputs) {
+      Object key = output.fields().get("key");
+      List<Object> part = describeSession(output.fields());
+      List<Object> session =
+          sessionsByKey.getOrDefault(key, List.of()).stream()
+              .filter(whole ->
+                  whole.equals(part)
+                      || (output.fields().get("partial").equals(true)
+                          && (long) whole.get(0) <= (long) part.get(0)
+                          && (long) whole.get(1) >= (long) part.get(1)))
+              .findFirst()
+              .orElseThrow(() -> new AssertionError("Unexpected session: " + output));
+      recordCounts.merge(List.of(key, session), (long) part.get(2), Long::sum);
+    }
+    return sessionsByKey.keySet().stream()
+        .filter(key ->
+            sessionsByKey.get(key).stream()
+                .anyMatch(
+                    session -> !session.get(2).equals(recordCounts.get(List.of(key, session)))))
         .toList();
   }
 

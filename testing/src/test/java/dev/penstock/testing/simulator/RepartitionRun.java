@@ -402,11 +402,13 @@ final class RepartitionRun {
     Map<Object, List<List<Object>>> alerts = scenario.computeAlerts(sources);
     Map<Object, List<List<Object>>> sessions = scenario.computeSessions(sources);
     int sessionCount = sessions.values().stream().mapToInt(List::size).sum();
-    // A fault can have set a clock back, or caused an outage that does not count as silence.
+    boolean hasClockStep = faults.getFirstClockStepNanos() != Long.MAX_VALUE;
+    // A fault can have caused an outage that does not count as silence.
     for (int i = 0;
         i < 40
             && (listFirstDeliveries(OutageScenario.SILENCE_SINK).size() < alerts.size()
-                || listFirstDeliveries(OutageScenario.SESSION_SINK).size() < sessionCount);
+                || (!hasClockStep
+                    && listFirstDeliveries(OutageScenario.SESSION_SINK).size() < sessionCount));
         i++) {
       simulation.runFor(OutageScenario.TIMEOUT.dividedBy(6));
     }
@@ -414,10 +416,23 @@ final class RepartitionRun {
         OutageScenario.SILENCE_SINK,
         alerts,
         output -> OutageScenario.describeAlert(output.fields()));
-    checkSink(
-        OutageScenario.SESSION_SINK,
-        sessions,
-        output -> OutageScenario.describeSession(output.fields()));
+    if (!hasClockStep) {
+      checkSink(
+          OutageScenario.SESSION_SINK,
+          sessions,
+          output -> OutageScenario.describeSession(output.fields()));
+      return;
+    }
+    // A step can delay the idle timeout, or make it split a session into partial ones.
+    Supplier<List<Object>> incompleteKeys =
+        () ->
+            OutageScenario.checkSessionParts(
+                sessions, listFirstDeliveries(OutageScenario.SESSION_SINK));
+    for (int i = 0; i < 60 && !incompleteKeys.get().isEmpty(); i++) {
+      simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    RunChecker.requireEqual("Keys whose sessions lack records", List.of(), incompleteKeys.get());
   }
 
   private <T> void checkSink(

@@ -11,29 +11,26 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.Holder;
+import dev.penstock.operator.InputAvailability;
+import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.step.JunctionCompiler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import dev.penstock.operator.Holder;
-import dev.penstock.operator.InputAvailability;
-import dev.penstock.operator.InputLineage;
-import dev.penstock.core.data.RestoreEpoch;
-
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -44,9 +41,9 @@ class SilenceReferenceTest {
   private static final Schema SCHEMA =
       Schema.of(new Field("key", FieldType.INT, false), new Field("index", FieldType.INT, false));
 
-    private final JsonNode definition =
-        JsonMapper.shared().readTree("{\"steps\": [{\"silence\": {\"after\": \"5s\"}}]}");
-    private final Junction junction = new JunctionCompiler().compile(definition, SCHEMA);
+  private final JsonNode definition =
+      JsonMapper.shared().readTree("{\"steps\": [{\"silence\": {\"after\": \"5s\"}}]}");
+  private final Junction junction = new JunctionCompiler().compile(definition, SCHEMA);
 
   @Test
   void givesTheOutputsOfTheReferenceEvaluator() {
@@ -144,7 +141,7 @@ class SilenceReferenceTest {
         InputLineage.NONE,
         availability,
         RestoreEpoch.NONE,
- HeldTimes.NONE);
+        HeldTimes.NONE);
   }
 
   private void addEvents(
@@ -154,14 +151,14 @@ class SilenceReferenceTest {
 
   private void addEvents(
       Junction.Output output, ListMultimap<Object, ReferenceSilence.Event> eventsByKey) {
-      Batch batch = output.records().batch();
-      for (int row = 0; row < batch.rowCount(); row++) {
-        eventsByKey.put(
-            Objects.requireNonNull(batch.getValue(row, 0)),
-            new ReferenceSilence.Event(
-                junction.getRouteNames().get(Objects.requireNonNull(output.routes())[row]),
-                Math.toIntExact((Long) Objects.requireNonNull(batch.getValue(row, 1)))));
-      }
+    Batch batch = output.records().batch();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      eventsByKey.put(
+          Objects.requireNonNull(batch.getValue(row, 0)),
+          new ReferenceSilence.Event(
+              junction.getRouteNames().get(Objects.requireNonNull(output.routes())[row]),
+              Math.toIntExact((Long) Objects.requireNonNull(batch.getValue(row, 1)))));
+    }
   }
 
   private void checkEvents(

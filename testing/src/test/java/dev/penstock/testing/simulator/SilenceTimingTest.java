@@ -94,7 +94,8 @@ final class SilenceTimingTest {
     cluster.applyChange(
         List.of(
             Operation.put(
-                "p.in", ("{" + ScriptedCluster.INGESTOR + ", 'partitions': 8}").replace('\'', '"'))));
+                "p.in",
+                ("{" + ScriptedCluster.INGESTOR + ", 'partitions': 8}").replace('\'', '"'))));
     List<String> keys = listKeysOfFirstPartition();
     sendHeartbeats(keys, 4);
     Set<String> sparedServers = new HashSet<>(Set.of("data-3"));
@@ -115,7 +116,9 @@ final class SilenceTimingTest {
 
     sendHeartbeats(keys.subList(1, keys.size()), 10);
 
-    assertThat(listEvents()).filteredOn(event -> keys.contains(event.split(" ", 2)[0])).containsExactly(keys.getFirst() + " true");
+    assertThat(listEvents())
+        .filteredOn(event -> keys.contains(event.split(" ", 2)[0]))
+        .containsExactly(keys.getFirst() + " true");
   }
 
   @Test
@@ -123,9 +126,13 @@ final class SilenceTimingTest {
     cluster.applyChange(
         List.of(
             createNode(
-                "p.in", "data-1", ScriptedCluster.INGESTOR + ", 'partitions': 2, 'maxBacklog': '1MiB'"),
+                "p.in",
+                "data-1",
+                ScriptedCluster.INGESTOR + ", 'partitions': 2, 'maxBacklog': '1MiB'"),
             createNode(
-                "p.raw", "data-3", "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 2}")));
+                "p.raw",
+                "data-3",
+                "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 2}")));
     cluster.setPaused("p.raw", true);
     List<String> keys = listKeysOfFirstPartition();
     sendHeartbeats(keys, 1);
@@ -137,7 +144,9 @@ final class SilenceTimingTest {
     cluster.setPaused("p.raw", false);
     sendHeartbeats(keys.subList(1, keys.size()), 10);
 
-    assertThat(listEvents()).filteredOn(event -> keys.contains(event.split(" ", 2)[0])).containsExactly(keys.getFirst() + " true");
+    assertThat(listEvents())
+        .filteredOn(event -> keys.contains(event.split(" ", 2)[0]))
+        .containsExactly(keys.getFirst() + " true");
   }
 
   private List<String> listKeysOfFirstPartition() {
@@ -152,12 +161,7 @@ final class SilenceTimingTest {
   private void submitWithoutWaiting(long partitionId, String key) {
     AppendRequest request =
         new AppendRequest(
-            partitionId,
-            "other",
-            nextSequence++,
-            -1,
-            0,
-            ScriptedCluster.createBatch(List.of(key)));
+            partitionId, "other", nextSequence++, -1, 0, ScriptedCluster.createBatch(List.of(key)));
     cluster.members.runOn(
         "data-1", member -> member.dataPlane().getPartitions().append(request, _ -> {}));
   }
