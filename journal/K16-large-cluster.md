@@ -13,4 +13,16 @@ on many machines, so their shares of the measured delays are unknown.
 The deletion of 1,000 ingestors had collapsed because every server got every barrier and contacted every other one, which was fixed earlier. On six
 real processes, deleting 1,000 pipelines in one change took 1.2 and 1.6 s, with no election, and delayed other changes by under 1 s.
 
-A new leader still sends every slice again. `LargeSliceTest.sendsNoUnchangedItemAfterALeaderChange` is the expected failure.
+## Sending only what has changed
+
+| Option | Outcome |
+| --- | --- |
+| One digest for a slice | Not built. A pending change or one moved log would resend everything. |
+| A digest for each item in the hello | Not built. Hellos go to every control server and are repeated, and a slice can have 100,000 items. |
+| 64 buckets, whose digests the agent computes | Not built. It would encode every item again, on the thread that sends heartbeats. |
+| 64 buckets, whose digests the leader sends with each update | Chosen. It already encodes each item for the size of a part. |
+
+A new leader still renders and encodes every slice, and renders a differing bucket twice. Each sent item costs it about 40 more bytes. An update names the digests that it assumes,
+so an agent that another leader has updated since its hello starts a new session. The gain on many machines has not been measured.
+
+Test: `LargeSliceTest.sendsNoUnchangedItemAfterALeaderChange`.

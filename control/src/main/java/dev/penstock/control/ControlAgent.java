@@ -32,6 +32,7 @@ import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -438,8 +439,10 @@ public final class ControlAgent {
     directory.applyUpdate(update);
     boolean hasTokens = tokens.applyUpdate(update);
     hasDirectory |= hasTokens;
-    if (!hasTokens || directory.getDigest() != update.directoryDigest()) {
-      // An earlier leader or a peer has changed the directory or the tokens since the hello.
+    if (!hasTokens
+        || directory.getDigest() != update.directoryDigest()
+        || (slice != null && !slice.hasKeptBuckets(update))) {
+      // An earlier leader or a peer has changed the directory, tokens or slice since the hello.
       restartSession();
       return;
     }
@@ -540,7 +543,8 @@ public final class ControlAgent {
             historyId,
             isMissingTables,
             slice == null ? ObservedState.NONE : slice.getObservedState(),
-            tokens.getDigest()));
+            tokens.getDigest(),
+            slice == null ? Map.of() : slice.getDigests()));
   }
 
   private void scheduleUrgentStatus() {

@@ -82,6 +82,7 @@ class JoiningServerTest {
         null,
         false,
         ObservedState.NONE,
-        0);
+        0,
+        Map.of());
   }
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,9 +69,22 @@ class LargeSliceTest {
     cluster.simulation.getServer(cluster.simulation.getLeaderName()).kill();
     cluster.submitChange(createPipeline("q"));
 
-    Assumptions.assumeTrue(
-        cluster.simulation.getTopology().takeMaxMessageBytes() < MAX_PART_BYTES / 10,
-        "Expected failure: bugId=K16");
+    assertThat(cluster.simulation.getTopology().takeMaxMessageBytes())
+        .isLessThan(MAX_PART_BYTES / 10);
+  }
+
+  @Test
+  void removesTheItemsOfAChangeThatAServerHasMissed() {
+    cluster.submitChange(Operation.delete("p.out0"));
+    cluster.simulation.getServer("d0").pause();
+    cluster.simulation.getServer(cluster.simulation.getLeaderName()).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    cluster.simulation.getServer("d0").resume();
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getItems(SliceItem.PendingChange.class)).isEmpty();
+    assertThat(cluster.getItems(SliceItem.Task.class)).hasSize(200);
+    assertThat(cluster.getItems(SliceItem.Program.class)).hasSize(3 * 201);
   }
 
   /** The data plane fails if it receives a flow without its node versions. */

@@ -2,6 +2,7 @@ package dev.penstock.control.agent;
 
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ObservedState;
+import dev.penstock.control.protocol.SliceBuckets;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
@@ -11,11 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** This server's slice. Passes on only what differs, also when a new leader sends everything. */
+/** This server's slice. Passes on only what differs, also when a leader sends items again. */
 public final class LocalSlice {
   private final SliceConsumer consumer;
   private final Map<String, SliceItem> items = new LinkedHashMap<>();
@@ -25,6 +27,14 @@ public final class LocalSlice {
 
   /** Whether the pending update replaces the whole slice. */
   private boolean isPendingComplete;
+
+  /** The leader's digests of the {@link SliceBuckets}, as of the last part of an update. */
+  private Map<Integer, Long> digests = Map.of();
+
+  private final Map<Integer, Long> pendingDigests = new TreeMap<>();
+
+  /** The buckets that the session's first update does not replace. */
+  private Set<Integer> keptBuckets = Set.of();
 
   private final Map<Long, Long> generationsByLogId = new TreeMap<>();
   private ObservedState observed = ObservedState.NONE;
@@ -36,6 +46,16 @@ public final class LocalSlice {
 
   public ObservedState getObservedState() {
     return observed;
+  }
+
+  /** Returns the digests of the slice's buckets, for a hello. */
+  public Map<Integer, Long> getDigests() {
+    return digests;
+  }
+
+  /** Returns false if another leader has changed a bucket that {@code update} keeps. */
+  public boolean hasKeptBuckets(AgentMessage.Update update) {
+    return digests.entrySet().containsAll(update.keptDigests().entrySet());
   }
 
   /** Continues from the {@code stored} state, and passes each later one to {@code listener}. */
@@ -56,7 +76,11 @@ public final class LocalSlice {
     if (update.complete()) {
       pendingItems.clear();
       isPendingComplete = true;
+      keptBuckets = update.keptDigests().keySet();
+      pendingDigests.clear();
+      pendingDigests.putAll(update.keptDigests());
     }
+    pendingDigests.putAll(update.changedDigests());
     update.removedKeys().forEach(key -> pendingItems.put(key, Optional.empty()));
     if (update.programs() != null) {
       update.programs().listNodes().forEach(node -> addPendingItem(new SliceItem.Program(node)));
@@ -67,6 +91,7 @@ public final class LocalSlice {
     }
     boolean isComplete = isPendingComplete;
     isPendingComplete = false;
+    digests = new TreeMap<>(pendingDigests);
     applyPendingItems(isComplete);
     if (update.revision() != observed.revision()
         || !generationsByLogId.equals(observed.generationsByLogId())) {
@@ -105,7 +130,9 @@ public final class LocalSlice {
 
   private void applyPendingItems(boolean isComplete) {
     if (isComplete) {
-      items.keySet().forEach(key -> pendingItems.putIfAbsent(key, Optional.empty()));
+      items.keySet().stream()
+          .filter(key -> !keptBuckets.contains(SliceBuckets.getBucket(key)))
+          .forEach(key -> pendingItems.putIfAbsent(key, Optional.empty()));
     }
     List<SliceItem> upserts = new ArrayList<>();
     List<SliceItem> removals = new ArrayList<>();

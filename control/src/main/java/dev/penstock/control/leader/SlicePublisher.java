@@ -20,7 +20,6 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,8 +51,11 @@ final class SlicePublisher {
   /** The updates of one session. */
   private static final class Stream {
     final long sessionId;
+    final SentSlice sentItems = new SentSlice();
 
-    final Map<SliceKey, SliceItem> sentItems = new HashMap<>();
+    /** The digests in the hello, until the slice has been compared with them. */
+    Map<Integer, Long> heldDigests = Map.of();
+
     SequencedSet<SliceKey> staleKeys = new LinkedHashSet<>();
     Set<String> staleServers = new LinkedHashSet<>();
     long sentUpdateCount;
@@ -127,6 +129,7 @@ final class SlicePublisher {
   void openStream(String server, ControllerMessage.Hello hello) {
     Stream stream = new Stream(hello.sessionId());
     stream.tokenDigest = hello.tokenDigest();
+    stream.heldDigests = hello.sliceDigests();
     stream.staleKeys.addAll(needs.getKeys(server));
     stream.needsDirectory = hello.directoryDigest() != directoryDigest;
     streams.put(server, stream);
@@ -423,31 +426,43 @@ final class SlicePublisher {
     return stream.sentUpdateCount - stream.appliedUpdateCount >= MAX_UNACKNOWLEDGED_UPDATE_COUNT;
   }
 
-  /**
-   * Sends one part of an update, and returns its cost in keys. A key that changes between two parts
-   * is sent again, so the parts add up to the slice at the time of the last one.
-   */
-  private int sendUpdate(String server, Stream stream) {
-    if (stream.trustStale && !publishedTrust.equals(TrustPolicy.EMPTY)) {
-      context.environment.sendMessage(server, new AgentMessage.Trust(publishedTrust));
-    }
-    stream.trustStale = false;
-    UpdatePart part = new UpdatePart();
+  /** Fills {@code part}, and returns the number of keys that it has rendered. */
+  private int renderStaleKeys(String server, Stream stream, UpdatePart part) {
     int keyCount = 0;
     for (; !stream.staleKeys.isEmpty() && !part.isFull(keyCount); keyCount++) {
       if (staleSources.promoteIfDeferred(stream.staleKeys.getFirst())) {
         break; // The item would be newer than its needs.
       }
       SliceKey key = stream.staleKeys.removeFirst();
-      SliceItem item = isNeeded(server, key) ? renderer.renderItem(server, key) : null;
-      SliceItem sent =
-          item == null ? stream.sentItems.remove(key) : stream.sentItems.put(key, item);
-      if (item != null && !item.equals(sent)) {
-        part.addItem(item);
-      } else if (item == null && sent != null) {
-        part.addRemoval(sent.getKey());
-      }
+      stream.sentItems.updateItem(
+          key, isNeeded(server, key) ? renderer.renderItem(server, key) : null, part);
     }
+    return keyCount;
+  }
+
+  /**
+   * Sends one part of an update, and returns its cost in keys. A key that changes between two parts
+   * is sent again, so the parts add up to the slice at the time of the last one. If the server
+   * already has a slice, the first parts are only compared with it.
+   */
+  private int sendUpdate(String server, Stream stream) {
+    if (stream.trustStale && !publishedTrust.equals(TrustPolicy.EMPTY)) {
+      context.environment.sendMessage(server, new AgentMessage.Trust(publishedTrust));
+    }
+    stream.trustStale = false;
+    int keyCount = 0;
+    Map<Integer, Long> keptDigests = Map.of();
+    if (!stream.heldDigests.isEmpty()) {
+      keyCount = renderStaleKeys(server, stream, new UpdatePart());
+      if (!stream.staleKeys.isEmpty()) {
+        staleStreams.add(server);
+        return MAX_KEYS_PER_TASK;
+      }
+      keptDigests = stream.sentItems.retainBuckets(stream.heldDigests, stream.staleKeys::add);
+      stream.heldDigests = Map.of();
+    }
+    UpdatePart part = new UpdatePart();
+    keyCount += renderStaleKeys(server, stream, part);
     long revision = state.getHistory().getRevision();
     boolean hasMoreParts = !stream.staleKeys.isEmpty();
     if (!part.isEmpty()
@@ -473,7 +488,9 @@ final class SlicePublisher {
               tokenEditCount,
               revision,
               state.getHistory().getCommittedNanos(revision),
-              state.getAppliedEntries().findLatestId()));
+              state.getAppliedEntries().findLatestId(),
+              keptDigests,
+              stream.sentItems.takeChangedDigests()));
       stream.awaitsLastPart = hasMoreParts;
     }
     if (hasMoreParts) {

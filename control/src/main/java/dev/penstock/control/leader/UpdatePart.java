@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import com.google.common.hash.Hashing;
 import dev.penstock.control.protocol.ProgramTable;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.protocol.RecordCodec;
@@ -21,7 +22,8 @@ final class UpdatePart {
 
   private long sizeBytes;
 
-  void addItem(SliceItem item) {
+  /** Returns the digest of {@code item}. */
+  long addItem(SliceItem item) {
     if (item instanceof SliceItem.Program(FlowNode node)) {
       if (!programs.addNode(node)) {
         sizeBytes += node.signature().length();
@@ -32,12 +34,15 @@ final class UpdatePart {
                         + input.signature().length()
                         + input.idSuffix().length()
                         + Objects.toString(input.route(), "").length());
-        return;
+      } else {
+        sizeBytes += RecordCodec.of(SliceItem.class).encode(item).length;
       }
-    } else {
-      upserts.add(item);
+      return Hashing.farmHashFingerprint64().hashUnencodedChars(node.signature()).asLong();
     }
-    sizeBytes += RecordCodec.of(SliceItem.class).encode(item).length;
+    upserts.add(item);
+    byte[] encoded = RecordCodec.of(SliceItem.class).encode(item);
+    sizeBytes += encoded.length;
+    return Hashing.farmHashFingerprint64().hashBytes(encoded).asLong();
   }
 
   void addRemoval(String key) {

@@ -17,7 +17,8 @@ public sealed interface AgentMessage {
   /**
    * A change of the receiver's slice and of the data that every server holds.
    *
-   * @param complete true for a session's first message, whose update replaces everything
+   * @param complete true for a session's first message, whose update replaces everything outside
+   *     {@code keptDigests}
    * @param servers in a complete update, all servers, or none if the hello had their digest
    * @param directoryDigest the digest of all servers after this update
    * @param tokens null if they are unchanged, except in a complete update
@@ -27,6 +28,8 @@ public sealed interface AgentMessage {
    * @param revision the latest revision; 0 from release 0.2.0
    * @param committedNanos when {@code revision} was committed
    * @param entryId the latest entry that the leader has applied
+   * @param keptDigests in a complete update, the {@link SliceBuckets} that stay as in the hello
+   * @param changedDigests the new digest of each bucket that this message changes
    */
   record Update(
       long term,
@@ -43,7 +46,9 @@ public sealed interface AgentMessage {
       long tokenEditCount,
       long revision,
       long committedNanos,
-      @Nullable EntryId entryId)
+      @Nullable EntryId entryId,
+      Map<Integer, Long> keptDigests,
+      Map<Integer, Long> changedDigests)
       implements AgentMessage {}
 
   /** Precedes a session's first update, follows a change, and answers a hello that is refused. */

@@ -3,6 +3,7 @@ package dev.penstock.control.protocol;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.slice.Report;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What an agent sends to a control server. */
@@ -17,6 +18,7 @@ public sealed interface ControllerMessage {
    * @param isMissingTables whether a control server has yet to copy lookup tables
    * @param observed null from release 0.2.0
    * @param tokenDigest the digest of the tokens that the agent has
+   * @param sliceDigests the digests of the {@link SliceBuckets} that the agent has
    */
   record Hello(
       ServerInfo info,
@@ -27,7 +29,8 @@ public sealed interface ControllerMessage {
       @Nullable Long historyId,
       boolean isMissingTables,
       @Nullable ObservedState observed,
-      long tokenDigest)
+      long tokenDigest,
+      Map<Integer, Long> sliceDigests)
       implements ControllerMessage {}
 
   /**

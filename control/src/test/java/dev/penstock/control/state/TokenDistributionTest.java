@@ -11,6 +11,7 @@ import dev.penstock.control.protocol.TokenEdit;
 import dev.penstock.control.protocol.TokenUpdate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -121,7 +122,9 @@ final class TokenDistributionTest {
         ++editCount,
         0,
         0,
-        null);
+        null,
+        Map.of(),
+        Map.of());
   }
 
   private void revokeToken(String name) {
