@@ -61,6 +61,24 @@ state from it, and the leader starts again, as after a conversion. A change that
 Under a repartitioning every 0.6 s, one of three small backups failed, because a retired parent log was deleted before its copy. A long backup would never have finished. A server now keeps
 a removed log until the backup has copied it, or until a log there is out of space.
 
+## A Kafka source that was removed after the cut
+
+Found by reading the code for a test of the manual's procedures. A removed source marks its group's offsets as final, and a source that finds
+a final offset beyond its own continues there, because another ingestor has read those messages. After a restore that skipped everything
+between the cut and the removal, which is the accident that a backup is for.
+
+| Option | Result |
+| --- | --- |
+| Put the ingestor's id in the final mark, and ignore one's own | Still skips if the original renamed the ingestor first. |
+| Store a mark at the removal, and trust the group only with it | Sources that 0.3.0 removed have no mark, and would repeat messages. |
+| Store the restore epoch among the positions once the group has the restored offsets, and ignore the group until then | Chosen. A source that was absent at the cut and returns after the restore can repeat what another ingestor read. |
+
+## The simulator
+
+`Backup` and `Restore` block, so they seemed to need a rewrite as callbacks. Instead their waits go through `BackupRuntime`, whose simulated form runs the
+simulation until the reply has arrived. The sinks keep what they had received while all logs held their commits, so both clusters' outputs form one history for the existing checkers.
+It showed that a restore whose answer is lost left no way to learn `nextIds`, hence `restore --dry-run`.
+
 ## The pause
 
 The first version doubled its limit of 100 ms after every four attempts, so a busy cluster paused for up to 1.6 s. The limit is now fixed, and only `--max-pause` raises it.

@@ -20,6 +20,7 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import io.reactivex.Flowable;
 import java.lang.management.ManagementFactory;
@@ -1152,6 +1153,7 @@ class MosquittoTest {
                 1,
                 Map.copyOf(positions),
                 storedHashes,
+                RestoreEpoch.NONE,
                 output));
     resources.add(source::close);
     latestSource = source;

@@ -49,6 +49,9 @@ final class KafkaReader implements SessionThread.Body {
 
   private static final byte[] NO_BYTES = {};
 
+  /** The position that has the restore epoch in which the group last got this source's offsets. */
+  private static final String RESTORE_POSITION = "kafka-restore";
+
   private final KafkaSource settings;
   private final SourceWriter<ConsumerRecord<byte[], byte[]>> writer;
 
@@ -63,6 +66,10 @@ final class KafkaReader implements SessionThread.Body {
 
   private final PollSizeLimit pollLimit = new PollSizeLimit();
   private final Map<String, Long> settingsUpdate;
+  private final long restoreEpoch;
+
+  /** Whether the group may have offsets that the original of a restored cluster has committed. */
+  private boolean isGroupFromBeforeRestore;
 
   /** If not empty, they replace the configured brokers for one session. */
   private List<String> nextBrokers = List.of();
@@ -76,6 +83,9 @@ final class KafkaReader implements SessionThread.Body {
         FormerClusters.createUpdate(
             settings, context.ingestor().path("source"), context.positions());
     this.settings = settings;
+    restoreEpoch = context.restoreEpoch().value();
+    isGroupFromBeforeRestore =
+        context.positions().getOrDefault(RESTORE_POSITION, 0L) < restoreEpoch;
     submittedOffsets = new KafkaPositions(context.positions());
     writer =
         new SourceWriter<>(
@@ -249,13 +259,24 @@ final class KafkaReader implements SessionThread.Body {
         Set<TopicPartition> reachable = new HashSet<>(names.keySet());
         reachable.removeAll(leaderless);
         StartOffsetFinder finder =
-            new StartOffsetFinder(settings, session, admin, submittedOffsets, names, this::addGap);
+            new StartOffsetFinder(
+                settings,
+                session,
+                admin,
+                submittedOffsets,
+                names,
+                isGroupFromBeforeRestore,
+                this::addGap);
         seekToOffsets(finder.findStartOffsets(consumer, reachable), true);
-        if (hasNewPartition) {
+        if (hasNewPartition || isGroupFromBeforeRestore) {
           // The group shows that it is in use before any message is read.
           writer.commitPositions(session, Map.of());
           session.checkCurrent();
           consumer.commitSync(durableOffsets.createGroupOffsets(names, ""));
+        }
+        if (isGroupFromBeforeRestore && leaderless.isEmpty()) {
+          writer.commitPositions(session, Map.of(RESTORE_POSITION, restoreEpoch));
+          isGroupFromBeforeRestore = false;
         }
       }
       session.reportSuccess();

@@ -27,6 +27,7 @@ record StartOffsetFinder(
     Admin admin,
     KafkaPositions submittedOffsets,
     Map<TopicPartition, String> positionNames,
+    boolean isGroupFromBeforeRestore,
     GapListener gaps) {
   /** Learns of messages that Kafka has lost. */
   interface GapListener {
@@ -113,6 +114,10 @@ record StartOffsetFinder(
     }
     boolean isOfThisLog =
         KafkaPositions.isSameLog(name, group.metadata().replace(KafkaReader.FINAL_SUFFIX, ""));
+    if (isOfThisLog && isGroupFromBeforeRestore && submittedOffsets.hasTopic(partition.topic())) {
+      // The original cluster read beyond the cut, perhaps in partitions that were added since.
+      return own;
+    }
     if (isOfThisLog && group.metadata().endsWith(KafkaReader.FINAL_SUFFIX)) {
       // Another ingestor may have read further while this one had no source.
       return own == null || KafkaReader.isAfter(group, own) ? group : own;

@@ -8,6 +8,7 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Decoder;
 import java.nio.charset.StandardCharsets;
@@ -186,7 +187,7 @@ class SourceWriterTest {
     JsonNode ingestor = JsonMapper.shared().createObjectNode();
     return new SourceWriter<>(
         new SourceConnection.Context(
-            "north.in", ingestor, wide, "f0", 1, Map.of(), new long[0], output),
+            "north.in", ingestor, wide, "f0", 1, Map.of(), new long[0], RestoreEpoch.NONE, output),
         List.of("f0"),
         message -> message.getBytes(StandardCharsets.UTF_8),
         _ -> topic,
@@ -247,6 +248,7 @@ class SourceWriterTest {
                 1,
                 Map.of(),
                 new long[0],
+                RestoreEpoch.NONE,
                 submission -> {
                   partCounts.add(submission.parts().size());
                   submission.onDurable().run();
@@ -285,7 +287,15 @@ class SourceWriterTest {
     SourceWriter<Integer> writer =
         new SourceWriter<>(
             new SourceConnection.Context(
-                "north.in", ingestor, schema, "a", 1, Map.of(), storedHashes, submitted::complete),
+                "north.in",
+                ingestor,
+                schema,
+                "a",
+                1,
+                Map.of(),
+                storedHashes,
+                RestoreEpoch.NONE,
+                submitted::complete),
             List.of("a", "b"),
             index -> messages[index].replace('\'', '"').getBytes(StandardCharsets.UTF_8),
             _ -> "topic",

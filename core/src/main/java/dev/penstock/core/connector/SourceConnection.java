@@ -3,6 +3,7 @@ package dev.penstock.core.connector;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Locale;
@@ -84,6 +85,7 @@ public interface SourceConnection {
    * @param ingestor the ingestor's definition
    * @param positions the positions of every submission that has been appended, by any primary
    * @param messageHashes the latest message hashes of those submissions, oldest first
+   * @param restoreEpoch that of the cluster; the positions may be from before its restore
    * @param output takes submissions on any thread, and appends them in that order, without gaps
    */
   record Context(
@@ -94,6 +96,7 @@ public interface SourceConnection {
       int partitionCount,
       Map<String, Long> positions,
       long[] messageHashes,
+      RestoreEpoch restoreEpoch,
       Consumer<Submission> output) {}
 
   /**

@@ -4,6 +4,7 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.connector.SourceConnection.Submission;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.format.IngestorOptions;
@@ -182,6 +183,7 @@ final class SourceRunner {
             definition.path("partitions").asInt(1),
             writer.getState().getPartition().getSource().copyPositions(),
             writer.getState().getPartition().getSource().getMessages().copyHashes(),
+            RestoreEpoch.fromGeneration(writer.getGeneration()),
             submission ->
                 loop.execute(() -> {
                   if (number == connectionNumber) {

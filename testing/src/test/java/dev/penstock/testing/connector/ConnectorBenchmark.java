@@ -19,6 +19,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.Formats;
@@ -392,7 +393,15 @@ class ConnectorBenchmark {
       SourceConnection connection =
           registry.openSource(
               new SourceConnection.Context(
-                  nodeId, ingestor, SCHEMA, "meter", 1, Map.of(), new long[0], output));
+                  nodeId,
+                  ingestor,
+                  SCHEMA,
+                  "meter",
+                  1,
+                  Map.of(),
+                  new long[0],
+                  RestoreEpoch.NONE,
+                  output));
       assertThat(done.await(1, TimeUnit.MINUTES)).as("remainingCount=" + remainingCount).isTrue();
       connection.close();
     });

@@ -14,6 +14,7 @@ import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RecordFailure;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
@@ -729,6 +730,7 @@ final class KafkaOffsetsTest {
             1,
             Map.copyOf(positions),
             new long[0],
+            RestoreEpoch.NONE,
             submission -> applySubmission(generation, submission, positions, numbers)));
   }
 

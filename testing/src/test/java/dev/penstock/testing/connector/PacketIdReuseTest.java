@@ -10,6 +10,7 @@ import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.testing.KnownBugs;
 import java.nio.ByteBuffer;
@@ -70,7 +71,7 @@ class PacketIdReuseTest {
     Schema schema = Schema.of(new Field("state", FieldType.INT, false));
     return new SourceWriter<>(
         new SourceConnection.Context(
-            "p.in", SETTINGS, schema, "state", 1, Map.of(), hashes, output),
+            "p.in", SETTINGS, schema, "state", 1, Map.of(), hashes, RestoreEpoch.NONE, output),
         List.of("state"),
         PacketIdReuseTest::createPayload,
         _ -> "topic",

@@ -32,12 +32,7 @@ final class S3BackupTest {
     Path original = directory.resolve("original");
     Path restored = directory.resolve("restored");
     try (S3Server server = new S3Server()) {
-      Files.writeString(directory.resolve("secret"), "admin-secret");
-      Path s3 =
-          Files.writeString(
-              directory.resolve("s3.yaml"),
-              "{endpoint: 'http://127.0.0.1:%d', bucket: %s, accessKeyId: admin, secretAccessKey: {file: secret}}"
-                  .formatted(server.plainPort, S3Server.BUCKET));
+      Path s3 = writeSettings(directory, server);
       LocalCluster.start(original, 1, 1);
       try {
         createBacklog(directory, original);
@@ -66,6 +61,15 @@ final class S3BackupTest {
         LocalCluster.stop(restored);
       }
     }
+  }
+
+  /** Returns the file of the option {@code --s3}. */
+  static Path writeSettings(Path directory, S3Server server) throws IOException {
+    Files.writeString(directory.resolve("secret"), "admin-secret");
+    return Files.writeString(
+        directory.resolve("s3.yaml"),
+        "{endpoint: 'http://127.0.0.1:%d', bucket: %s, accessKeyId: admin, secretAccessKey: {file: secret}}"
+            .formatted(server.plainPort, S3Server.BUCKET));
   }
 
   private static void createBacklog(Path directory, Path cluster) throws IOException {
@@ -102,7 +106,7 @@ final class S3BackupTest {
   }
 
   /** Returns the command's output and errors; {@code words} is split at spaces. */
-  private static String runOn(Path cluster, String words) {
+  static String runOn(Path cluster, String words) {
     String[] arguments = (words + " --cluster " + cluster).split(" ");
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);

@@ -91,6 +91,56 @@ final class SiteTokenTest extends ClusterFixture {
         () -> postRecord("data-1", ingestor, secret, "\"S-0\"").statusCode() == 401);
   }
 
+  @Test
+  void renewsTokensWhileTheLeaderFails(@TempDir Path directory) throws Exception {
+    CheckedPipeline load = startPipeline();
+    String ingestor = createIngestor("string");
+    Path file = Files.writeString(directory.resolve("sites.csv"), "site\nR-1\nR-2\n");
+    String selection = " --from " + file + " --bind-field site";
+    String earlier =
+        runTokenCommand("create --role producer" + selection).at("/tokens/0/secret").asString();
+    assertThat(postRecord("data-1", ingestor, earlier, "\"R-1\"").statusCode()).isEqualTo(200);
+
+    String next =
+        runTokenCommand("create --role producer --prefix q2- --expires 90d" + selection)
+            .at("/tokens/0/secret")
+            .asString();
+    load.waitForReceipts();
+    cluster.killServer(cluster.getLeader());
+    cluster.runConfirmed("token revoke" + selection);
+    cluster.startAll();
+    for (ClusterFile.Server server : cluster.readFile().servers()) {
+      waitUntil(
+          server.name() + " refuses the earlier token",
+          () -> postRecord(server.name(), ingestor, earlier, "\"R-1\"").statusCode() == 401);
+      assertThat(postRecord(server.name(), ingestor, next, "\"R-1\"").statusCode()).isEqualTo(200);
+    }
+
+    // Each of those requests repeated the first, so only this one of another site is new.
+    String other = createSecret("R-3 --role producer --bind-field site");
+    assertThat(postRecord("data-1", ingestor, other, "\"R-3\"").statusCode()).isEqualTo(200);
+    waitUntil("the last record is delivered", () -> listSites(ingestor).contains("R-3"));
+    assertThat(listSites(ingestor)).containsExactly("R-1", "R-3");
+  }
+
+  @Test
+  void benchSendsWithATokenForEachSiteWhileAServerIsKilled() throws IOException {
+    TestCluster.runPenstock(
+        "bench",
+        "demo",
+        "--cluster=" + cluster.directory,
+        "--set=warmup=2s",
+        "--set=duration=6s",
+        "--set=drainTimeout=2m",
+        "--set=graph={pipelines: 2, hubConsumers: 0}",
+        "--set=load={rate: 1000, sites: 50, httpShare: 0.5, siteTokens: true}",
+        "--set=changes.count=0",
+        "--set=faults=[{at: 2s, action: kill, target: primary, duration: 1s}]");
+    cluster.startAll();
+    assertThat(cluster.getDocument("/v1/audit").findValuesAsString("action"))
+        .anyMatch(action -> action.contains("50") && action.contains("bench-"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"string", "int"})
   void refusesAnotherSitesRecordsThroughEveryProtocol(String type) throws Exception {
