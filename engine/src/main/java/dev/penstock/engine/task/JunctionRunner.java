@@ -88,6 +88,13 @@ final class JunctionRunner {
 
   private record Failure(Mark mark, Outcome<Result> outcome) {}
 
+  /** A batch and a sweep can have one position, but only the batch's caller can divide it. */
+  private record Caller(long partitionId, boolean isSweep) {
+    static Caller of(Call call) {
+      return new Caller(call.partitionId, call.division == Division.WINDOWS);
+    }
+  }
+
   private final TaskContext context;
   private final Evaluators evaluators;
   private final PipelineAccount account;
@@ -107,8 +114,8 @@ final class JunctionRunner {
   /** The partitions whose lanes have passed a store task that did not finish. */
   private final Set<Long> rewoundPartitionIds = new HashSet<>();
 
-  /** For each partition, the failed job that its lane has not seen yet. */
-  private final Map<Long, Failure> failures = new HashMap<>();
+  /** For each caller, the failed job that it has not seen yet. */
+  private final Map<Caller, Failure> failures = new HashMap<>();
 
   /** Whether one of the unfinished store tasks has failed, so that the later ones must not run. */
   private AtomicBoolean hasFailedTask = new AtomicBoolean();
@@ -257,7 +264,7 @@ final class JunctionRunner {
   }
 
   private void throwAnyFailure(Call call) {
-    Failure failure = failures.isEmpty() ? null : failures.remove(call.partitionId);
+    Failure failure = failures.isEmpty() ? null : failures.remove(Caller.of(call));
     if (failure != null && failure.mark.position() == call.mark.position()) {
       var _ = failure.outcome.getValue();
     }
@@ -298,7 +305,7 @@ final class JunctionRunner {
                   if (outcome.failure() == null) {
                     call.onResult.accept(outcome.getValue());
                   } else {
-                    failures.put(call.partitionId, new Failure(call.mark, outcome));
+                    failures.put(Caller.of(call), new Failure(call.mark, outcome));
                   }
                   if (measuresCost) {
                     isCostly =
