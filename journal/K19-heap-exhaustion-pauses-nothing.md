@@ -18,7 +18,12 @@ The sampler could also get no turn at all, so a worker now waits for a sample wh
 (`WorkerPoolTest.runsTheProgressListenerOnTheWorkerDuringAnEvaluation`). With that, 0 of 60 crashes on two busy cores missed a report, and 0 of 15 with the periodic samples turned off.
 
 **Cost and limits.** One wake-up every 20 ms, and that wait, for at most 1 s. Other threads keep running, and can get the error, until the command has finished. Reports need a restart, so with slow restarts more than
-two servers can halt. Memory that a connector's thread, a compilation or one huge array takes is attributed to no node.
+two servers can halt. Memory that a connector's thread or one huge array takes is attributed to no node.
 
 **Tests.** `OutOfMemoryTest`, and `JunctionRepairTest.pausesTheNodesOfAPipelineAfterItsSecondOutOfMemoryReport`.
-`CompilationOutOfMemoryTest` is the expected failure.
+
+**Compilations.** Each junction could keep 48 MiB of compiled regular expressions and constants, and a server had no limit for their sum. Attributing the
+compiler's threads to a node was not built: a paused junction is still compiled, so its server would still halt. A budget that refuses a compilation would stop
+whichever pipeline came last. `RegisterCache` instead holds the expressions above 16 KiB in an eighth of the heap. An evicted one is compiled again on a worker, at its
+pipeline's expense and outside the record's allocation budget, so no result changes. `CompilationOutOfMemoryTest` delivers through about 150 MiB of them with a heap of 64 MiB.
+A single expression must still fit in the heap. No way is known to exhaust it from a connector's thread or with one array, so those cases have no test.

@@ -15,6 +15,9 @@ public final class HeapBudget {
 
   public static final long LOOKUP_TABLE_BYTES = HEAP_BYTES / 3;
 
+  /** The compiled expressions with large regular expressions or constants. */
+  public static final long LARGE_EXPRESSION_BYTES = HEAP_BYTES / 8;
+
   /** The buffers of all Kafka and MQTT sources. */
   public static final long SOURCE_BUFFER_BYTES = HEAP_BYTES / 4;
 

@@ -40,11 +40,12 @@ public final class Evaluation {
   public Evaluation(Expression expression, Batch batch, List<Vector> deferredVariables) {
     int rowCount = batch.rowCount();
     int columnCount = batch.columns().size();
-    Vector[] vectors = new Vector[expression.registers.size()];
+    List<Register> registers = expression.getRegisters();
+    Vector[] vectors = new Vector[registers.size()];
     boolean[] deferred = new boolean[vectors.length];
     List<Operation> operations = new ArrayList<>();
     for (int i = 0; i < vectors.length; i++) {
-      switch (expression.registers.get(i)) {
+      switch (registers.get(i)) {
         case Register.Constant(Vector value) -> vectors[i] = value;
         case Register.Input(int index) -> {
           deferred[i] = index >= columnCount;

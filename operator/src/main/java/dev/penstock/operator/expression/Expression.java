@@ -3,6 +3,7 @@ package dev.penstock.operator.expression;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.FieldType;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A compiled expression. Immutable. */
 public final class Expression {
@@ -13,20 +14,19 @@ public final class Expression {
   private final boolean nullable;
   private final boolean isInterpreted;
 
-  /** In evaluation order. The last one is the result. */
-  final List<Register> registers;
+  private final Supplier<List<Register>> registers;
 
   Expression(
       FieldType type,
       boolean nullable,
       boolean isInterpreted,
-      List<Register> registers,
+      Supplier<List<Register>> registers,
       long sizeBytes) {
     this.sizeBytes = sizeBytes;
     this.isInterpreted = isInterpreted;
     this.type = type;
     this.nullable = nullable;
-    this.registers = List.copyOf(registers);
+    this.registers = registers;
   }
 
   /** Refuses {@code sizeBytes} of compiled expressions, if they are too many for one junction. */
@@ -41,6 +41,11 @@ public final class Expression {
   /** Returns the approximate memory of the registers, constants and regular expressions. */
   public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the registers in evaluation order. The last one is the result. */
+  List<Register> getRegisters() {
+    return registers.get();
   }
 
   public FieldType getType() {

@@ -39,8 +39,15 @@ final class KernelCompiler {
         type,
         compiler.isNullable(root, Set.of()),
         compiler.isInterpreted,
-        compiler.registers,
+        RegisterCache.holdRegisters(
+            List.copyOf(compiler.registers), compiler.sizeBytes, () -> compileRegisters(checked)),
         compiler.sizeBytes);
+  }
+
+  private static List<Register> compileRegisters(CheckedExpression checked) {
+    KernelCompiler compiler = new KernelCompiler(checked);
+    compiler.compileNode(checked.tree().getExpr());
+    return List.copyOf(compiler.registers);
   }
 
   /** Returns the index of the register with the node's value, which is the last one so far. */
