@@ -1,5 +1,9 @@
 package dev.penstock.cli.backup;
 
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.base.Throwables;
 import dev.penstock.cli.api.ApiException;
 import dev.penstock.cli.terminal.Terminal;
@@ -32,6 +36,9 @@ final class Transfer {
 
   /** Above the timeout of a control call, which the server may be waiting for. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(150);
+
+  /** One sync of a whole archive would stall the logs of a server on the same disk. */
+  private static final int SYNC_BYTES = 2 << 20;
 
   private final Terminal terminal;
   private final String activity;
@@ -78,7 +85,9 @@ final class Transfer {
   /** Verifies the archive that {@code source} opens while it writes it to {@code file}. */
   ArchivePart.Manifest downloadArchive(Callable<InputStream> source, Path file) throws IOException {
     return runAttempts(() -> {
-      try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file));
+      try (OutputStream output =
+              new BufferedOutputStream(
+                  Files.newOutputStream(file, WRITE, TRUNCATE_EXISTING, DSYNC), SYNC_BYTES);
           InputStream body = source.call()) {
         return ArchiveReader.verifyArchive(countBytes(body, output), this::setFraction);
       }
