@@ -21,6 +21,7 @@ live correction then overwrote right rows, because the live state lacked the rep
 | A kept window of two ingestors was closed in the replay, but still open in the live graph, behind a wrong clock | The replay counts the live windows from before the revert, and reports `exact: false` |
 
 Found by reading: `DeliveredIntervals` ignored earlier installations, so a second replay of a `resample` looked up ids that were never delivered. It now repeats them.
+A range that started before a `resetState` got no warm-up, so its totals started from zero.
 
 ## `correctFor`
 

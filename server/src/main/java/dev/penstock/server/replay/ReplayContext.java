@@ -55,6 +55,7 @@ public final class ReplayContext {
   final Set<String> gaps = new LinkedHashSet<>();
 
   private final Duration retryTimeout;
+  private final boolean raisesVersions;
   private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
 
   /** A request that is unavailable is repeated for {@code retryTimeout}. */
@@ -68,7 +69,8 @@ public final class ReplayContext {
             ? request.withoutEnd()
             : request;
     this.retryTimeout = retryTimeout;
-    junctions = raisesVersions() ? createResetJunctionCache() : services.createJunctionCache();
+    raisesVersions = request.installState() && canRaiseVersions();
+    junctions = raisesVersions ? createResetJunctionCache() : services.createJunctionCache();
   }
 
   /** Returns the junctions that encode their windows as they will after the installation. */
@@ -141,7 +143,7 @@ public final class ReplayContext {
 
   /** Returns whether the replay delivers {@link RaisedVersions}, and installs its window. */
   boolean raisesVersions() {
-    return request.installState() && canRaiseVersions();
+    return raisesVersions;
   }
 
   /** The emitter's versions must be those of the last state, and only that may hold rows. */

@@ -172,25 +172,12 @@ final class ScratchJunctions implements AutoCloseable {
    * ingestors had any.
    */
   void passBoundary(StateHistory.Boundary boundary, boolean followsRecords) {
-    FlowNode node = boundary.node();
-    if (boundary
-        .startedNames()
-        .containsAll(context.junctions.apply(node).getStateLayouts().keySet())) {
-      Optional.ofNullable(stores.remove(node.nodeKey())).ifPresent(StateStore::close);
+    // Raised versions must keep rising, and correct whole intervals.
+    if (!context.raisesVersions() || !ReplayContext.hasCorrections(boundary.node())) {
+      discardState(boundary);
     }
-    StateStore store = getStore(node);
+    StateStore store = getStore(boundary.node());
     StreamChange stream = boundary.stream();
-    if (releasesRows(stream)) {
-      releaseRows(node, boundary.revision(), boundary.timeNanos());
-    }
-    if (!boundary.startedNames().isEmpty()) {
-      store.retainTables(
-          context.junctions.apply(node).getStateTableNames(node.stateId()).stream()
-              .filter(table ->
-                  boundary.startedNames().stream()
-                      .noneMatch(name -> table.startsWith(name + "/", table.indexOf('/') + 1)))
-              .collect(Collectors.toSet()));
-    }
     if (stream != null) {
       switchStream(boundary);
       if (boundary.changesInput()
@@ -204,6 +191,27 @@ final class ScratchJunctions implements AutoCloseable {
       }
     }
     store.drainDelta();
+  }
+
+  private void discardState(StateHistory.Boundary boundary) {
+    FlowNode node = boundary.node();
+    if (boundary
+        .startedNames()
+        .containsAll(context.junctions.apply(node).getStateLayouts().keySet())) {
+      Optional.ofNullable(stores.remove(node.nodeKey())).ifPresent(StateStore::close);
+    }
+    StateStore store = getStore(node);
+    if (releasesRows(boundary.stream())) {
+      releaseRows(node, boundary.revision(), boundary.timeNanos());
+    }
+    if (!boundary.startedNames().isEmpty()) {
+      store.retainTables(
+          context.junctions.apply(node).getStateTableNames(node.stateId()).stream()
+              .filter(table ->
+                  boundary.startedNames().stream()
+                      .noneMatch(name -> table.startsWith(name + "/", table.indexOf('/') + 1)))
+              .collect(Collectors.toSet()));
+    }
   }
 
   /** Emits the windows and records that {@code node} holds. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.engine.program.ScratchStream;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
@@ -56,6 +57,8 @@ final class StateHistory {
   /** An ingestor whose records are in the state, and that the replay does not read. */
   record Departure(String ingestorId, long revision, long timeNanos) {}
 
+  private final ReplayRequest request;
+
   /** The nodes by the id that they have at the revision being read. */
   private Map<String, FlowNode> nodesById = new HashMap<>();
 
@@ -76,6 +79,7 @@ final class StateHistory {
 
   /** Reads the changes up to the replay's revision. */
   StateHistory(ReplayContext context) {
+    request = context.request;
     context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
     context.flows.flows().forEach(flow -> ingestorNames.add(flow.getIngestor().nodeId()));
     context
@@ -146,7 +150,13 @@ final class StateHistory {
               .filter(_ -> !StateInstaller.isInstallation(change))
               .filter(name -> startsState(plan, nodeId, formerId, name))
               .collect(Collectors.toSet());
-      olderNames.get(node.nodeKey()).removeAll(startedNames);
+      // The outputs before a reset in the range need the state from before it.
+      boolean isInRange =
+          change.revision() > request.fromRevision()
+              && Math.max(change.committedNanos(), change.activeNanos()) > request.fromNanos();
+      startedNames.stream()
+          .filter(name -> !isInRange || addsState(plan, nodeId, formerId, name))
+          .forEach(olderNames.get(node.nodeKey())::remove);
       if (gate != null) {
         gate.ingestors()
             .forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));
@@ -235,12 +245,17 @@ final class StateHistory {
             .anyMatch(discard ->
                 (discard.node().equals(nodeId) || discard.node().equals(formerId))
                     && discard.reason() == PlanSummary.Discard.Reason.RESET)
-        || plan.diff().stream()
-            .anyMatch(diff ->
-                diff.node().equals(formerId)
-                    && ((diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId))
-                        || diff.beforeJson() == null
-                        || !declaresState(diff.beforeJson(), stateName)));
+        || addsState(plan, nodeId, formerId, stateName);
+  }
+
+  private static boolean addsState(
+      PlanSummary plan, String nodeId, String formerId, String stateName) {
+    return plan.diff().stream()
+        .anyMatch(diff ->
+            diff.node().equals(formerId)
+                && ((diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId))
+                    || diff.beforeJson() == null
+                    || !declaresState(diff.beforeJson(), stateName)));
   }
 
   /** {@code stateName} is a step's type, and for some types a dot and a name. */

@@ -22,6 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Replays through stateful junctions on one cluster of real processes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -472,6 +474,34 @@ class RebuiltStateTest extends RepairFixture {
 
     waitUntil(
         () -> assertThat(listIncreases("installed")).containsExactly(1L, 3L, 5L, 7L, 9L, 11L, 13L));
+  }
+
+  @Test
+  void warmsUpTheStateFromBeforeAResetInTheRange() throws IOException {
+    Pipeline pipeline = createPipeline("reset");
+    pipeline.applyGraph(COUNT, "reset");
+    pipeline.sendValues(0, 6);
+    String revision = pipeline.applyGraph(PASS + COUNT, "reset");
+    pipeline.sendValues(7, 13);
+    ObjectNode change =
+        parseJson(
+            "{'id':'reset','operations':[{'op':'put','node':'reset.step','resetState':true}]}");
+    change
+        .withObject("/operations/0")
+        .set(
+            "definition",
+            YAMLMapper.shared()
+                .readTree("{kind: junction, inputs: [source], steps: [" + PASS + COUNT + "]}"));
+    api.post("/v1/changes", change);
+    pipeline.sendValues(14, 20);
+
+    assertThat(replayFrom(pipeline, "reset", revision).path("outputs").asInt()).isEqualTo(14);
+
+    assertThat(sink.getRecords("reset"))
+        .hasSize(21)
+        .allSatisfy(record ->
+            assertThat(record.path("count").asLong())
+                .isEqualTo(record.path("value").asLong() / 7 % 2 + 1));
   }
 
   @Test

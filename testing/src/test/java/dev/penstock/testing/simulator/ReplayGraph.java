@@ -77,6 +77,10 @@ final class ReplayGraph {
   }
 
   final Job job;
+
+  /** Whether {@link #createNodes} omits the last stage, so that a replay must fill its sink. */
+  final boolean addsLastStageLater;
+
   private final RandomGenerator random;
   private final int[] partitionCounts;
   private final String idleTimeout;
@@ -88,6 +92,7 @@ final class ReplayGraph {
     boolean permitsMerge = job != Job.DEDUPLICATE && job != Job.RESAMPLE;
     partitionCounts = new int[permitsMerge ? random.nextInt(1, 3) : 1];
     hasKeyedRelay = job == Job.BILLING && random.nextInt(3) == 0;
+    addsLastStageLater = job == Job.BILLING && random.nextInt(4) == 0;
     idleTimeout = random.nextBoolean() ? "300ms" : "7d";
   }
 
@@ -107,11 +112,13 @@ final class ReplayGraph {
       nodes.add(
           put("p.relay", "'kind': 'relay', 'inputs': ['stage0'], 'key': 'key', 'partitions': 2"));
     }
-    for (int index = 0; index < job.stages.size(); index++) {
-      nodes.add(putStage(index));
-      nodes.add(RepartitionGraph.putEmitter("stage" + index, index));
-    }
+    IntStream.range(0, job.stages.size() - (addsLastStageLater ? 1 : 0))
+        .forEach(index -> nodes.addAll(createStage(index)));
     return nodes;
+  }
+
+  List<Operation> createStage(int index) {
+    return List.of(putStage(index), RepartitionGraph.putEmitter("stage" + index, index));
   }
 
   /** Drops some or all records, or alters their values. */

@@ -106,6 +106,13 @@ final class ReplayRun {
     if (random.nextInt(4) > 0) {
       faults.start();
     }
+    if (graph.addsLastStageLater) {
+      int stageIndex = graph.job.stages.size() - 1;
+      runLoad();
+      applyChange(graph.createStage(stageIndex));
+      RunChecker.requireEqual(
+          "The first replay is exact", true, runReplay(stageIndex, 1, Long.MAX_VALUE));
+    }
     for (int round = random.nextInt(1, 3); round > 0; round--) {
       repairBadChange();
     }
@@ -185,7 +192,7 @@ final class ReplayRun {
                   beforeRevision,
                   false,
                   recordsPerSecond,
-                  null,
+                  fromRevision == 1 ? "" : null,
                   Map.of(),
                   graph.job != ReplayGraph.Job.STATELESS,
                   ReplayRequest.UNLIMITED,
