@@ -14,6 +14,7 @@ import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.DeadLetterReader;
 import dev.penstock.server.repair.StatedSuffixes;
 import dev.penstock.server.replay.LetterPages;
+import dev.penstock.server.replay.OriginalOutputs;
 import dev.penstock.server.replay.Redelivery;
 import dev.penstock.server.replay.Replay;
 import dev.penstock.server.replay.ReplayContext;
@@ -100,6 +101,9 @@ final class ReplayEndpoints {
               Replay replay = new Replay(context, new Redelivery(services), next);
               if (!dryRun) {
                 nodeCalls.auditAction(call, body, describeReplay(request));
+                if (next == null) {
+                  OriginalOutputs.waitDuringRequest(context);
+                }
                 replay.runStep();
               }
               return replay.renderProgress();

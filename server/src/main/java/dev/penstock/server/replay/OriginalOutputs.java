@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  * Waits until the sink has the live outputs that a replay corrects. One that arrived after its
  * correction, also as a redelivery, would replace it. Blocks; used once.
  */
-final class OriginalOutputs {
+public final class OriginalOutputs {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /** The parts of split windows leave at once, and kept windows can stay open for long. */
@@ -83,6 +84,25 @@ final class OriginalOutputs {
     this.onPoll = onPoll;
     sink = Objects.requireNonNull(context.flows.node().sink());
     hasState = !context.listStatefulNodes().isEmpty();
+  }
+
+  /** Throws a 409 after {@link #REQUEST_TIMEOUT}. With {@code allowPartial}, it does not wait. */
+  public static void waitDuringRequest(ReplayContext context) {
+    if (context.request.allowPartial()) {
+      return;
+    }
+    BlockingRuntime runtime = BlockingRuntime.getCurrent();
+    long startNanos = runtime.getMonotonicNanos();
+    new OriginalOutputs(
+            context,
+            () -> {
+              if (runtime.getMonotonicNanos() - startNanos > REQUEST_TIMEOUT.toNanos()) {
+                context.reportGap(
+                    context.request.nodeId()
+                        + " has a backlog from the range, whose outputs would replace their corrections. Let it finish, or reprocess or discard it");
+              }
+            })
+        .waitForDelivery();
   }
 
   /** Reports a gap if a backlog on the path stops advancing. */

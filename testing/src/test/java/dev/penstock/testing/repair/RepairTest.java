@@ -692,6 +692,29 @@ class RepairTest extends RepairFixture {
   }
 
   @Test
+  void replaysOnlyAfterTheBacklogThatItCorrects() throws IOException {
+    Pipeline pipeline = createPipeline("original");
+    sink.setStatus("original", 503);
+    String revision = pipeline.applyGraph("{set: {value: value * 10}}", "original");
+    pipeline.sendValues(1, 1);
+    pipeline.applyGraph(PASS, "original");
+
+    assertThatThrownBy(() ->
+            api.post(
+                "/v1/nodes/original.out/replay", parseJson("{'fromRevision':" + revision + "}")))
+        .hasMessageContaining("would replace their corrections");
+    String id =
+        pipeline
+            .runJson("replay", "original.out", "--from-revision", revision, "--detach", "--yes")
+            .path("id")
+            .asString();
+    sink.setStatus("original", 200);
+    pipeline.runJson("replays", id);
+
+    assertThat(sink.getValues("original", "value")).containsExactly(10L, 1L);
+  }
+
+  @Test
   void reportsTheOutcomeOfAGuard() throws IOException {
     Pipeline pipeline = createPipeline("guarded");
     pipeline.applyGraph(PASS, "guarded");

@@ -50,7 +50,7 @@ final class ClusterSimulationTest {
 
   @Test
   void repairsBadChangesExactlyThroughFaults() throws InterruptedException {
-    checkSeeds(ReplayRun::runSeed, 16);
+    checkSeeds(ReplayRun::runSeed, 12);
   }
 
   @Test

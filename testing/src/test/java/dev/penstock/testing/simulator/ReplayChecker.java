@@ -60,6 +60,7 @@ final class ReplayChecker {
       }
       if (history.correctionIndexes.get(index)
           && !hasVersions
+          && !stage.hasParts()
           && !getValues(output.fields()).equals(expectedValues.get(identity))) {
         return "A replayed output lacks expectedValues=%s: %s"
             .formatted(expectedValues.get(identity), output);
@@ -76,8 +77,9 @@ final class ReplayChecker {
           outputsByIdentity.getOrDefault(expected.getKey(), List.of());
       List<RunHistory.Output> kept = hasVersions ? selectHighestVersion(outputs) : outputs;
       String id = expectedIds.get(expected.getKey());
-      if (kept.size() != 1
-          || !getValues(kept.getFirst().fields()).equals(expected.getValue())
+      if ((kept.size() != 1 && !stage.hasParts())
+          || !(stage.hasParts() ? sumValues(kept) : getValues(kept.getFirst().fields()))
+              .equals(expected.getValue())
           || (id != null && !id.equals(kept.getFirst().id()))) {
         return "Expected one output for %s with values=%s, id=%s, but the sink has %s"
             .formatted(expected.getKey(), expected.getValue(), id, outputs);
@@ -89,6 +91,12 @@ final class ReplayChecker {
   private static List<RunHistory.Output> selectHighestVersion(List<RunHistory.Output> outputs) {
     long version = outputs.stream().mapToLong(ReplayChecker::getVersion).max().orElse(0);
     return outputs.stream().filter(output -> getVersion(output) == version).toList();
+  }
+
+  private List<Long> sumValues(List<RunHistory.Output> parts) {
+    return stage.valueFields().stream()
+        .map(name -> parts.stream().mapToLong(part -> (Long) part.fields().get(name)).sum())
+        .toList();
   }
 
   private static long getVersion(RunHistory.Output output) {

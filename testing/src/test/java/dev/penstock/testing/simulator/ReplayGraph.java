@@ -28,7 +28,12 @@ final class ReplayGraph {
    * @param identityField identifies an output within its key
    * @param valueFields those that the reference evaluator determines
    */
-  record Stage(String steps, String identityField, List<String> valueFields) {}
+  record Stage(String steps, String identityField, List<String> valueFields) {
+    /** Returns whether an output has several parts, whose values add up. */
+    boolean hasParts() {
+      return steps.contains("'split'");
+    }
+  }
 
   /** A chain of stages, and whether its repair needs {@code installState}. */
   enum Job {
@@ -39,18 +44,10 @@ final class ReplayGraph {
             "{'set': {'group': 'index / 3'}}, {'deduplicate': {'fields': ['key', 'group'], 'within': '30d'}}",
             "index",
             List.of("value"))),
-    TOTAL(
-        true,
-        new Stage(
-            "{'state': {'total': {'initial': '0', 'update': 'state.total + value'}}}, {'set': {'total': 'state.total'}}",
-            "index",
-            List.of("total"))),
-    WINDOW(
-        false,
-        new Stage(
-            "{'window': {'time': 'time', 'size': '2h', 'idleTimeout': '7d', 'onChange': 'keep', 'aggregates': {'total': {'sum': 'value'}}}}",
-            "windowStart",
-            List.of("total", "recordCount"))),
+    TOTAL(true, createTotal()),
+    KEPT_WINDOW(false, createWindow("keep", "value")),
+    SPLIT_WINDOW(false, createWindow("split", "value")),
+    WINDOW_OF_TOTALS(true, createTotal(), createWindow("split", "total")),
     RESAMPLE(
         true,
         new Stage(ReplayGraph.RESAMPLE.formatted(""), "intervalStart", List.of("wh", "estimated"))),
@@ -74,6 +71,13 @@ final class ReplayGraph {
       this.installsState = installsState;
       this.stages = List.of(stages);
     }
+
+    /**
+     * Returns whether a window lacks {@code correctFor}, so that no edit of partitions is exact.
+     */
+    boolean hasPlainWindow() {
+      return this == KEPT_WINDOW || this == SPLIT_WINDOW || this == WINDOW_OF_TOTALS;
+    }
   }
 
   final Job job;
@@ -94,6 +98,21 @@ final class ReplayGraph {
     hasKeyedRelay = job == Job.BILLING && random.nextInt(3) == 0;
     addsLastStageLater = job == Job.BILLING && random.nextInt(4) == 0;
     idleTimeout = random.nextBoolean() ? "300ms" : "7d";
+  }
+
+  private static Stage createTotal() {
+    return new Stage(
+        "{'state': {'total': {'initial': '0', 'update': 'state.total + value'}}}, {'set': {'total': 'state.total'}}",
+        "index",
+        List.of("total"));
+  }
+
+  private static Stage createWindow(String onChange, String summedField) {
+    return new Stage(
+        "{'window': {'time': 'time', 'size': '2h', 'idleTimeout': '7d', 'onChange': '%s', 'aggregates': {'sum': {'sum': '%s'}}}}"
+            .formatted(onChange, summedField),
+        "windowStart",
+        List.of("sum", "recordCount"));
   }
 
   static String getEmitterId(int stageIndex) {

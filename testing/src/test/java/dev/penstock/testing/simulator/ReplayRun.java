@@ -143,13 +143,13 @@ final class ReplayRun {
     runLoad();
     long revertRevision = applyChange(List.of(graph.createRevert()));
     runLoad();
-    if (graph.job == ReplayGraph.Job.WINDOW && random.nextBoolean()) {
+    if (graph.job == ReplayGraph.Job.KEPT_WINDOW && random.nextBoolean()) {
       sendClosingRows();
     }
     simulation.schedule(Duration.ofMillis(random.nextInt(3000)), cluster.deadDestinations::clear);
     List<Integer> stageIndexes = new ArrayList<>(destinations);
     Collections.shuffle(stageIndexes, new Random(random.nextLong()));
-    boolean hasEnd = graph.job == ReplayGraph.Job.STATELESS || graph.job == ReplayGraph.Job.WINDOW;
+    boolean hasEnd = !graph.job.installsState;
     for (int stageIndex : stageIndexes) {
       long beforeRevision = hasEnd && random.nextBoolean() ? revertRevision : Long.MAX_VALUE;
       for (int attemptCount = 1;
@@ -158,7 +158,7 @@ final class ReplayRun {
         RunChecker.requireEqual(
             "Only open windows permit another attempt",
             true,
-            graph.job == ReplayGraph.Job.WINDOW && attemptCount < MAX_ATTEMPT_COUNT);
+            graph.job.hasPlainWindow() && attemptCount < MAX_ATTEMPT_COUNT);
         alignClocks();
         sendClosingRows();
         simulation.runFor(Duration.ofSeconds(1));
@@ -168,7 +168,7 @@ final class ReplayRun {
 
   private void runLoad() {
     simulation.runFor(Duration.ofMillis(random.nextInt(1000)));
-    if (graph.job != ReplayGraph.Job.WINDOW && random.nextInt(6) == 0) {
+    if (!graph.job.hasPlainWindow() && random.nextInt(6) == 0) {
       applyChange(List.of(graph.createRepartitioning()));
     }
   }
@@ -216,7 +216,14 @@ final class ReplayRun {
         isHealed = true;
         faults.heal();
       }
-      if (replay.state() == ReplayJob.State.FAILED) {
+      if (!graph.job.installsState && random.nextInt(10) == 0) {
+        cluster.runOn(
+            cluster.pickDataServer(),
+            member -> {
+              var _ = member.control().getJobs().setReplayRunning(replayId, false);
+            });
+      }
+      if (replay.state() == ReplayJob.State.FAILED || replay.state() == ReplayJob.State.CANCELLED) {
         logAction("resume after " + replay.parts().stream().map(ReplayPart::error).toList());
         replay =
             cluster.await(member -> member.control().getJobs().setReplayRunning(replayId, true));
@@ -338,6 +345,10 @@ final class ReplayRun {
     simulation.runFor(Duration.ofSeconds(5));
     for (int seconds = 0; seconds < 60 && checker.findViolation() != null; seconds += 5) {
       simulation.runFor(Duration.ofSeconds(5));
+      if (seconds == 30 && graph.job.hasPlainWindow() && sources.size() > 1) {
+        // A live window of several ingestors can wait for the idle timeout of its key.
+        simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
+      }
     }
     String violation = checker.findViolation();
     if (violation != null) {
