@@ -21,17 +21,18 @@ Each batch rewrites the values of its keys' windows, so `countDistinct` suits se
 
 ## Measurements
 
-`TimeSeriesBenchmark` with 1M uniform keys and 6M rows, on one thread without a log, while other cores were busy. Each run has all steps in turn.
+`TimeSeriesBenchmark` with 1M uniform keys and 5M rows, on one thread without a log, on reserved cores. Each of three runs has all steps in turn.
+The lookup had runs of its own, with a table of 1.1M rows, in which `window` took 1447, 1828 and 1272 ns.
 
 | Step | CPU ns per row | Rate against `window` |
 | --- | --- | --- |
-| `window` with `sum` | 1588, 1681 | 1.00, 1.00 |
-| `countDistinct` | 3010, 2870 | 0.53, 0.59 |
-| Sessions | 1795, 1197 | 0.88, 1.40 |
-| `silence` | 1175, 999 | 1.35, 1.68 |
-| `window` with `correctFor` | 2524, 1755 | 0.63, 0.96 |
-| `resample` | 1874, 1318 | 0.85, 1.28 |
-| `lookup` with `asOf` | 942, 785 | 1.69, 2.14 |
+| `window` with `sum` | 1602, 1766, 1423 | 1.00 |
+| `countDistinct` | 2869, 2766, 2355 | 0.56, 0.64, 0.60 |
+| Sessions | 1074, 1546, 1110 | 1.49, 1.14, 1.28 |
+| `silence` | 1201, 1063, 1132 | 1.33, 1.66, 1.26 |
+| `window` with `correctFor` | 2432, 1558, 1545 | 0.66, 1.13, 0.92 |
+| `resample` | 1548, 1099, 958 | 1.03, 1.61, 1.49 |
+| `lookup` with `asOf` | 581, 651, 706 | 2.49, 2.81, 1.80 |
 
 ## Which time counts
 
@@ -59,6 +60,9 @@ The rules are now:
 | Only heartbeats as evidence | A junction that lags requests none, and would miss real gaps |
 | Converting the other partitions' times by measured offsets | Built first, and useless: an instance of the junction reads only its own partition |
 | Each instance asks every partition | 1,024 partitions would need a million messages a round |
+
+On real processes, each pair of three data servers was killed for 20 s, while one source waited for receipts and another did not. None of 48 meters raised
+an alert with `after: 8s`. Without the third rule, both tests of `SilenceTimingTest` with another partition fail.
 
 A key that returned while another ingestor lagged lost both events, so a `silence` takes one ingestor, and the plan refuses more.
 
