@@ -20,9 +20,6 @@ The sampler could also get no turn at all, so a worker now waits for a sample wh
 **Cost and limits.** One wake-up every 20 ms, and that wait, for at most 1 s. Other threads keep running, and can get the error, until the command has finished. Reports need a restart, so with slow restarts more than
 two servers can halt. Memory that a connector's thread or one huge array takes is attributed to no node.
 
-Attributing the compiler's threads was considered, and not built. It would satisfy the expected failure without ending the crashes: a paused flow still compiles
-its program, which `SegmentReader` needs to open its cursors. A fix has to open them without the program, or compile large patterns on first use.
-
 **Tests.** `OutOfMemoryTest`, and `JunctionRepairTest.pausesTheNodesOfAPipelineAfterItsSecondOutOfMemoryReport`.
 
 **Compilations.** Each junction could keep 48 MiB of compiled regular expressions and constants, and a server had no limit for their sum. Attributing the
