@@ -20,6 +20,7 @@ import dev.penstock.runtime.Network;
 import dev.penstock.simulation.SimulatedProcess;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.slice.SliceItem;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,10 @@ import tools.jackson.databind.JsonNode;
 final class ControlCluster {
   static final String SECRET = "bootstrap-secret";
   static final List<String> CONTROLLERS = List.of("c0", "c1", "c2");
-  private static final Planner PLANNER = new Planner(new JunctionCompiler(), new UrlConnectors());
+  private static final Planner PLANNER =
+      new Planner(
+          new JunctionCompiler(_ -> "id,name\n1,a\n".getBytes(StandardCharsets.UTF_8)),
+          new UrlConnectors());
 
   final Simulation simulation;
   final FakeDataPlane.Shared shared = new FakeDataPlane.Shared();

@@ -63,6 +63,39 @@ class HistoryTest {
     assertThat(cluster.submitChange(createFilter("p.filter", "in", 0)).revision()).isEqualTo(301);
   }
 
+  @Test
+  void listsAReplacedTableAsUsedOnlyUntilItsRevisionExpires() {
+    cluster.submitChange(createPipeline("p"));
+    cluster.submitChange(createLookup("p.kept", 1), createLookup("p.edited", 2));
+    cluster.submitChange(createLookup("p.edited", 3));
+    assertThat(cluster.awaitResult(cluster.getClient().listUsedTables()))
+        .containsExactly(formatHash(1), formatHash(2), formatHash(3));
+
+    for (int index = 0; index < 250; index++) {
+      cluster.submitChange(
+          ControlCluster.createRelay(
+              "p.relay", "in", ",'description':'" + index + "x".repeat(150_000) + "'"));
+    }
+
+    assertExpired(cluster.getClient().getGraph(2L));
+    assertThat(cluster.awaitResult(cluster.getClient().listUsedTables()))
+        .containsExactly(formatHash(1), formatHash(3));
+  }
+
+  private static Operation createLookup(String nodeId, int tableNumber) {
+    return Operation.put(
+        nodeId,
+        """
+        {"kind": "junction", "inputs": ["in"], "steps": [{"lookup": {"table": "sha256:%s", "key": "1",
+        "keyColumn": "id", "fields": {"name": "string"}}}]}\
+        """
+            .formatted(formatHash(tableNumber)));
+  }
+
+  private static String formatHash(int tableNumber) {
+    return "%064d".formatted(tableNumber);
+  }
+
   private void assertExpired(CompletableFuture<?> call) {
     assertThatThrownBy(() -> cluster.awaitResult(call))
         .isInstanceOfSatisfying(
