@@ -42,7 +42,7 @@ It refuses the same graphs, except those that raised versions make exact.
 ## Wrong guesses
 
 - A replay that never ended looked like a deadlock. Three disks had been full in turn, which evicts retained records as documented. The run now fills no disk.
-- Missing windows looked like a loss in the replay. The live windows were waiting for a clock that a fault had set back. In 2 of 560 seeds, a live window of two ingestors stayed open for over a minute after its key had passed it, once without any clock fault. The cause was not found, so the run lets the idle timeout pass.
+- Missing windows looked like a loss in the replay. The live windows were waiting for a clock that a fault had set back. In about 1 of 300 seeds, a live window of two ingestors was still missing a minute after the run had aligned the clocks. In the one that was traced, it came after two minutes. The cause was not found, and the run now waits for five.
 
 ## 20 GB from the console
 

@@ -343,10 +343,12 @@ final class ReplayRun {
     ReplayChecker checker = new ReplayChecker(cluster.history, graph, stageIndex, sources);
     // A redelivery of a wrong value could follow the right one.
     simulation.runFor(Duration.ofSeconds(5));
-    for (int seconds = 0; seconds < 60 && checker.findViolation() != null; seconds += 5) {
+    for (int seconds = 0;
+        seconds < TIMEOUT.toSeconds() && checker.findViolation() != null;
+        seconds += 5) {
       simulation.runFor(Duration.ofSeconds(5));
       if (seconds == 30 && graph.job.hasPlainWindow() && sources.size() > 1) {
-        // A live window of several ingestors can wait for the idle timeout of its key.
+        // After a step of the clocks, a live window of several ingestors can be minutes late.
         simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
       }
     }
