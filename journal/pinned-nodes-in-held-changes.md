@@ -15,3 +15,11 @@ slow just after its start, which would suffice.
 
 **Decision.** The test waits for its pins first, and holds another change if a node has moved meanwhile. A stop after a hand-over no longer doubles the hold time, so the sixth clean
 restart returns a pinned node after 2 s instead of 64.
+
+## The heap of `StalledSinkTest`
+
+Its three servers' heaps once grew by 20.3 MB, against a limit of 16.8 MB, and the test now pins its nodes. In heap dumps, a stalled emitter holds 16.6 MB in its sink window and 2 MB of
+entries. Without a move, 128 MiB of further backlog added at most 0.3 MB in 14 samples.
+
+**Wrong guess: any move fails the test.** A forced move at the start of the measured period added 4.3 MB, because the former server frees those buffers. But the servers are sampled one after
+another, so a move between two samples counts the buffers twice or not at all. That matches the failure's size, and was not reproduced.
