@@ -75,3 +75,6 @@ but that run recorded no steal time. A merged request is encoded twice, and a re
 
 What remains is cold code: in the slowest half second, the load generator alone sent 0.9 s late. The next design to try is a split in two steps, so that the new
 servers warm up on a small share of the keys.
+
+A later profile by thread, with 1M keys, confirms the cause. In the second after the split, all processes use 7.0 of 8 cores instead of 2.5. The three servers' compilers take 2.8 cores and the
+load generator's 0.9, while no shard uses more than 0.4. The slowest server's shard waited 0.6 s for a core.
