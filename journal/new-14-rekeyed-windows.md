@@ -19,6 +19,9 @@ adds its own to those of its inputs. A window behind a keyed relay is never comp
 | Each row carries the distance to that watermark | Not built. It needs no format, but a new key learns of a release only with its next row. |
 | Ranges of event time | Chosen. A stopped clock costs one partial window, and a backfill delays only its own interval. |
 
+**Wrong guess.** The rule first applied only behind a keyed relay. But a window that reads an ingestor and another window also completed without a key's first row, which the
+other still held. So it applies to every input, except one that has passed the window for that key: without a keyed relay, that input holds only other keys.
+
 **Which time.** The last window can read any field. Comparing the held intervals alone would delay a window over the `windowEnd` of sliding windows by their whole size,
 and would miss a time that a step has shifted. So a stream also has the ranges of its `windowEnd`, each row has its own, and the reader stores the offset of its time
 from that (`TimeOffset`). A time that is unrelated to the one upstream cannot be predicted; it needs `lateness`, as it does without a step upstream.
@@ -29,4 +32,4 @@ While state is being copied from a former instance, the ranges are all times.
 
 **Cost.** About 8 bytes for each key with an open window, and about 60 for each entry. A silent meter delays its interval in all regions until the first step's `idleTimeout`.
 
-**Tests.** `RekeyedHolderTest`, and the simulator's run `rekeyedChain`. The runs `streams` and `shuffledStreams` could not find this, because their relays keep the key.
+**Tests.** `HeldTimesTest`, and the simulator's run `rekeyedChain`. The runs `streams` and `shuffledStreams` could not find this, because their relays keep the key. With the wait disabled, 4 of 8 seeds of `rekeyedChain` fail.

@@ -111,6 +111,9 @@ public interface Junction {
       boolean keepsOnChange,
       boolean hasLaterState) {}
 
+  /** The partitions of one node's stream, and the event times that are still to come in them. */
+  record HeldInput(LongPredicate hasPartition, HeldTimes times) {}
+
   /**
    * Where a stateful junction keeps state.
    *
@@ -127,7 +130,7 @@ public interface Junction {
    * @param lineage what has become of the partitions that a key has come from
    * @param availability {@link InputAvailability#NONE} unless the junction has a {@code silence}
    * @param restoreEpoch tags the ids of outputs whose content a backup does not determine
-   * @param rekeyedHeldTimes those of the inputs that come from a keyed relay
+   * @param heldInputs the input nodes whose rows a window or sort still holds
    */
   record StateContext(
       StateStore store,
@@ -141,7 +144,7 @@ public interface Junction {
       InputLineage lineage,
       InputAvailability availability,
       RestoreEpoch restoreEpoch,
-      HeldTimes rekeyedHeldTimes) {
+      List<HeldInput> heldInputs) {
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {
@@ -157,7 +160,7 @@ public interface Junction {
           InputLineage.NONE,
           InputAvailability.NONE,
           RestoreEpoch.NONE,
-          HeldTimes.NONE);
+          List.of());
     }
   }
 

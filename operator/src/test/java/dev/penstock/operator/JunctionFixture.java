@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -200,7 +199,7 @@ final class JunctionFixture {
             InputLineage.NONE,
             InputAvailability.NONE,
             RestoreEpoch.NONE,
-            HeldTimes.NONE);
+            List.of());
     while (junction.evictExpired(context)) {
       replicateDelta();
     }
@@ -231,7 +230,7 @@ final class JunctionFixture {
         InputLineage.NONE,
         InputAvailability.NONE,
         RestoreEpoch.NONE,
-        HeldTimes.NONE);
+        List.of());
   }
 
   private List<String> formatOutput(Junction.Output output, String... fields) {

@@ -50,6 +50,21 @@ class SortTest {
   }
 
   @Test
+  void holdsADrainedRecordForItsWholeTimeInALaterSort() {
+    JunctionFixture later = new JunctionFixture("{steps: [" + SORT + "]}");
+    long arrivalNanos = fixture.ingestTimeNanos;
+    processTimes(5);
+    // Behind a keyed relay, the stream's time at a drain can precede that of its rows.
+    fixture.ingestTimeNanos -= 3600 * SECOND;
+    assertThat(fixture.drain(10, "value")).hasSize(1);
+    assertThat(later.processOutputs(fixture, "value")).isEmpty();
+
+    later.ingestTimeNanos = arrivalNanos + SECOND;
+    assertThat(later.processRows(List.of(createReading("other", 0, 0)), "value")).isEmpty();
+    assertThat(later.drain(10, "value")).contains("1-0 default 5");
+  }
+
+  @Test
   void releasesARecordAfterMaxHoldTimeAlthoughItsKeyIsNeverIdle() {
     processTimes(5);
     fixture.ingestTimeNanos += 8 * SECOND;

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
@@ -400,7 +399,7 @@ public final class FlowEvaluator implements AutoCloseable {
             lineage,
             InputAvailability.NONE,
             RestoreEpoch.NONE,
-            HeldTimes.NONE);
+            List.of());
     return restoreWindowIds(
         node, runWithUndoLog(store, () -> junction.process(input.records(), state)));
   }

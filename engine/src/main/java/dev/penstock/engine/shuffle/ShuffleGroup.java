@@ -254,7 +254,7 @@ public final class ShuffleGroup {
         hasRecords,
         hasTime ? timeNanos : 0,
         floorNanos,
-        heldTimes.markRekeyed());
+        heldTimes);
   }
 
   /** Repeats all messages once a partition has moved, or a session has been reset. */

@@ -3,8 +3,13 @@ package dev.penstock.engine.task;
 import dev.penstock.core.data.HeldTimes;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,28 +33,32 @@ final class InputHeldTimes {
 
   /** Returns those of all inputs. {@code input} is being processed, or has just been. */
   HeldTimes collectAll(@Nullable StreamHeader input) {
-    return collectTimes(input, false);
+    return collectByNodeKey(input).values().stream().reduce(HeldTimes.NONE, HeldTimes::addAll);
   }
 
-  /** As {@link #collectAll}, for the inputs that are the stream of a keyed relay. */
-  HeldTimes collectRekeyed(StreamHeader input) {
-    return collectTimes(input, true);
+  List<Junction.HeldInput> listHeldInputs(StreamHeader input) {
+    List<Junction.HeldInput> inputs = new ArrayList<>(0);
+    collectByNodeKey(input)
+        .forEach((nodeKey, times) ->
+            inputs.add(new Junction.HeldInput(id -> FlowNode.getNodeKey(id) == nodeKey, times)));
+    return inputs;
   }
 
-  private HeldTimes collectTimes(@Nullable StreamHeader input, boolean isRekeyedOnly) {
+  private Map<Long, HeldTimes> collectByNodeKey(@Nullable StreamHeader input) {
     if (streamLanes == null) {
       streamLanes = lanes.stream().filter(this::mayReadStream).toList();
     }
-    HeldTimes result = HeldTimes.NONE;
+    Map<Long, HeldTimes> timesByNodeKey = new TreeMap<>();
     for (Lane lane : streamLanes) {
       long partitionId = lane.getPartitionId();
       boolean isInput = input != null && input.origin().partitionId() == partitionId;
       Mark mark = input != null && isInput ? input.mark() : getProgressMark.apply(partitionId);
-      if ((isInput || lane.hasInput()) && (mark.getHeldTimes().isRekeyed() || !isRekeyedOnly)) {
-        result = result.addAll(mark.getHeldTimes());
+      if ((isInput || lane.hasInput()) && !mark.getHeldTimes().isEmpty()) {
+        timesByNodeKey.merge(
+            FlowNode.getNodeKey(partitionId), mark.getHeldTimes(), HeldTimes::addAll);
       }
     }
-    return result;
+    return timesByNodeKey;
   }
 
   private boolean mayReadStream(Lane lane) {

@@ -1,7 +1,6 @@
 package dev.penstock.engine.task;
 
 import com.google.common.collect.Sets;
-import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.entry.StateUpdate;
@@ -75,7 +74,7 @@ final class JunctionState {
             watermark.getLineage(),
             watermark.getAvailability(program, input),
             restoreEpoch,
-            watermark.getHeldTimes().collectRekeyed(header));
+            watermark.getHeldTimes().listHeldInputs(header));
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
@@ -92,7 +91,7 @@ final class JunctionState {
         InputLineage.NONE,
         InputAvailability.NONE,
         restoreEpoch,
-        HeldTimes.NONE);
+        List.of());
   }
 
   /** Stores what the end of a segment of {@code program} at {@code barrier} means for the state. */

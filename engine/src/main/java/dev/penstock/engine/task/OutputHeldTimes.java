@@ -29,7 +29,7 @@ final class OutputHeldTimes {
 
   /** {@code ownTimes} is null if the junction has no state yet. */
   void onBarrier(@Nullable UnaryOperator<HeldTimes> ownTimes) {
-    setOwnTimes(ownTimes == null ? input -> HeldTimes.NONE.addAll(input) : ownTimes);
+    setOwnTimes(ownTimes == null ? UnaryOperator.identity() : ownTimes);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
@@ -75,7 +74,7 @@ final class StateEvictor {
             InputLineage.NONE,
             InputAvailability.NONE,
             RestoreEpoch.NONE,
-            HeldTimes.NONE);
+            List.of());
     Junction junction = Objects.requireNonNull(program.getJunction());
     state.callStore(
         log.getStateAccount().getStoreWorker(),

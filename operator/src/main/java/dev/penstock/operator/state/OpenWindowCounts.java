@@ -77,7 +77,7 @@ public final class OpenWindowCounts {
    */
   public HeldTimes getHeldTimes(boolean isIdle) {
     flushTimes();
-    return new HeldTimes(spans.getUnion(isIdle), ends.getUnion(isIdle), false);
+    return new HeldTimes(spans.getUnion(isIdle), ends.getUnion(isIdle));
   }
 
   private void addTimes(long startUnit, long firstEndUnit, long lastEndUnit, int sign) {

@@ -185,8 +185,7 @@ final class EmittedWindows {
     LongSummaryStatistics ends = summarizeColumn(rows, END);
     return new HeldTimes(
         TimeRanges.of(starts.getMin(), ends.getMax() - 1),
-        TimeRanges.of(ends.getMin() - 1, ends.getMax()),
-        false);
+        TimeRanges.of(ends.getMin() - 1, ends.getMax()));
   }
 
   private static LongSummaryStatistics summarizeColumn(Records rows, int index) {

@@ -207,7 +207,7 @@ final class StepHolder implements Holder {
       StateContext state, HeldTimes emitted, boolean isIdle) {
     WindowTiming timing = window.timing();
     if (timing.isSilence()) {
-      return input -> HeldTimes.NONE.addAll(input);
+      return UnaryOperator.identity();
     }
     HeldTimes own = getCounts(state).getHeldTimes(isIdle).addAll(emitted);
     TimeOffset offset = StreamHistory.read(state.store()).getTimeOffset();

@@ -1,7 +1,6 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Origin;
-import dev.penstock.core.data.TimeRanges;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StreamHistory;
@@ -17,9 +16,9 @@ import java.util.function.Supplier;
  *
  * <p>A window becomes <i>due</i> when a record's event time passes it, but not before its end in
  * ingest time, so a fast clock closes no window early. It is complete once every ingestor has been
- * read up to that ingest time, so a record that lags inside the graph is never missed. Behind a
- * keyed relay, it also waits while a window or sort upstream holds a row that can belong to it. If
- * that takes longer than {@code idleTimeout}, it is partial.
+ * read up to that ingest time, so a record that lags inside the graph is never missed. It also
+ * waits while a window or sort upstream holds a row that can belong to it. If that takes longer
+ * than {@code idleTimeout}, it is partial.
  */
 final class WindowCloser {
   /** Beyond this many open windows, a key's oldest ones stop waiting and are partial. */
@@ -46,8 +45,7 @@ final class WindowCloser {
   private final long nowNanos;
   private final boolean isRekeyed;
 
-  /** The event times that any key can still get from a window or sort before a keyed relay. */
-  private final TimeRanges upstreamTimes;
+  private final UpstreamHolds upstreamHolds;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
@@ -69,10 +67,7 @@ final class WindowCloser {
     this.state = state;
     this.history = history;
     this.isRekeyed = isRekeyed;
-    upstreamTimes =
-        step.timing().isSilence()
-            ? TimeRanges.NONE
-            : timeOffset.getEventTimes(state.rekeyedHeldTimes());
+    upstreamHolds = new UpstreamHolds(step.timing(), state.heldInputs(), timeOffset);
     partitionId = origin.partitionId();
     this.nowNanos = nowNanos;
     progressNanos =
@@ -164,7 +159,7 @@ final class WindowCloser {
       if (!isComplete && entry.windows.size() <= MAX_WINDOW_COUNT) {
         break;
       }
-      window.partial |= !isComplete || isHeldUpstream(entry, window);
+      window.partial |= !isComplete || upstreamHolds.blocksWindow(entry, window);
       removed.add(entry.windows.remove(i));
       // A sort accepts another record with the time of one that it has released.
       entry.watermarkNanos =
@@ -281,7 +276,7 @@ final class WindowCloser {
     for (OpenWindow window : entry.windows) {
       if (isEmittable(window)) {
         long dueNanos = getCompletionNanos(entry, window);
-        if (dueNanos != Long.MAX_VALUE && isHeldUpstream(entry, window)) {
+        if (dueNanos != Long.MAX_VALUE && upstreamHolds.blocksWindow(entry, window)) {
           dueNanos = Math.min(dueNanos, getPollNanos(window));
         }
         if (step.timing().isSort()) {
@@ -305,16 +300,6 @@ final class WindowCloser {
     return (fromNanos / intervalNanos + 1) * intervalNanos;
   }
 
-  /** Returns whether the emission of {@code window} can make a row late that is held upstream. */
-  private boolean isHeldUpstream(KeyWindows entry, OpenWindow window) {
-    if (step.timing().isSort()) {
-      return entry.watermarkNanos < window.startNanos
-          && upstreamTimes.overlaps(entry.watermarkNanos, window.startNanos);
-    }
-    long marginNanos = window.isSession ? step.timing().sizeNanos() : 0;
-    return upstreamTimes.overlaps(window.startNanos - marginNanos, window.endNanos);
-  }
-
   /** Returns the progress at which {@code window} is complete, unless another record arrives. */
   private long getCompletionNanos(KeyWindows entry, OpenWindow window) {
     KeyProgress progress = entry.progress;
@@ -325,7 +310,8 @@ final class WindowCloser {
       return Long.MAX_VALUE;
     }
     long idleNanos = step.timing().idleNanos();
-    long completionNanos = window.dueNanos + (isHeldUpstream(entry, window) ? idleNanos : 0);
+    long completionNanos =
+        window.dueNanos + (upstreamHolds.blocksWindow(entry, window) ? idleNanos : 0);
     if (progress.countSources(true) > 0) {
       completionNanos =
           Math.max(

@@ -150,12 +150,12 @@ record WindowTiming(
   HeldTimes getOutputTimes(TimeRanges times) {
     WindowBoundaries rule = boundaries;
     if (rule == null || times.isEmpty()) {
-      return new HeldTimes(times, times, false);
+      return new HeldTimes(times, times);
     }
     if (kind == Kind.SESSION) {
       LongUnaryOperator addGap = nanos -> LongMath.saturatedAdd(nanos, sizeNanos);
       return new HeldTimes(
-          times.mapBounds(nanos -> nanos, addGap), times.mapBounds(addGap, addGap), false);
+          times.mapBounds(nanos -> nanos, addGap), times.mapBounds(addGap, addGap));
     }
     int lastIndex = 2 * rule.stepCount() - 1;
     return new HeldTimes(
@@ -164,8 +164,7 @@ record WindowTiming(
             nanos -> getBoundary(rule, nanos, lastIndex, -1)),
         times.mapBounds(
             nanos -> getBoundary(rule, nanos, rule.stepCount(), 0),
-            nanos -> getBoundary(rule, nanos, lastIndex, 0)),
-        false);
+            nanos -> getBoundary(rule, nanos, lastIndex, 0)));
   }
 
   private long getBoundary(WindowBoundaries rule, long timeNanos, int index, long addedNanos) {

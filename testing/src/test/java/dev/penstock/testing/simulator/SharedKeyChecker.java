@@ -60,9 +60,11 @@ final class SharedKeyChecker {
   private final Map<Input, Output> results = new HashMap<>();
 
   private final int mergeSeconds;
+  private final boolean hasShortIdleTimeout;
 
   /** {@code mergeSeconds} is the range of event times in one output of {@code p.merge}. */
-  SharedKeyChecker(int mergeSeconds) {
+  SharedKeyChecker(int mergeSeconds, boolean hasShortIdleTimeout) {
+    this.hasShortIdleTimeout = hasShortIdleTimeout;
     this.mergeSeconds = mergeSeconds;
   }
 
@@ -166,14 +168,17 @@ final class SharedKeyChecker {
 
   /**
    * The first input from the lowest partition names an output of {@code p.merge}, whose inputs have
-   * {@code mergedIds}. A later window takes the id of the first such output or part of one.
+   * {@code mergedIds}. A later window takes the id of the first such output or part of one. Only an
+   * idle timeout or a change after its first input can split such an output.
    */
   private void checkId(Output output, NavigableSet<String> mergedIds) {
     String id = RunChecker.removeSuffix(output.id());
     Input first =
         inputsByKey.get(output.fields().get("key")).get((Long) output.fields().get("seconds"));
     boolean mayStartWithPart =
-        mergeSeconds < WINDOW_SECONDS && Boolean.TRUE.equals(output.fields().get("partial"));
+        mergeSeconds < WINDOW_SECONDS
+            && Boolean.TRUE.equals(output.fields().get("partial"))
+            && (hasShortIdleTimeout || changesByRevision.lastKey() > first.revision);
     if (!mayStartWithPart || !id.equals(first.id)) {
       requireEqual("P4: id of " + output, mergedIds.first(), id);
     }

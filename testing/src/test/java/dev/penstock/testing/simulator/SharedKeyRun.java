@@ -67,7 +67,7 @@ final class SharedKeyRun {
     random = simulation.getRandom();
     cluster = SimulatedCluster.createForRandomRun(simulation, 4);
     graph = new SharedKeyGraph(random);
-    checker = new SharedKeyChecker(graph.getMergeSeconds());
+    checker = new SharedKeyChecker(graph.getMergeSeconds(), graph.hasShortIdleTimeout);
     sentCountsByKey = new long[1 << random.nextInt(6)];
     hasRepairs = random.nextInt(3) == 0;
     // A sort fails the predecessors of a record that it has released because the key was idle.

@@ -8,7 +8,6 @@ import dev.penstock.bench.reference.ReferenceSilence;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.RestoreEpoch;
@@ -141,7 +140,7 @@ class SilenceReferenceTest {
         InputLineage.NONE,
         availability,
         RestoreEpoch.NONE,
-        HeldTimes.NONE);
+        List.of());
   }
 
   private void addEvents(

@@ -113,12 +113,22 @@ final class StreamOrderChecker {
    */
   private boolean mayWaitForOtherPath(
       String destination, List<String> sorts, Reading older, Reading newer) {
+    int sortIndex = getSortIndex(sorts.getLast());
     return older.revision() > newer.revision()
         && LongStream.rangeClosed(1, older.revision())
             .anyMatch(revision ->
-                history
-                    .getGraph(revision)
-                    .hasOtherStream(getSortIndex(sorts.getLast()), destination));
+                history.getGraph(revision).hasOtherStream(sortIndex, destination)
+                    || deletesSort(revision, sortIndex, destination));
+  }
+
+  /** A sort that is added again has another stream, so a backlog of the former is another path. */
+  private boolean deletesSort(long revision, int sortIndex, String destination) {
+    return !history.getGraph(revision).nodes.containsKey(sortIndex)
+        && LongStream.range(1, revision)
+            .mapToObj(history::getGraph)
+            .anyMatch(graph ->
+                graph.nodes.containsKey(sortIndex)
+                    && graph.findDestinations(sortIndex).contains(destination));
   }
 
   private static int getSortIndex(String sortName) {

@@ -17,15 +17,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A window of two minutes reads all keys of a window or sort through a keyed relay. */
-final class RekeyedHolderTest {
+/** A window of two minutes waits for the rows that a window or sort upstream holds. */
+final class HeldTimesTest {
   private static final String DROP =
       "{'drop': ['windowStart', 'windowEnd', 'recordCount', 'partial']}";
   private static final String MINUTES =
       "{'window': {'time': 'time', 'size': '60s', 'idleTimeout': '100s'}}, " + DROP;
   private static final String SORT =
       "{'sort': {'time': 'time', 'lateness': '30s', 'idleTimeout': '100s'}}";
-  private static final int IDLE_TIMEOUT_SECONDS = 200;
+  private static final String LAST_WINDOW =
+      "{'window': {'time': 'time', 'size': '120s', 'idleTimeout': '200s'}}";
   private static final int PERIOD_SECONDS = 5;
 
   private final ScriptedCluster cluster =
@@ -90,6 +91,42 @@ final class RekeyedHolderTest {
     assertThat(listWindows()).containsExactly("2", "2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {MINUTES, SORT})
+  void awaitsTheFirstRowOfAKeyThatAnotherInputHasPassed(String steps) {
+    startGraphWithoutRelay(steps);
+    appendReading("p.other", "steady", 60);
+    appendSteadyReadings(0, 120);
+    assertThat(listWindows()).isEmpty();
+
+    appendReading("p.other", "steady", 120);
+    appendReading("p.other", "steady", 180);
+    runForSeconds(PERIOD_SECONDS);
+    assertThat(listWindows()).containsExactly("3");
+  }
+
+  @Test
+  void doesNotAwaitOtherKeysOfAnInputThatHasPassedTheWindow() {
+    startGraphWithoutRelay(MINUTES);
+    appendReading("p.other", "silent", 60);
+    for (long seconds = 0; seconds <= 180; seconds += 60) {
+      appendReading("p.other", "steady", seconds);
+    }
+    runForSeconds(PERIOD_SECONDS);
+
+    assertThat(listWindows()).containsExactly("2");
+  }
+
+  private void startGraphWithoutRelay(String holderSteps) {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createNode("p.other", "data-2", INGESTOR + ", 'partitions': 2"),
+            createJunction("first", "'other'", holderSteps),
+            createJunction("last", "'in', 'first'", LAST_WINDOW),
+            createEmitter("p.out", "data-2", "last", 1)));
+  }
+
   private void startGraph(String holderSteps) {
     cluster.applyChange(
         List.of(
@@ -98,11 +135,7 @@ final class RekeyedHolderTest {
             createJunction("first", "'in', 'other'", holderSteps + ", {'set': {'region': 1}}"),
             createNode(
                 "p.relay", "data-3", "'kind': 'relay', 'key': 'region', 'inputs': ['first']"),
-            createJunction(
-                "last",
-                "'relay'",
-                "{'window': {'time': 'time', 'size': '120s', 'idleTimeout': '%ds'}}"
-                    .formatted(IDLE_TIMEOUT_SECONDS)),
+            createJunction("last", "'relay'", LAST_WINDOW),
             createEmitter("p.out", "data-2", "last", 1)));
   }
 
