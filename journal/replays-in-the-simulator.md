@@ -20,6 +20,8 @@ live correction then overwrote right rows, because the live state lacked the rep
 | An installation delivered while the live junction still emitted from the wrong state | It installs first, and delivers in a second pass. That doubles its evaluation, which was not timed |
 | A kept window of two ingestors was closed in the replay, but still open in the live graph, behind a wrong clock | The replay counts the live windows from before the revert, and reports `exact: false` |
 
+The first fix waited only for the replay's own emitter. A tester then replaced the lagging emitter by a new one, and got 100 wrong ids of 100. It now waits for every emitter of the sink.
+
 Found by reading: `DeliveredIntervals` ignored earlier installations, so a second replay of a `resample` looked up ids that were never delivered. It now repeats them.
 A range that started before a `resetState` got no warm-up, so its totals started from zero.
 

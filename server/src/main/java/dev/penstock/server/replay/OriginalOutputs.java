@@ -15,12 +15,14 @@ import dev.penstock.server.response.HttpProblem;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -77,6 +79,7 @@ public final class OriginalOutputs {
   private final Runnable onPoll;
   private final GraphNode.Sink sink;
   private final boolean hasState;
+  private final Set<Long> ingestorKeys;
 
   /** {@code onPoll} throws to end the wait. */
   OriginalOutputs(ReplayContext context, Runnable onPoll) {
@@ -84,6 +87,10 @@ public final class OriginalOutputs {
     this.onPoll = onPoll;
     sink = Objects.requireNonNull(context.flows.node().sink());
     hasState = !context.listStatefulNodes().isEmpty();
+    ingestorKeys =
+        ReplayedPartition.listPartitions(context.flows).stream()
+            .map(partition -> FlowNode.getNodeKey(partition.getId()))
+            .collect(Collectors.toSet());
   }
 
   /** Throws a 409 after {@link #REQUEST_TIMEOUT}. With {@code allowPartial}, it does not wait. */
@@ -98,37 +105,45 @@ public final class OriginalOutputs {
             () -> {
               if (runtime.getMonotonicNanos() - startNanos > REQUEST_TIMEOUT.toNanos()) {
                 context.reportGap(
-                    context.request.nodeId()
+                    "The sink of "
+                        + context.request.nodeId()
                         + " has a backlog from the range, whose outputs would replace their corrections. Let it finish, or reprocess or discard it");
               }
             })
         .waitForDelivery();
   }
 
-  /** Reports a gap if a backlog on the path stops advancing. */
+  /**
+   * Reports a gap if a backlog stops advancing. Any emitter of the sink can have an id that the
+   * replay corrects, also a removed or moved one.
+   */
   void waitForDelivery() {
-    if (listSegments(context.flows).isEmpty()) {
-      return;
-    }
-    List<GraphNode> readers =
-        context.listNodes().stream()
-            .filter(node ->
-                node.kind() == NodeKind.EMITTER
-                    || (node.kind() != NodeKind.INGESTOR && node.ownsLog()))
-            .map(FlowNode::nodeId)
-            .map(nodeId -> context.callWithRetries(() -> readFlows(nodeId)).node())
-            .sorted(Comparator.comparingInt(GraphNode::depth))
+    LogReaders readers =
+        new LogReaders(
+            context.callWithRetries(() -> awaitResult(context.services.control().listNodes())),
+            ingestorKeys);
+    List<NodePlacement> emitters =
+        readers.listEmitters().stream()
+            .filter(emitter ->
+                !context
+                    .callWithRetries(() -> readFlows(emitter))
+                    .map(this::listSegments)
+                    .orElse(List.of())
+                    .isEmpty())
             .toList();
-    for (GraphNode reader : readers) {
-      if (!waitForCursors(reader.nodeId())) {
+    Set<Long> windowKeys =
+        context.listNodes().stream()
+            .filter(node -> node.getLogic().hasWindow() && !context.raisesVersions())
+            .map(FlowNode::nodeKey)
+            .collect(Collectors.toSet());
+    for (NodePlacement reader : readers.listPaths(emitters)) {
+      if (!waitForCursors(reader)) {
         context.reportGap(
             "%s has a backlog that does not advance, and its outputs would replace their corrections. Let it finish, or reprocess or discard it"
                 .formatted(reader.nodeId()));
         return;
       }
-      if (reader.getLogic().hasWindow()
-          && !context.raisesVersions()
-          && !waitForWindows(reader.nodeId())) {
+      if (windowKeys.contains(reader.nodeKey()) && !waitForWindows(reader.nodeId())) {
         context.reportOpenWindows(reader.nodeId());
       }
     }
@@ -154,10 +169,10 @@ public final class OriginalOutputs {
   }
 
   /** Returns whether the node has finished the records that its input logs had at the start. */
-  private boolean waitForCursors(String nodeId) {
+  private boolean waitForCursors(NodePlacement node) {
     Map<Lane, Long> endNumbers = new HashMap<>();
     context
-        .callWithRetries(() -> readCursors(nodeId))
+        .callWithRetries(() -> readCursors(node))
         .forEach(cursor ->
             endNumbers.merge(cursor.lane(), cursor.backlog().endRecordNumber(), Math::max));
     return endNumbers.isEmpty()
@@ -168,7 +183,7 @@ public final class OriginalOutputs {
                     .connectors()
                     .getRollAfter(GraphJson.MAPPER.readTree(sink.sinkJson()))),
             () ->
-                readCursors(nodeId).stream()
+                readCursors(node).stream()
                     .mapToLong(cursor ->
                         cursor.countRecordsBefore(endNumbers.getOrDefault(cursor.lane(), 0L)))
                     .sum());
@@ -196,8 +211,11 @@ public final class OriginalOutputs {
   }
 
   /** Returns the node's unfinished cursors that can cause an output which the replay corrects. */
-  private List<Cursor> readCursors(String nodeId) {
-    NodeFlows flows = readFlows(nodeId);
+  private List<Cursor> readCursors(NodePlacement node) {
+    NodeFlows flows = readFlows(node).orElse(null);
+    if (flows == null) {
+      return List.of();
+    }
     List<NodeFlows.Segment> segments = listSegments(flows);
     LogSample sample =
         new LogSample(
@@ -222,6 +240,9 @@ public final class OriginalOutputs {
     return flows.segments().stream()
         .filter(segment -> !segment.discarded())
         .filter(segment ->
+            segment.origin() != NodeFlows.StreamOrigin.INGESTOR
+                || ingestorKeys.contains(segment.ingestorKey()))
+        .filter(segment ->
             segment.closeRevision() == 0
                 ? hasState
                 : segment.closeRevision() > context.request.fromRevision())
@@ -231,7 +252,9 @@ public final class OriginalOutputs {
         .toList();
   }
 
-  private NodeFlows readFlows(String nodeId) {
-    return awaitResult(context.services.control().getNodeFlows(nodeId));
+  /** Returns nothing for a removed node that has finished its backlog. */
+  private Optional<NodeFlows> readFlows(NodePlacement node) {
+    return Futures.awaitIfFound(
+        context.services.control().getNodeFlows(node.nodeId(), node.kind()));
   }
 }

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -712,6 +713,43 @@ class RepairTest extends RepairFixture {
     pipeline.runJson("replays", id);
 
     assertThat(sink.getValues("original", "value")).containsExactly(10L, 1L);
+  }
+
+  /** The backlog belongs to a removed emitter, or to one that has moved to another sink. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysOnlyAfterTheBacklogOfAnotherEmitterOfTheSink(boolean isMoved) throws IOException {
+    String name = isMoved ? "relocated" : "superseded";
+    Pipeline pipeline = createPipeline(name);
+    sink.setStatus(name, 503);
+    String revision = pipeline.applyGraph("{set: {value: value * 10}}", name);
+    pipeline.sendValues(1, 1);
+    String graph = Files.readString(Path.of(pipeline.writeGraph(PASS, name)));
+    String formerEmitter =
+        graph.substring(graph.indexOf("      out:")).replace("/" + name, "/elsewhere");
+    pipeline.applyText(graph.replace(" out:", " next:") + (isMoved ? formerEmitter : ""));
+
+    assertThatThrownBy(() ->
+            api.post(
+                "/v1/nodes/" + name + ".next/replay",
+                parseJson("{'idSuffix':'','fromRevision':" + revision + "}")))
+        .hasMessageContaining("would replace their corrections");
+    String id =
+        pipeline
+            .runJson(
+                "replay",
+                name + ".next",
+                "--from-revision",
+                revision,
+                "--id-suffix=",
+                "--detach",
+                "--yes")
+            .path("id")
+            .asString();
+    sink.setStatus(name, 200);
+    pipeline.runJson("replays", id);
+
+    assertThat(sink.getValues(name, "value")).containsExactly(10L, 1L);
   }
 
   @Test
