@@ -31,7 +31,7 @@ slowest deliveries:
 | Cause | Delay, ms | Outcome |
 | --- | --- | --- |
 | The load generator sends late, mostly during its own ZGC cycles | 10 to 48 | The worst delivery of 6 of the 12 runs. With a pre-touched 2 GiB heap it was 4 to 10 ms in three runs, but 23 and 34 in the two with trap limits. Inconclusive, so unchanged. |
-| Changes 21, 64 and 128, when code that runs 6, 2 or 1 times a change reaches 128 calls | 8 to 22 | The JDK generated a class for each method handle of `RecordCodec`. The generated codec has none. Gates of 4 to 14 ms remain at the same changes, probably because the interpreter calls the compilation policy every 128 calls. A smaller `Tier0InvokeNotifyFreqLog` is untried. |
+| Changes 21, 64 and 128, when code that runs 6, 2 or 1 times a change reaches 128 calls | 8 to 22 | The JDK generated a class for each method handle of `RecordCodec`. The generated codec has none. Gates of 4 to 14 ms remain at the same changes, probably because the interpreter calls the compilation policy every 128 calls. A smaller `Tier0InvokeNotifyFreqLog` showed no gain below. |
 | A young collection, often waiting for one descheduled thread | 10 to 19 | Servers now use at most 4 collector threads. The median pause fell from 3.4 to 3.9 ms to 2.5 and 3.1, and its processor time by half. The maximum is still 11 ms. Two threads gave 6.5 ms, but were not measured with many pipelines. |
 | All three servers sync slowly, on their one disk | 12 to 25 | Not caused by changes. |
 | A new consumer's connection deoptimizes the benchmark's sink | up to 45 | Unchanged. A new flow also has no quiet window, so its whole latency counts as a stall. |
@@ -54,6 +54,28 @@ again.
 | --- | --- | --- | --- | --- |
 | Before | 1.7 | 6.1 | 6.4 | 5.3 |
 | After | 1.0 | 4.4 | 3.8 | 4.4 |
+
+**A later trace** of 40 filter edits on `single`, at 300,000 readings/s on 8 shared cores, found no timer or cycle on the path either. These are differences of medians, in one run.
+
+| Step | ms |
+| --- | --- |
+| The benchmark's HTTP client and the server's HTTP stack, both ways | 4.6 |
+| Parse, forward, plan | 1.9 |
+| Prepare, of which compiling the expression takes 2.8 | 6.0 |
+| Decide and encode 0.6, Raft 3.8, apply and render 0.6 | 5.0 |
+| Slice 0.9, barrier's commit 1.4, report 0.5 | 2.8 |
+| Answer | 0.9 |
+
+**Wrong guess: compiling rarely used code earlier.** The options were `Tier0InvokeNotifyFreqLog=2`, `Tier3InvocationThreshold=12` and `Tier3MinInvocationThreshold=8`. One traced pair went from 21.1 to 18.5 ms, but three
+alternating pairs show no gain, so they were not adopted. Those ran `eighth` with three data servers, 13 pipelines, 30,000 readings/s and 60 changes, on 8 shared cores.
+
+| | Default | Earlier compilation |
+| --- | --- | --- |
+| Submission to active, median, ms | 18.3, 12.4, 15.8 | 15.9, 15.4, 19.5 |
+| Change stall, maximum, ms | 85, 8, 10 | 30, 15, 12 |
+| Thousand readings per CPU-second | 14.0, 15.0, 13.8 | 14.3, 14.5, 14.8 |
+
+The next design to try is to compile during a dry run, which usually precedes the change, and so remove the longest step of the preparation.
 
 **Ahead-of-time cache.** The build runs `workloads/training.yaml` against six servers in one JVM, which adds 14 s on 32 cores and
 takes 37 s on two. A data server then loads 600 classes outside the cache instead of 9,000, and starts in 6.8 instead of 10.8
