@@ -49,3 +49,17 @@ It refuses the same graphs, except those that raised versions make exact.
 ## 20 GB from the console
 
 `console/test/deep-history.test.js`, once, on three replicas with a load average near 100: 52.8M readings, of which 50M under the bad filter. Both sinks ended with all of them, each under one id. The two replays took 83 s.
+
+## Intervals that only the bad change produced (new4-3)
+
+A change that added an hour to the time emitted intervals ahead of the true reads, some at version 2. The installed state lacked them, so their right rows started at version 1
+and lost, after a replay that claimed to be exact.
+
+| Option | Why not |
+| --- | --- |
+| Every first version after an installation is raised | A consumer that filters `version == 1`, which the manual offers, would lose every later row |
+| Raise them up to the installation's time plus `maxClockSkew`, or up to each key's latest delivered interval | The same loss for a shorter time, a new field in two state formats, and no entry for a key that only the bad change let in |
+| Refuse the replay | A meter whose last read was wrong would block the repair of all others |
+
+The replay now also evaluates the delivered logic (`StaleIntervals`), and is not exact while such an interval exists. A second replay repairs it. That is the rule for open windows,
+and it is a report, not a repair: the repair would be a retraction, which no sink has. The cost of the third evaluation is not measured.

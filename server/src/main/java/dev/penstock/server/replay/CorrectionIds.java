@@ -309,10 +309,15 @@ final class CorrectionIds implements AutoCloseable {
 
   private static byte[] encodeInterval(
       FlowNode node, long splitRevision, Intervals intervals, int row) {
+    return encodeInterval(node, splitRevision, intervals.getStartNanos(row), intervals, row);
+  }
+
+  static byte[] encodeInterval(
+      FlowNode node, long splitRevision, long startNanos, Intervals intervals, int row) {
     ByteWriter output = new ByteWriter(64);
     output.writeLong(node.nodeKey());
     output.writeVarint(intervals.isWindow() ? splitRevision + 1 : 0);
-    output.writeLong(intervals.getStartNanos(row));
+    output.writeLong(startNanos);
     switch (intervals.records().keys()) {
       case LongColumn keys -> output.writeLong(keys.values()[row]);
       case BytesColumn keys ->

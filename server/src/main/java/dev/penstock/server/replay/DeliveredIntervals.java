@@ -6,6 +6,7 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.repair.StatedSuffixes;
 import dev.penstock.server.replay.ReplayCursor.Range;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,6 +33,10 @@ final class DeliveredIntervals implements AutoCloseable {
   private final ArrayDeque<FormerGraphs.Version> laterVersions;
   private final IdentityHashMap<FlowGraph, ReplayIds> idsByFlow = new IdentityHashMap<>();
   private final StateHistory history;
+
+  /** The cache of an installation holds only one version of each node. */
+  private final Function<FlowNode, Junction> compiledVersions;
+
   private final List<Range> ranges;
 
   /** No entry from this revision on is read. */
@@ -53,7 +59,9 @@ final class DeliveredIntervals implements AutoCloseable {
     this.endRevision = endRevision;
     this.context = context;
     boundaries = history.getBoundaries();
-    scratch = new ScratchJunctions(context, history, this::getIds, _ -> {}, listener);
+    compiledVersions = context.services.createJunctionCache();
+    scratch =
+        new ScratchJunctions(context, compiledVersions, history, this::getIds, _ -> {}, listener);
     merger.addRanges(context, ranges);
     merger.extendRanges();
     List<Origin> origins = readFirstOrigins(merger);
@@ -135,6 +143,11 @@ final class DeliveredIntervals implements AutoCloseable {
     return timeNanos;
   }
 
+  /** Returns the revision whose logic evaluates the entries. */
+  long getRevision() {
+    return version.revision();
+  }
+
   long getMemoryBytes() {
     return scratch.getMemoryBytes();
   }
@@ -210,7 +223,8 @@ final class DeliveredIntervals implements AutoCloseable {
             .filter(boundary -> version.installedKeys().contains(boundary.node().nodeKey()))
             .collect(Collectors.toCollection(ArrayDeque::new));
     try (ScratchJunctions rebuilt =
-        new ScratchJunctions(context, history, this::getIds, _ -> {}, (_, _, _) -> {})) {
+        new ScratchJunctions(
+            context, compiledVersions, history, this::getIds, _ -> {}, (_, _, _) -> {})) {
       rebuilt.replaceFlows(version.flowsByIngestor().values(), version.revision());
       earlier.extendRanges();
       while (true) {

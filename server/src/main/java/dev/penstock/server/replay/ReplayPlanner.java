@@ -34,7 +34,7 @@ public final class ReplayPlanner {
     boolean hasState = !context.listStatefulNodes().isEmpty();
     if (hasState && (!ranges.isEmpty() || request.installState())) {
       ranges = new WarmUpPlanner(context, notes).extendRanges(ranges);
-      if (context.emitsIntervals() && !context.raisesVersions()) {
+      if (context.emitsIntervals()) {
         DeliveredIntervals.checkHistory(context, ranges);
       }
     }

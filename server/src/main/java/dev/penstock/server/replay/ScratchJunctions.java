@@ -38,6 +38,7 @@ final class ScratchJunctions implements AutoCloseable {
   private final Consumer<Map<Long, Junction.Output>> consumer;
   private final Function<FlowGraph, ReplayIds> ids;
   private final IntervalListener listener;
+  private final Function<FlowNode, Junction> junctions;
   private final LayoutLineage lineage;
   private final Map<Long, StateStore> stores = new HashMap<>();
   private final Map<Long, ScratchStream> streams = new HashMap<>();
@@ -60,11 +61,13 @@ final class ScratchJunctions implements AutoCloseable {
   /** {@code consumer} receives the outputs of all nodes, by node key. */
   ScratchJunctions(
       ReplayContext context,
+      Function<FlowNode, Junction> junctions,
       StateHistory history,
       Function<FlowGraph, ReplayIds> ids,
       Consumer<Map<Long, Junction.Output>> consumer,
       IntervalListener listener) {
     this.context = context;
+    this.junctions = junctions;
     this.ids = ids;
     lineage = new LayoutLineage(context.flows);
     this.consumer = consumer;
@@ -135,8 +138,7 @@ final class ScratchJunctions implements AutoCloseable {
           .filter(FlowEvaluator::isStateful)
           .forEach(node ->
               tableNames.put(
-                  node.nodeKey(),
-                  context.junctions.apply(node).getStateTableNames(node.stateId())));
+                  node.nodeKey(), junctions.apply(node).getStateTableNames(node.stateId())));
     }
     tableNames.keySet().forEach(key -> stores.computeIfAbsent(key, _ -> StateStore.create()));
     stores.forEach((key, store) -> {
@@ -151,7 +153,7 @@ final class ScratchJunctions implements AutoCloseable {
             List.of(ingestorKey, suffixRevision),
             _ ->
                 new FlowEvaluator(
-                        context.junctions,
+                        junctions,
                         ids.apply(flow).findSuffixes(ingestorKey, suffixRevision),
                         stores,
                         node -> mergingKeys.contains(node.nodeKey()))
@@ -195,9 +197,7 @@ final class ScratchJunctions implements AutoCloseable {
 
   private void discardState(StateHistory.Boundary boundary) {
     FlowNode node = boundary.node();
-    if (boundary
-        .startedNames()
-        .containsAll(context.junctions.apply(node).getStateLayouts().keySet())) {
+    if (boundary.startedNames().containsAll(junctions.apply(node).getStateLayouts().keySet())) {
       Optional.ofNullable(stores.remove(node.nodeKey())).ifPresent(StateStore::close);
     }
     StateStore store = getStore(node);
@@ -206,7 +206,7 @@ final class ScratchJunctions implements AutoCloseable {
     }
     if (!boundary.startedNames().isEmpty()) {
       store.retainTables(
-          context.junctions.apply(node).getStateTableNames(node.stateId()).stream()
+          junctions.apply(node).getStateTableNames(node.stateId()).stream()
               .filter(table ->
                   boundary.startedNames().stream()
                       .noneMatch(name -> table.startsWith(name + "/", table.indexOf('/') + 1)))

@@ -58,6 +58,7 @@ final class StatefulReplay implements AutoCloseable {
   private final @Nullable CorrectionIds correctionIds;
 
   private final @Nullable RaisedVersions raisedVersions;
+  private final @Nullable StaleIntervals staleIntervals;
 
   private final ArrayDeque<StateHistory.Boundary> boundaries;
   private final long plannedCount;
@@ -98,7 +99,12 @@ final class StatefulReplay implements AutoCloseable {
     StateHistory history = new StateHistory(context);
     scratch =
         new ScratchJunctions(
-            context, history, context::getIds, this::addOutputs, this::addIntervals);
+            context,
+            context.junctions,
+            history,
+            context::getIds,
+            this::addOutputs,
+            this::addIntervals);
     mergesPartitions = scratch.mergesPartitions();
     nodes = context.listNodes();
     emitter = context.flows.flows().getFirst().nodes().getLast();
@@ -126,6 +132,10 @@ final class StatefulReplay implements AutoCloseable {
                 this::checkMemory)
             : null;
     raisedVersions = context.raisesVersions() ? new RaisedVersions(endRevision) : null;
+    staleIntervals =
+        raisedVersions != null && pass == Pass.DELIVER
+            ? new StaleIntervals(context, history, ranges, endRevision, this::checkMemory)
+            : null;
   }
 
   /** Evaluates for about a second. Returns false once nothing remains. */
@@ -164,6 +174,9 @@ final class StatefulReplay implements AutoCloseable {
               > 0) {
         context.reportOpenWindows(node.nodeId());
       }
+    }
+    if (staleIntervals != null) {
+      staleIntervals.reportIntervals();
     }
   }
 
@@ -210,6 +223,9 @@ final class StatefulReplay implements AutoCloseable {
     if (correctionIds != null) {
       correctionIds.close();
     }
+    if (staleIntervals != null) {
+      staleIntervals.close();
+    }
   }
 
   /** Runs one step of counting the versions that no entry of the replay emits. */
@@ -225,7 +241,9 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   private void checkMemory() {
-    if (scratch.getMemoryBytes() + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
+    if (scratch.getMemoryBytes()
+            + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
+            + (staleIntervals == null ? 0 : staleIntervals.getMemoryBytes())
         > maxStateBytes) {
       throw new HttpProblem(
           409,
@@ -239,11 +257,17 @@ final class StatefulReplay implements AutoCloseable {
     if (correctionIds != null) {
       correctionIds.advanceTime(timeNanos);
     }
+    if (staleIntervals != null) {
+      staleIntervals.advanceTime(timeNanos);
+    }
   }
 
   private void addIntervals(FlowNode node, long splitRevision, Intervals intervals) {
     if (correctionIds != null) {
       correctionIds.addCorrected(node, splitRevision, intervals);
+    }
+    if (staleIntervals != null) {
+      staleIntervals.addReplayed(node, intervals);
     }
   }
 

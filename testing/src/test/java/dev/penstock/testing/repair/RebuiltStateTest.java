@@ -477,6 +477,33 @@ class RebuiltStateTest extends RepairFixture {
   }
 
   @Test
+  void isNotExactWhileTheSinkHasIntervalsThatOnlyTheBadChangeProduced() throws IOException {
+    Pipeline pipeline = createPipeline("ahead");
+    pipeline.applyGraph(RESAMPLE, "ahead");
+    sendReads(pipeline, 0, 0, 1, 2);
+    String revision =
+        pipeline.applyGraph(
+            RESAMPLE.replace("timestamp(second)", "timestamp(second + 4)"), "ahead");
+    sendReads(pipeline, 1, 3, 5, 4);
+    pipeline.applyGraph(RESAMPLE, "ahead");
+    String[] command = {
+      "replay",
+      "ahead.out",
+      "--from-revision",
+      revision,
+      "--rebuild-state",
+      "--install-state",
+      "--yes"
+    };
+
+    assertThat(pipeline.runJson(command).path("exact").asBoolean(true)).isFalse();
+
+    sendReads(pipeline, 2, 6, 7, 8, 9);
+    assertThat(pipeline.runJson(command).path("exact").asBoolean(false)).isTrue();
+    assertThat(listIncreases("ahead")).containsExactly(1L, 3L, 5L, 7L, 9L, 11L, 13L, 15L, 17L);
+  }
+
+  @Test
   void warmsUpTheStateFromBeforeAResetInTheRange() throws IOException {
     Pipeline pipeline = createPipeline("reset");
     pipeline.applyGraph(COUNT, "reset");

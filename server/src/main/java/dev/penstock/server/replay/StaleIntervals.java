@@ -1,0 +1,133 @@
+package dev.penstock.server.replay;
+
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Intervals;
+import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.PagedStateStore;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.StateTable;
+import java.util.List;
+
+/**
+ * Counts the intervals that the live graph has emitted in a replay's range, and that a replay with
+ * {@link RaisedVersions} does not emit. The installed state would start them from version 1, which
+ * may not replace the stale row. Blocks; confined to one thread.
+ */
+final class StaleIntervals implements AutoCloseable {
+  private final ReplayContext context;
+  private final Runnable memoryCheck;
+  private final DeliveredIntervals delivered;
+  private final PagedStateStore store = (PagedStateStore) StateStore.create();
+
+  /** An entry's time is the ingest time of its last emission. */
+  private final StateTable replayedWindows = store.openTable("windows");
+
+  // An entry's time is the start of its latest interval.
+  private final StateTable resampledKeys = store.openTable("keys");
+  private final StateTable stale = store.openTable("stale");
+
+  /** How much ingest time can lie between the two emissions of one window. */
+  private final long horizonNanos;
+
+  private long nowNanos;
+  private long staleCount;
+
+  /** {@code memoryCheck} throws if the replay uses too much memory. */
+  StaleIntervals(
+      ReplayContext context,
+      StateHistory history,
+      List<ReplayCursor.Range> ranges,
+      long endRevision,
+      Runnable memoryCheck) {
+    this.context = context;
+    this.memoryCheck = memoryCheck;
+    horizonNanos =
+        WarmUpPlanner.computeHorizonNanos(context, context.listStatefulNodes(), "window"::equals);
+    delivered =
+        new DeliveredIntervals(
+            context, history, ranges, endRevision, (node, _, rows) -> addDelivered(node, rows));
+  }
+
+  /** Call it before each entry of the corrected evaluation, with its ingest time. */
+  void advanceTime(long timeNanos) {
+    nowNanos = Math.max(nowNanos, timeNanos);
+    passEntries(nowNanos);
+  }
+
+  void addReplayed(FlowNode node, Intervals intervals) {
+    for (int row = 0; row < intervals.records().getRowCount(); row++) {
+      byte[] key = encodeKey(node, intervals, row);
+      long startNanos = intervals.getStartNanos(row);
+      raiseTime(getReplayed(intervals), key, intervals.isWindow() ? nowNanos : startNanos);
+      int address = stale.findAddress(key);
+      if (address != StateTable.ABSENT && stale.getTimeNanos(address) <= startNanos) {
+        stale.deleteEntry(address);
+        staleCount--;
+      }
+    }
+    replayedWindows.evictEntries(intervals.records().getRowCount(), nowNanos - horizonNanos);
+    store.drainDelta();
+  }
+
+  /** Call it after the replay's last output. */
+  void reportIntervals() {
+    passEntries(Long.MAX_VALUE);
+    delivered.emitOpenWindows();
+    if (staleCount > 0) {
+      context.gaps.add(
+          "The sink has intervals that only an earlier revision produced, and a later row for one may not have a higher version: minCount=%d. Delete their rows, or replay again once the live graph has emitted them"
+              .formatted(staleCount));
+    }
+  }
+
+  long getMemoryBytes() {
+    return store.getMemoryBytes() + delivered.getMemoryBytes();
+  }
+
+  private void passEntries(long untilNanos) {
+    while (delivered.passNext(untilNanos)) {
+      memoryCheck.run();
+    }
+  }
+
+  private void addDelivered(FlowNode node, Intervals intervals) {
+    if (intervals.versionIndex() < 0 || delivered.getRevision() < context.request.fromRevision()) {
+      return;
+    }
+    StateTable replayed = getReplayed(intervals);
+    for (int row = 0; row < intervals.records().getRowCount(); row++) {
+      byte[] key = encodeKey(node, intervals, row);
+      long startNanos = intervals.getStartNanos(row);
+      int address = replayed.findAddress(key);
+      if (address == StateTable.ABSENT
+          || (!intervals.isWindow() && replayed.getTimeNanos(address) < startNanos)) {
+        staleCount += stale.findAddress(key) == StateTable.ABSENT ? 1 : 0;
+        raiseTime(stale, key, startNanos);
+      }
+    }
+    store.drainDelta();
+  }
+
+  private StateTable getReplayed(Intervals intervals) {
+    return intervals.isWindow() ? replayedWindows : resampledKeys;
+  }
+
+  /** A key's resampled intervals are consecutive, so one entry stands for all of them. */
+  private static byte[] encodeKey(FlowNode node, Intervals intervals, int row) {
+    return CorrectionIds.encodeInterval(
+        node, 0, intervals.isWindow() ? intervals.getStartNanos(row) : 0, intervals, row);
+  }
+
+  private static void raiseTime(StateTable table, byte[] key, long timeNanos) {
+    int address = table.findAddress(key);
+    if (address == StateTable.ABSENT || table.getTimeNanos(address) < timeNanos) {
+      table.putEntry(address, key, timeNanos, new ByteWriter(0));
+    }
+  }
+
+  @Override
+  public void close() {
+    delivered.close();
+    store.close();
+  }
+}
