@@ -132,3 +132,17 @@ The build was `172129b0` with the two constants as properties. Times are in ms, 
 The longer interval gives 10% more readings per CPU-second and a tenth fewer packets, for 0.2 to 3.3 ms at the median. The tail follows the hosts more than the interval, so no gain is shown there.
 It is not adopted yet: two wrong answers are open, and its cost for containment and overload, where the interval would reach 24 ms, is not measured. It is the first change to try,
 for servers with fewer than four cores. The next ones are one sync for each cycle on a follower (17% of the process is the log writer), and retention's compression on one replica instead of three (7%).
+
+## The compiler's trap limits
+
+Limits of 0 also disable intrinsics, so each capturing lambda is allocated through a native call: 4.8% of the samples. My guess was that lifting them would save 15%.
+Three two-core servers ran the load of `eighth` for 80 s, once for each row and two rows at a time. The figures are for one server in the last 24 s.
+
+| Flags | Shard, cores | Optimizing compiler, cores | Thousand readings per CPU-second | Latency p50, ms |
+| --- | --- | --- | --- | --- |
+| Limits of 0 | 0.237 | 0.044 | 49.6 | 5.4 |
+| `PerMethodTrapLimit=1` | 0.233 | 0.104 | 44.5 | 4.4 |
+| The JVM's limits, without branch profiles | 0.228 | 0.095 | 46.3 | 5.7 |
+| The JVM's limits | 0.237 | 0.123 | 43.0 | 4.7 |
+
+The shard's time did not fall, probably because a faster shard shortens its cycle, and the compiler's doubled. The flags stay. A server that has run for an hour is still not measured.
