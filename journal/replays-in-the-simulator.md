@@ -41,6 +41,18 @@ behind the step can drop that one and pass an earlier one.
 `ExactnessCheck` was a list of refused cases. Each step now has the history that determines it, each edge the history that the logs store, and the check compares the two.
 It refuses the same graphs, except those that raised versions make exact.
 
+## The range is a range of outputs
+
+A tester found three more wrong results with `exact: true`. Each came from defining the range by its input records.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| A `sort` still held records of the range | Only windows were counted | Every junction that holds rows is counted, live and temporary. The temporary one is read on until it has none, where a time limit used to end it |
+| `idleTimeout` emitted a window under the bad revision, and the partition had no record in the range | Delivery started at the first requested record | It starts at the range's first barrier, and an empty range is planned too |
+| The bad change reset a `resample` with `correctFor` | The warm-up started at that reset | That reset is part of the range |
+
+Releasing the temporary sort's records at once was rejected: the live sort would later replace them by the wrong ones. Omitting the windows whose idle timeout ended before the range was rejected too, because a paused junction emits them later.
+
 ## Wrong guesses
 
 - A replay that never ended looked like a deadlock. Three disks had been full in turn, which evicts retained records as documented. The run now fills no disk.

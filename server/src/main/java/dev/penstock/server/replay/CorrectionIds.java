@@ -218,7 +218,7 @@ final class CorrectionIds implements AutoCloseable {
     List<Id> ids = readIds(freeIds, interval);
     Id selected = ids.remove(Math.max(0, ids.indexOf(own)));
     if (freeIds.getTimeNanos(freeIds.findAddress(interval)) == STILL_OPEN) {
-      context.reportOpenWindows(node.nodeId());
+      context.reportHeldRows(node);
     }
     writeIds(freeIds, interval, ids, nowNanos);
     return selected;

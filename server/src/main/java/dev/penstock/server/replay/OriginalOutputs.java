@@ -34,8 +34,8 @@ public final class OriginalOutputs {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
-  /** The parts of split windows leave at once, and kept windows can stay open for long. */
-  private static final Duration WINDOW_STALL_TIMEOUT = Duration.ofSeconds(3);
+  /** The rows of a split or a drain leave at once, and others can be held for long. */
+  private static final Duration HOLDER_STALL_TIMEOUT = Duration.ofSeconds(3);
 
   private static final long MIN_POLL_MILLIS = 50;
   private static final long MAX_POLL_MILLIS = 1000;
@@ -131,11 +131,10 @@ public final class OriginalOutputs {
                     .orElse(List.of())
                     .isEmpty())
             .toList();
-    Set<Long> windowKeys =
+    Map<Long, FlowNode> holdersByKey =
         context.listNodes().stream()
-            .filter(node -> node.getLogic().hasWindow() && !context.raisesVersions())
-            .map(FlowNode::nodeKey)
-            .collect(Collectors.toSet());
+            .filter(node -> node.holdsRows() && !context.raisesVersions())
+            .collect(Collectors.toMap(FlowNode::nodeKey, node -> node));
     for (NodePlacement reader : readers.listPaths(emitters)) {
       if (!waitForCursors(reader)) {
         context.reportGap(
@@ -143,24 +142,25 @@ public final class OriginalOutputs {
                 .formatted(reader.nodeId()));
         return;
       }
-      if (windowKeys.contains(reader.nodeKey()) && !waitForWindows(reader.nodeId())) {
-        context.reportOpenWindows(reader.nodeId());
+      FlowNode holder = holdersByKey.get(reader.nodeKey());
+      if (holder != null && !waitForHeldRows(holder)) {
+        context.reportHeldRows(holder);
       }
     }
   }
 
-  /** Returns whether the junction has emitted its windows that can have a wrong record. */
-  private boolean waitForWindows(String nodeId) {
-    long endRevision = context.findWindowEndRevision(nodeId);
-    return waitForZero(WINDOW_STALL_TIMEOUT, () -> countOpenWindows(nodeId, endRevision));
+  /** Returns whether the junction has emitted its windows or sorted records that can be wrong. */
+  private boolean waitForHeldRows(FlowNode holder) {
+    long endRevision = context.findHeldEndRevision(holder);
+    return waitForZero(HOLDER_STALL_TIMEOUT, () -> countHeldRows(holder.nodeId(), endRevision));
   }
 
-  private long countOpenWindows(String nodeId, long endRevision) {
+  private long countHeldRows(String nodeId, long endRevision) {
     NodePlacement node = awaitResult(context.services.control().getNode(nodeId));
     LogSample sample = new LogSample(List.of());
     return IntStream.range(0, node.instances().size())
         .mapToLong(index ->
-            ScratchJunctions.countOpenWindows(
+            ScratchJunctions.countHeldRows(
                 sample
                     .readLog(node.instances().get(index).primary(), node.nodeKey() + index)
                     .tables(),

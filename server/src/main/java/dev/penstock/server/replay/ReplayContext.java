@@ -146,6 +146,11 @@ public final class ReplayContext {
     return raisesVersions;
   }
 
+  /** Raised versions must keep rising, and correct whole intervals. */
+  boolean ignoresResets(FlowNode node) {
+    return raisesVersions && hasCorrections(node);
+  }
+
   /** The emitter's versions must be those of the last state, and only that may hold rows. */
   boolean canRaiseVersions() {
     if (!deliversVersions()) {
@@ -260,23 +265,33 @@ public final class ReplayContext {
   }
 
   /**
-   * Returns the revision before which a window of the junction must have opened to hold a record
-   * that the replay corrects, or 0.
+   * Returns the revision before which a window must have opened, or a sorted record must have
+   * arrived at {@code holder}, for the replay to correct it, or 0. A sorted record passes the later
+   * nodes under the revision of its arrival, so their changes count too.
    */
-  long findWindowEndRevision(String nodeId) {
+  long findHeldEndRevision(FlowNode holder) {
     if (statedRequest.beforeRevision() != Long.MAX_VALUE) {
       return statedRequest.beforeRevision();
     }
     long revision =
-        callWithRetries(() -> awaitResult(services.control().getNodeFlows(nodeId)))
-            .getChangedRevision();
+        holder.getLogic().hasWindow()
+            ? callWithRetries(() -> awaitResult(services.control().getNodeFlows(holder.nodeId())))
+                .getChangedRevision()
+            : flows.getChangedRevision();
     return revision > request.fromRevision() ? revision : 0;
   }
 
-  void reportOpenWindows(String nodeId) {
+  /** Returns whether an idle timeout can emit an output in a range that has no record. */
+  boolean hasWindow() {
+    return listNodes().stream().anyMatch(node -> node.getLogic().hasWindow());
+  }
+
+  void reportHeldRows(FlowNode holder) {
     gaps.add(
-        "%s has windows that are still open, and these are not corrected. Replay again once they have closed"
-            .formatted(nodeId));
+        (holder.getLogic().hasWindow()
+                ? "%s has windows that are still open, and these are not corrected. Replay again once they have closed"
+                : "The sort of %s still holds records, and these are not corrected. Replay again once it has released them")
+            .formatted(holder.nodeId()));
   }
 
   void reportGap(FlowGraph flow, String cause) {

@@ -32,7 +32,7 @@ public final class ReplayPlanner {
     }
     List<Range> ranges = new RangeFinder(context).findRanges();
     boolean hasState = !context.listStatefulNodes().isEmpty();
-    if (hasState && (!ranges.isEmpty() || request.installState())) {
+    if (hasState && (!ranges.isEmpty() || request.installState() || context.hasWindow())) {
       ranges = new WarmUpPlanner(context, notes).extendRanges(ranges);
       if (context.emitsIntervals()) {
         DeliveredIntervals.checkHistory(context, ranges);

@@ -174,8 +174,7 @@ final class ScratchJunctions implements AutoCloseable {
    * ingestors had any.
    */
   void passBoundary(StateHistory.Boundary boundary, boolean followsRecords) {
-    // Raised versions must keep rising, and correct whole intervals.
-    if (!context.raisesVersions() || !ReplayContext.hasCorrections(boundary.node())) {
+    if (!context.ignoresResets(boundary.node())) {
       discardState(boundary);
     }
     StateStore store = getStore(boundary.node());
@@ -252,8 +251,8 @@ final class ScratchJunctions implements AutoCloseable {
     }
   }
 
-  /** Counts the open windows that have opened before {@code endRevision}. */
-  static long countOpenWindows(List<StateStore.TableUsage> tables, long endRevision) {
+  /** Counts the open windows and sorted records that are held since before {@code endRevision}. */
+  static long countHeldRows(List<StateStore.TableUsage> tables, long endRevision) {
     return tables.stream()
         .flatMap(table -> table.openWindowCounts().entrySet().stream())
         .filter(count -> count.getKey() < endRevision)

@@ -57,6 +57,7 @@ final class StateHistory {
   /** An ingestor whose records are in the state, and that the replay does not read. */
   record Departure(String ingestorId, long revision, long timeNanos) {}
 
+  private final ReplayContext context;
   private final ReplayRequest request;
 
   /** The nodes by the id that they have at the revision being read. */
@@ -79,6 +80,7 @@ final class StateHistory {
 
   /** Reads the changes up to the replay's revision. */
   StateHistory(ReplayContext context) {
+    this.context = context;
     request = context.request;
     context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
     context.flows.flows().forEach(flow -> ingestorNames.add(flow.getIngestor().nodeId()));
@@ -150,9 +152,10 @@ final class StateHistory {
               .filter(_ -> !StateInstaller.isInstallation(change))
               .filter(name -> startsState(plan, nodeId, formerId, name))
               .collect(Collectors.toSet());
-      // The outputs before a reset in the range need the state from before it.
+      // The outputs before a reset in the range need the state from before it. A step that
+      // ignores resets also needs the state from before the range's first revision.
       boolean isInRange =
-          change.revision() > request.fromRevision()
+          change.revision() >= request.fromRevision() + (context.ignoresResets(node) ? 0 : 1)
               && Math.max(change.committedNanos(), change.activeNanos()) > request.fromNanos();
       startedNames.stream()
           .filter(name -> !isInRange || addsState(plan, nodeId, formerId, name))

@@ -80,6 +80,9 @@ final class StatefulReplay implements AutoCloseable {
   private @Nullable Input lastInput;
   private boolean hasFinishedHolders;
 
+  /** Whether an output can belong to the range, which need not have a record in this part. */
+  private boolean hasReachedRange;
+
   /** After an installation, it ends at that revision. */
   StatefulReplay(
       ReplayContext context,
@@ -151,14 +154,15 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   /**
-   * Emits the rows whose keys have been idle up to the start of the replay, and reports the windows
-   * that remain open.
+   * Emits the rows whose keys have been idle up to the start of the replay, and reports the
+   * junctions that still hold rows of the range.
    */
   void finishHolders() {
     if (merger.hasEntry(origin -> origin.revision() < endRevision)) {
       return;
     }
     stepCount++;
+    hasReachedRange = true;
     advanceTime(startedNanos);
     for (FlowNode node : holders) {
       if (raisedVersions != null) {
@@ -166,18 +170,20 @@ final class StatefulReplay implements AutoCloseable {
         scratch.releaseRows(node, endRevision, latestNanos);
       }
       scratch.emitIdleRows(node, latestNanos);
-      if (node.getLogic().hasWindow()
-          && unreleasedKeys.contains(node.nodeKey())
-          && ScratchJunctions.countOpenWindows(
-                  scratch.getStore(node).getTableUsages(),
-                  context.findWindowEndRevision(node.nodeId()))
-              > 0) {
-        context.reportOpenWindows(node.nodeId());
+      if (holdsRequestedRows(node)) {
+        context.reportHeldRows(node);
       }
     }
     if (staleIntervals != null) {
       staleIntervals.reportIntervals();
     }
+  }
+
+  private boolean holdsRequestedRows(FlowNode node) {
+    return unreleasedKeys.contains(node.nodeKey())
+        && ScratchJunctions.countHeldRows(
+                scratch.getStore(node).getTableUsages(), context.findHeldEndRevision(node))
+            > 0;
   }
 
   /**
@@ -289,11 +295,16 @@ final class StatefulReplay implements AutoCloseable {
         && !hasRequestedEntries
         && earliestNanos > LongMath.saturatedAdd(lastRequestedNanos, holdingNanos)) {
       stepCount++;
+      hasReachedRange = true;
       advanceTime(earliestNanos);
       for (FlowNode node : holders) {
         scratch.emitIdleRows(node, earliestNanos);
       }
-      unreleasedKeys.clear();
+      if (holders.stream().anyMatch(this::holdsRequestedRows)) {
+        lastRequestedNanos = earliestNanos;
+      } else {
+        unreleasedKeys.clear();
+      }
     } else if (earliest != null) {
       passEntry(earliest, Objects.requireNonNull(earliest.reader.peekEntry()));
     }
@@ -302,6 +313,9 @@ final class StatefulReplay implements AutoCloseable {
 
   private void passBoundary(StateHistory.Boundary boundary) {
     stepCount++;
+    // The rows that a change releases have the revision before it.
+    boolean isInTimeRange = boundary.timeNanos() >= request.fromNanos();
+    hasReachedRange |= isInTimeRange && boundary.revision() > request.fromRevision();
     advanceTime(boundary.timeNanos());
     scratch.passBoundary(
         boundary,
@@ -317,6 +331,8 @@ final class StatefulReplay implements AutoCloseable {
     }
     boolean isLastOfChange =
         boundaries.isEmpty() || boundaries.element().revision() > boundary.revision();
+    hasReachedRange |=
+        isLastOfChange && isInTimeRange && boundary.revision() == request.fromRevision();
     if (isLastOfChange && !unreleasedKeys.isEmpty()) {
       // A junction that still holds requested records can pass them to the others.
       holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
@@ -327,6 +343,7 @@ final class StatefulReplay implements AutoCloseable {
     stepCount++;
     Origin origin = entry.getOrigin();
     advanceTime(origin.ingestTimeNanos());
+    hasReachedRange |= request.hasStarted(origin);
     boolean isRequested = request.hasStarted(origin) && !request.hasEnded(origin);
     if (isRequested) {
       input.startNumber = Math.min(input.startNumber, origin.firstRecordNumber());
@@ -363,7 +380,7 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   private void addOutputs(Map<Long, Junction.Output> outputs) {
-    if (recordCount == 0 || stepCount <= skippedStepCount) {
+    if (!hasReachedRange || stepCount <= skippedStepCount) {
       return;
     }
     for (FlowNode node : nodes) {

@@ -110,6 +110,9 @@ final class WarmUpPlanner {
         startRevision = Math.min(startRevision, first.getOrigin().revision());
       }
     }
+    if (context.hasWindow()) {
+      includeIdleWindows();
+    }
     startNanos = Math.min(startNanos, BlockingRuntime.getCurrent().getEpochNanos());
     List<Range> ranges =
         ReplayedPartition.listPartitions(context.flows).stream().map(this::createRange).toList();
@@ -129,6 +132,21 @@ final class WarmUpPlanner {
               .formatted(editRevisions.getLast()));
     }
     return ranges;
+  }
+
+  /** An idle timeout can emit a window of the range before the range's first record. */
+  private void includeIdleWindows() {
+    long rangeStartNanos =
+        history.getBoundaries().stream()
+            .filter(boundary -> boundary.revision() == request.fromRevision())
+            .mapToLong(StateHistory.Boundary::timeNanos)
+            .reduce(request.fromNanos(), Math::max);
+    if (rangeStartNanos > 0) {
+      startNanos = Math.min(startNanos, rangeStartNanos);
+    }
+    if (request.fromNanos() == 0) {
+      startRevision = Math.min(startRevision, request.fromRevision());
+    }
   }
 
   private Range createRange(ReplayedPartition partition) {

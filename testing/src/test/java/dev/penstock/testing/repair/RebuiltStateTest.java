@@ -217,6 +217,95 @@ class RebuiltStateTest extends RepairFixture {
         .hasSize(replay.path("outputs").asInt());
   }
 
+  /** The live sort holds the altered records, and only the temporary one holds the dropped ones. */
+  @ParameterizedTest
+  @CsvSource({"heldAltered, value >= 0, 10", "heldDropped, value < 0, 1"})
+  void isInexactUntilASortHasReleasedTheRange(String name, String badFilter, int badFactor)
+      throws IOException {
+    String graph =
+        """
+        pipelines:
+          %s:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+              step: {kind: junction, inputs: [source], steps: [{filter: %%s}, {set: {scaled: value * %%d}}]}
+              sorted: {kind: junction, inputs: [step], steps: [%s{sort: {time: time, lateness: 1h}}]}
+              out: {kind: emitter, inputs: [sorted], sink: {type: http, url: "%s"}}
+        """
+            .formatted(name, TIME, sink.getUrl(name));
+    Pipeline pipeline = createPipeline(name);
+    String badRevision = pipeline.applyText(graph.formatted(badFilter, badFactor));
+    pipeline.sendValues(7, 20);
+    pipeline.applyText(graph.formatted("value >= 0", 1));
+
+    JsonNode early = replayFrom(pipeline, name, badRevision);
+    assertThat(early.path("exact").asBoolean()).isFalse();
+    assertThat(early.path("notes").toString()).contains(name + ".sorted still holds records");
+
+    pipeline.sendValues(7000, 7006);
+    assertThat(replayFrom(pipeline, name, badRevision).path("exact").asBoolean()).isTrue();
+    assertThat(getLatestById(name).values())
+        .hasSize(14)
+        .allSatisfy(record -> assertThat(record.path("scaled")).isEqualTo(record.path("value")));
+  }
+
+  /** The window's junction is paused until the bad change behind it is active. */
+  @Test
+  void correctsIdleWindowsInARangeWithoutRecords() throws IOException {
+    String graph =
+        """
+        pipelines:
+          idle:
+            nodes:
+              source: {kind: ingestor, key: key, partitions: 4, schema: {key: string, value: int}}
+              totals: {kind: junction, inputs: [source], steps: [%s{window: {time: time, size: 1h, idleTimeout: 2s}}]}
+              step: {kind: junction, inputs: [totals], steps: [{set: {scaled: recordCount * %d}}]}
+              out: {kind: emitter, inputs: [step], sink: {type: http, url: "%s"}}
+        """;
+    Pipeline pipeline = createPipeline("idle");
+    pipeline.applyText(graph.formatted(TIME, 1, sink.getUrl("idle")));
+    pipeline.runJson("pause", "idle.totals");
+    pipeline.sendValues(0, 13);
+    String badRevision = pipeline.applyText(graph.formatted(TIME, 10, sink.getUrl("idle")));
+    pipeline.runJson("resume", "idle.totals");
+    waitUntil(() -> assertThat(sink.getValues("idle", "scaled")).hasSize(7).containsOnly(20L));
+    pipeline.applyText(graph.formatted(TIME, 1, sink.getUrl("idle")));
+
+    assertThat(replayFrom(pipeline, "idle", badRevision).path("exact").asBoolean()).isTrue();
+
+    assertThat(getLatestById("idle").values())
+        .extracting(record -> record.path("scaled").asLong())
+        .hasSize(7)
+        .containsOnly(2L);
+  }
+
+  @Test
+  void emitsTheIntervalsAcrossAResetByTheBadChange() throws IOException {
+    Pipeline pipeline = createPipeline("across");
+    pipeline.applyGraph(RESAMPLE, "across");
+    sendReads(pipeline, 0, 0, 1);
+    String badRevision = resetStep("across", RESAMPLE);
+    sendReads(pipeline, 1, 3, 4);
+
+    pipeline.runJson(
+        "replay", "across.out", "--from-revision", badRevision, "--rebuild-state", "--install-state", "--yes");
+
+    assertThat(listIncreases("across")).containsExactly(1L, 4L, 4L, 7L);
+  }
+
+  /** Returns the revision of a change that resets the junction {@code step} of {@code name}. */
+  private String resetStep(String name, String steps) throws IOException {
+    ObjectNode change =
+        parseJson(
+            "{'id':'%s','operations':[{'op':'put','node':'%1$s.step','resetState':true}]}".formatted(name));
+    change
+        .withObject("/operations/0")
+        .set(
+            "definition",
+            YAMLMapper.shared().readTree("{kind: junction, inputs: [source], steps: [" + steps + "]}"));
+    return api.post("/v1/changes", change).path("revision").asString();
+  }
+
   /** The bad change drops or adds the first record of some windows. */
   @ParameterizedTest
   @CsvSource({"dropped, value % 2 == 0, value >= 0, 2", "added, value >= 0, value >= 7, 1"})
@@ -510,16 +599,7 @@ class RebuiltStateTest extends RepairFixture {
     pipeline.sendValues(0, 6);
     String revision = pipeline.applyGraph(PASS + COUNT, "reset");
     pipeline.sendValues(7, 13);
-    ObjectNode change =
-        parseJson(
-            "{'id':'reset','operations':[{'op':'put','node':'reset.step','resetState':true}]}");
-    change
-        .withObject("/operations/0")
-        .set(
-            "definition",
-            YAMLMapper.shared()
-                .readTree("{kind: junction, inputs: [source], steps: [" + PASS + COUNT + "]}"));
-    api.post("/v1/changes", change);
+    resetStep("reset", PASS + COUNT);
     pipeline.sendValues(14, 20);
 
     assertThat(replayFrom(pipeline, "reset", revision).path("outputs").asInt()).isEqualTo(14);
