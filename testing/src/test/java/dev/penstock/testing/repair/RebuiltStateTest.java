@@ -258,16 +258,16 @@ class RebuiltStateTest extends RepairFixture {
           idle:
             nodes:
               source: {kind: ingestor, key: key, partitions: 4, schema: {key: string, value: int}}
-              totals: {kind: junction, inputs: [source], steps: [%s{window: {time: time, size: 1h, idleTimeout: 2s}}]}
+              totals: {kind: junction, inputs: [source], steps: [%s{window: {time: time, size: 1h, idleTimeout: 5s}}]}
               step: {kind: junction, inputs: [totals], steps: [{set: {scaled: recordCount * %d}}]}
               out: {kind: emitter, inputs: [step], sink: {type: http, url: "%s"}}
         """;
     Pipeline pipeline = createPipeline("idle");
     pipeline.applyText(graph.formatted(TIME, 1, sink.getUrl("idle")));
-    pipeline.runJson("pause", "idle.totals");
+    pipeline.runJson("pause", "idle.totals", "--yes");
     pipeline.sendValues(0, 13);
     String badRevision = pipeline.applyText(graph.formatted(TIME, 10, sink.getUrl("idle")));
-    pipeline.runJson("resume", "idle.totals");
+    pipeline.runJson("resume", "idle.totals", "--yes");
     waitUntil(() -> assertThat(sink.getValues("idle", "scaled")).hasSize(7).containsOnly(20L));
     pipeline.applyText(graph.formatted(TIME, 1, sink.getUrl("idle")));
 
@@ -288,7 +288,13 @@ class RebuiltStateTest extends RepairFixture {
     sendReads(pipeline, 1, 3, 4);
 
     pipeline.runJson(
-        "replay", "across.out", "--from-revision", badRevision, "--rebuild-state", "--install-state", "--yes");
+        "replay",
+        "across.out",
+        "--from-revision",
+        badRevision,
+        "--rebuild-state",
+        "--install-state",
+        "--yes");
 
     assertThat(listIncreases("across")).containsExactly(1L, 4L, 4L, 7L);
   }
@@ -297,12 +303,14 @@ class RebuiltStateTest extends RepairFixture {
   private String resetStep(String name, String steps) throws IOException {
     ObjectNode change =
         parseJson(
-            "{'id':'%s','operations':[{'op':'put','node':'%1$s.step','resetState':true}]}".formatted(name));
+            "{'id':'%s','operations':[{'op':'put','node':'%1$s.step','resetState':true}]}"
+                .formatted(name));
     change
         .withObject("/operations/0")
         .set(
             "definition",
-            YAMLMapper.shared().readTree("{kind: junction, inputs: [source], steps: [" + steps + "]}"));
+            YAMLMapper.shared()
+                .readTree("{kind: junction, inputs: [source], steps: [" + steps + "]}"));
     return api.post("/v1/changes", change).path("revision").asString();
   }
 

@@ -6,6 +6,7 @@ import dev.penstock.bench.reference.ReferenceSteps;
 import dev.penstock.graph.Operation;
 import dev.penstock.testing.simulator.RepartitionSource.Row;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,12 @@ final class ReplayGraph {
     KEPT_WINDOW(false, createWindow("keep", "value")),
     SPLIT_WINDOW(false, createWindow("split", "value")),
     WINDOW_OF_TOTALS(true, createTotal(), createWindow("split", "total")),
+    SORT(
+        false,
+        new Stage(
+            "{'sort': {'time': 'time', 'lateness': '2h', 'idleTimeout': '7d'}}",
+            "index",
+            List.of("value"))),
     RESAMPLE(
         true,
         new Stage(ReplayGraph.RESAMPLE.formatted(""), "intervalStart", List.of("wh", "estimated"))),
@@ -77,6 +84,11 @@ final class ReplayGraph {
      */
     boolean hasPlainWindow() {
       return this == KEPT_WINDOW || this == SPLIT_WINDOW || this == WINDOW_OF_TOTALS;
+    }
+
+    /** Returns whether a replay can be inexact until later records have released the range. */
+    boolean holdsRange() {
+      return hasPlainWindow() || this == SORT;
     }
   }
 
@@ -174,11 +186,21 @@ final class ReplayGraph {
   Map<String, List<Map<String, Object>>> computeOutputs(
       int stageIndex, List<RepartitionSource> sources) {
     List<ReferenceSteps> chain = new ArrayList<>(List.of(createReference(createRevert())));
-    IntStream.rangeClosed(0, stageIndex)
+    // A sort changes no record.
+    IntStream.rangeClosed(0, job == Job.SORT ? -1 : stageIndex)
         .forEach(index -> chain.add(createReference(putStage(index))));
     Map<String, List<Map<String, Object>>> outputsById = new LinkedHashMap<>();
     for (RepartitionSource source : sources) {
+      Map<Object, Long> lastNumbers = new HashMap<>();
+      source
+          .idsByRow
+          .keySet()
+          .forEach(row -> lastNumbers.merge(row.key(), row.number(), Math::max));
       source.idsByRow.forEach((row, id) -> {
+        // The final record of a key has released all others, and is still held.
+        if (job == Job.SORT && lastNumbers.getOrDefault(row.key(), 0L) == row.number()) {
+          return;
+        }
         List<Map<String, Object>> records =
             List.of(Map.of("key", row.key(), "index", row.number(), "time", row.timeNanos()));
         for (ReferenceSteps steps : chain) {

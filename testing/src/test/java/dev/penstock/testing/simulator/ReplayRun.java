@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 
 /**
  * One seed of bad changes, their reverts and replays, under load and faults. A replay is repeated
- * only if it reports open windows. Afterwards, the sinks must satisfy {@link ReplayChecker}.
+ * only if it reports held rows. Afterwards, the sinks must satisfy {@link ReplayChecker}.
  */
 final class ReplayRun {
   private static final Schema SCHEMA =
@@ -156,9 +156,9 @@ final class ReplayRun {
           !runReplay(stageIndex, badRevision, beforeRevision);
           attemptCount++) {
         RunChecker.requireEqual(
-            "Only open windows permit another attempt",
+            "Only held rows permit another attempt",
             true,
-            graph.job.hasPlainWindow() && attemptCount < MAX_ATTEMPT_COUNT);
+            graph.job.holdsRange() && attemptCount < MAX_ATTEMPT_COUNT);
         alignClocks();
         sendClosingRows();
         simulation.runFor(Duration.ofSeconds(1));
@@ -347,7 +347,7 @@ final class ReplayRun {
         seconds < TIMEOUT.toSeconds() && checker.findViolation() != null;
         seconds += 5) {
       simulation.runFor(Duration.ofSeconds(5));
-      if (seconds == 30 && graph.job.hasPlainWindow() && sources.size() > 1) {
+      if (seconds == 30 && graph.job.holdsRange() && sources.size() > 1) {
         // After a step of the clocks, a live window of several ingestors can be minutes late.
         simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
       }
