@@ -299,7 +299,7 @@ class RebuiltStateTest extends RepairFixture {
     assertThat(listIncreases("across")).containsExactly(1L, 4L, 4L, 7L);
   }
 
-  /** Returns the revision of a change that resets the junction {@code step} of {@code name}. */
+  /** Returns the revision of a change that resets the junction of the pipeline {@code name}. */
   private String resetStep(String name, String steps) throws IOException {
     ObjectNode change =
         parseJson(
