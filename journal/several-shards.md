@@ -39,7 +39,29 @@ Two seeds of `shards` and one of `cluster` exceeded a bound of `LastingFaults`. 
 
 ## Speed
 
-No gain is shown. One server with 349 pipelines got 32,000 readings/s, nearly one in each request, for 8 s after a warm-up of 10 s. It shared
+One server with 8 cores of an idle 32-core AMD EPYC machine and `-Xmx4g` ran 349 pipelines with 2,000 sites. Four shards at `3eabcc54` alternated with
+0.3.0, which has one, so the figures include every other change since then. Each step lasted 6 s. The two series ran side by side, with the load on 5 and 11 other cores.
+
+```sh
+PENSTOCK_SERVER_JAVA_OPTS='-Xmx4g -Dpenstock.shards=4' taskset -c 0-7 bin/penstock local start --dir c --servers 1 --controllers 1
+bin/penstock bench redwater --cluster c/cluster.json --set graph.hubConsumers=0 --set graph.partitionRate=300000 --set changes.count=0 \
+  --set load.fastSites=0 --set load.sites=2000 --set load.keys=400000 --set load.sendInterval=$INTERVAL --set load.rate=$RATE --set duration=6s
+```
+
+| Readings/s | `sendInterval` | p99 of 0.3.0, ms | p99 of four shards, ms | Thousand readings per CPU-second, 0.3.0 | Four shards |
+| --- | --- | --- | --- | --- | --- |
+| 24,000 | 10 ms | 8,520, 63, 60 | 43, 39, 42 | 9.7, 10.0, 10.0 | 8.0, 9.0, 8.6 |
+| 40,000 | 10 ms | 5,866, 6,750, 297 | 1,245, 100, 61 | 15.1, 14.8, 14.4 | 13.9, 11.2, 10.8 |
+| 60,000 | 10 ms | 6,783, 6,160, 7,733 | 5,505, 1,573, 336 | Overloaded | Overloaded |
+| 1.2M | 500 ms | Timed out, 30, 30 | 35, 25, 26 | None, 510, 531 | 359, 433, 402 |
+| 1.8M | 500 ms | Not run, 66, 47 | 229, 43, 68 | None, 656, 667 | 451, 518, 511 |
+| 3M | 500 ms | Not run, 11,207, 12,386 | 11,993, 8,028, 94 | Overloaded | 577 in the third run |
+
+The host delayed the first run of each version by about 180 s of processor time. Every finished step passed the checker. With a p99 of at most 100 ms, four shards held
+1.7 times the small requests in two runs of three, and 1.7 times the readings in one. The goal of 2.5 times is missed. Below saturation, they process 10 to 24% fewer
+readings per CPU-second. What limits them was not profiled, and may be the load generator.
+
+An earlier attempt on a busy machine showed no gain. One server with 349 pipelines got 32,000 readings/s, nearly one in each request, for 8 s after a warm-up of 10 s. It shared
 eight cores with the load generator and the sink, and the machine's other load fell throughout. The runs alternated, and every finished run passed the checker.
 
 | Run | One shard: p50, p99 in ms | Readings per CPU-second | Four shards: p50, p99 in ms | Readings per CPU-second |
@@ -49,8 +71,7 @@ eight cores with the load generator and the sink, and the machine's other load f
 | 3 | 39, 154 | 15,421 | Not finished | |
 
 The runs of one version differ more than the versions do. Four shards used more CPU in both pairs, probably because each has its own cycles and syncs.
-One run of four shards at 1.5M readings/s, under the same conditions, was overloaded: its median latency was 8 s. Measure next on a quiet machine, with the
-load generator on other cores.
+One run of four shards at 1.5M readings/s, under the same conditions, was overloaded: its median latency was 8 s.
 
 ## What went wrong
 
@@ -63,5 +84,5 @@ load generator on other cores.
 
 ## Why the default is 1
 
-The goal is not shown to be met, and the cost for a single pipeline, for changes and for a large cluster is not measured. Connections between two
+Four shards raise the limit, but cost processor time at every rate below it. The cost for a single pipeline, for changes and for a large cluster is not measured. Connections between two
 servers grow with the product of their shard counts. Most process tests have not run with several shards.

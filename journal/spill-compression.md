@@ -35,6 +35,23 @@ With every core of the machine saturated, alternating runs of a 65 s outage caug
 with it. Over those whole runs, the servers used 4, 9 and 2% more processor time. [Performance](../docs/performance.md#retention-and-backlogs) has the catch-up on
 reserved cores. The cost in throughput and latency still needs a quiet machine.
 
+## Processor time
+
+A profile of `keyed-state` at 1M readings/s had 27% of the data servers' samples in the writing of spill files, and 21% in Zstandard itself. Its junction's
+log outgrows the write-ahead log, so every replica compresses deltas that the next checkpoints release.
+
+Faster levels are no remedy. These figures are for 16 MiB of each workload's write-ahead log, as the best of three passes on a busy machine.
+
+| Level | `single`: size, ns per byte | `keyed-state`: size, ns per byte |
+| --- | --- | --- |
+| **1** | 0.50, 4.0 | 0.39, 4.5 |
+| -3 | 0.59, 3.4 | 0.50, 3.6 |
+| -20 | 0.72, 2.1 | 0.77, 2.5 |
+| The lowest, which only copies | 1.00, 0.6 | 1.00, 0.6 |
+
+Retained entries stay compressed. By calculation, copying them would save `single` 170 ns per reading, about a tenth, and halve the history that a disk holds. Their
+compression starts only when the write-ahead log is full, after about 40 s of `single`. Before that, one run each gave 553,000 readings per CPU-second and 551,000 for 0.3.0.
+
 ## What went wrong
 
 - Eight simulator tests and one process test filled a disk with `xxxx`, and no longer did. The simulator tests keep their records and turn compression

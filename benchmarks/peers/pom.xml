@@ -14,6 +14,8 @@
 
   <modules>
     <module>../../core</module>
+    <module>../../protocol</module>
+    <module>../../runtime</module>
     <module>../../client</module>
     <module>../../bench</module>
     <module>transform</module>
