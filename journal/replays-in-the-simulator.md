@@ -51,6 +51,8 @@ A tester found three more wrong results with `exact: true`. Each came from defin
 | `idleTimeout` emitted a window under the bad revision, and the partition had no record in the range | Delivery started at the first requested record | It starts at the range's first barrier, and an empty range is planned too |
 | The bad change reset a `resample` with `correctFor` | The warm-up started at that reset | That reset is part of the range |
 
+A fourth case is refused. If a change splits the second of two windows and not the first, a bad filter before the first decides which part gets a held row. The replay can then put it in the earlier part, and cannot retract the later one.
+
 Releasing the temporary sort's records at once was rejected: the live sort would later replace them by the wrong ones. Omitting the windows whose idle timeout ended before the range was rejected too, because a paused junction emits them later.
 
 ## Wrong guesses

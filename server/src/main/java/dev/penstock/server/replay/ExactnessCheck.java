@@ -7,6 +7,8 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.StreamChange;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -40,6 +42,12 @@ final class ExactnessCheck {
   /** By node key, a revision that has edited partitions while requested windows were open. */
   private final Map<Long, Long> transferRevisions = new HashMap<>();
 
+  /**
+   * By the keys of a window and of another junction, a revision that has split the window while
+   * that junction held rows whose release the range can have delayed or advanced.
+   */
+  private final Map<List<Long>, Long> splitRevisions = new HashMap<>();
+
   private ExactnessCheck(ReplayContext context) {
     this.context = context;
     mergingKeys = ScratchJunctions.findMergingKeys(context.flows.flows());
@@ -48,6 +56,7 @@ final class ExactnessCheck {
   static void checkPaths(ReplayContext context, StateHistory history) {
     ExactnessCheck check = new ExactnessCheck(context);
     check.findTransfers(history);
+    check.findSplits(history);
     context.flows.flows().forEach(check::checkFlow);
   }
 
@@ -69,13 +78,16 @@ final class ExactnessCheck {
 
   private void checkFlow(FlowGraph flow) {
     Map<String, Long> keysBySignature = new HashMap<>();
-    Set<String> heldSignatures = new HashSet<>();
+    Map<String, Set<FlowNode>> holdersBySignature = new HashMap<>();
     for (FlowNode node : flow.nodes()) {
-      boolean followsHolder =
-          node.inputs().stream().anyMatch(input -> heldSignatures.contains(input.signature()));
+      Set<FlowNode> holders = new LinkedHashSet<>();
+      node.inputs()
+          .forEach(input ->
+              holders.addAll(holdersBySignature.getOrDefault(input.signature(), Set.of())));
+      holders.forEach(holder -> checkSplit(node, holder));
       History stored = History.SEQUENCE;
       if (mergingKeys.contains(node.nodeKey()) || node.getLogic().relayKey() != null) {
-        stored = followsHolder ? History.RECORD : History.RECORD_SET;
+        stored = holders.isEmpty() ? History.RECORD_SET : History.RECORD;
       }
       for (FlowNode.Input input : node.inputs()) {
         stored =
@@ -88,9 +100,10 @@ final class ExactnessCheck {
         stored = checkStep(node, type, stored);
       }
       checkInstallation(node);
-      if (followsHolder || node.holdsRows()) {
-        heldSignatures.add(node.signature());
+      if (node.holdsRows()) {
+        holders.add(node);
       }
+      holdersBySignature.put(node.signature(), holders);
       keysBySignature.put(node.signature(), node.nodeKey());
       storedHistories.put(node.nodeKey(), stored);
     }
@@ -118,6 +131,52 @@ final class ExactnessCheck {
       case "sort" -> stored == History.SEQUENCE ? stored : History.RECORD;
       default -> stored;
     };
+  }
+
+  /** A row of {@code holder} can be in one delivered part, and in the correction of the other. */
+  private void checkSplit(FlowNode node, FlowNode holder) {
+    Long revision = splitRevisions.get(List.of(node.nodeKey(), holder.nodeKey()));
+    if (revision != null) {
+      context.reportGap(
+          "Revision %d split the windows of %s while %s held rows of the range, so the corrected and the delivered parts can count a row twice or omit it"
+              .formatted(revision, node.nodeId(), holder.nodeId()));
+    }
+  }
+
+  /** Fills {@link #splitRevisions}. The boundaries of one revision are in upstream-first order. */
+  private void findSplits(StateHistory history) {
+    ReplayRequest request = context.request;
+    Set<Long> affectedKeys = new HashSet<>();
+    Map<Long, Long> endRevisions = new HashMap<>();
+    Map<Long, Long> releaseRevisions = new HashMap<>();
+    for (StateHistory.Boundary boundary : history.getBoundaries()) {
+      long revision = boundary.revision();
+      FlowNode node = boundary.node();
+      if (boundary.stream() == null || revision < request.fromRevision()) {
+        continue;
+      }
+      boolean releasesRows = ScratchJunctions.releasesRows(boundary.stream());
+      if (releasesRows) {
+        releaseRevisions.put(node.nodeKey(), revision);
+      }
+      if (releasesRows
+          && node.getLogic().hasWindow()
+          && revision > request.fromRevision()
+          && boundary.timeNanos() >= request.fromNanos()) {
+        affectedKeys.stream()
+            .filter(key -> releaseRevisions.getOrDefault(key, 0L) != revision)
+            .forEach(key -> splitRevisions.putIfAbsent(List.of(node.nodeKey(), key), revision));
+      }
+      boolean isInRange =
+          revision
+              < endRevisions.computeIfAbsent(
+                  node.nodeKey(), _ -> context.findHeldEndRevision(node));
+      if (isInRange && boundary.changesInput()) {
+        affectedKeys.add(node.nodeKey());
+      } else if (!isInRange && releasesRows) {
+        affectedKeys.remove(node.nodeKey());
+      }
+    }
   }
 
   /** The live step emits these outputs again, or their successors, from its own state. */

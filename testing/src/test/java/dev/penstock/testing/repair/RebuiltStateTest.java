@@ -249,6 +249,30 @@ class RebuiltStateTest extends RepairFixture {
         .allSatisfy(record -> assertThat(record.path("scaled")).isEqualTo(record.path("value")));
   }
 
+  /** The bad filter delays the first windows until after the split of the second ones. */
+  @Test
+  void refusesASplitBehindAWindowThatHoldsTheRange() throws IOException {
+    String graph =
+        """
+        pipelines:
+          delayed:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+              first: {kind: junction, inputs: [source], steps: [{filter: %s}, %s{window: {time: time, size: 7s, idleTimeout: 1h, onChange: keep}}]}
+              second: {kind: junction, inputs: [first], steps: [{window: {time: time, size: 1h}}]}
+              out: {kind: emitter, inputs: [second], sink: {type: http, url: "%s"}}
+        """;
+    String url = sink.getUrl("delayed");
+    Pipeline pipeline = createPipeline("delayed");
+    pipeline.applyText(graph.formatted("value >= 0", TIME, url));
+    pipeline.sendValues(0, 13);
+    String badRevision = pipeline.applyText(graph.formatted("value < 0", TIME, url));
+    pipeline.sendValues(14, 20);
+    pipeline.applyText(graph.formatted("value >= 0", TIME, url));
+
+    replayInexactly(pipeline, "delayed", badRevision, "split the windows of delayed.second");
+  }
+
   /** The window's junction is paused until the bad change behind it is active. */
   @Test
   void correctsIdleWindowsInARangeWithoutRecords() throws IOException {
