@@ -13,8 +13,10 @@ import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.PartitionMerger.Input;
 import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.HttpProblem;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,9 @@ final class StatefulReplay implements AutoCloseable {
 
   /** The junctions that may still hold requested records. */
   private final Set<Long> unreleasedKeys = new HashSet<>();
+
+  /** By node key, the time of the last change in the range that has kept the windows open. */
+  private final Map<Long, Long> keptNanosByKey = new HashMap<>();
 
   /** The outputs of this many steps have been delivered by a predecessor. */
   private final long skippedStepCount;
@@ -164,6 +169,7 @@ final class StatefulReplay implements AutoCloseable {
     stepCount++;
     hasReachedRange = true;
     advanceTime(startedNanos);
+    long pendingUntilNanos = 0;
     for (FlowNode node : holders) {
       if (raisedVersions != null) {
         // The reset has emitted the open windows of the former state.
@@ -172,6 +178,19 @@ final class StatefulReplay implements AutoCloseable {
       scratch.emitIdleRows(node, latestNanos);
       if (holdsRequestedRows(node)) {
         context.reportHeldRows(node);
+      } else if (latestNanos < pendingUntilNanos
+          && unreleasedKeys.contains(node.nodeKey())
+          && ScratchJunctions.countHeldRows(scratch.getStore(node).getTableUsages(), Long.MAX_VALUE)
+              > 0) {
+        // A kept window arrives under a later revision, so any held row can derive from the range.
+        context.gaps.add(
+            "%s can still hold outputs of windows that were kept open through the range, and these are not corrected. Replay again after %s"
+                .formatted(node.nodeId(), Instant.ofEpochSecond(0, pendingUntilNanos)));
+      }
+      Long keptNanos = keptNanosByKey.get(node.nodeKey());
+      if (keptNanos != null) {
+        pendingUntilNanos =
+            Math.max(pendingUntilNanos, LongMath.saturatedAdd(keptNanos, holdingNanos));
       }
     }
     if (staleIntervals != null) {
@@ -328,6 +347,14 @@ final class StatefulReplay implements AutoCloseable {
     if (boundary.revision() >= request.beforeRevision()
         && ScratchJunctions.releasesRows(boundary.stream())) {
       unreleasedKeys.remove(boundary.node().nodeKey());
+    }
+    if (holders.size() > 1
+        && boundary.changesInput()
+        && boundary.node().getLogic().hasWindow()
+        && !ScratchJunctions.releasesRows(boundary.stream())
+        && boundary.revision() > request.fromRevision()
+        && boundary.revision() <= context.findHeldEndRevision(boundary.node())) {
+      keptNanosByKey.put(boundary.node().nodeKey(), boundary.timeNanos());
     }
     boolean isLastOfChange =
         boundaries.isEmpty() || boundaries.element().revision() > boundary.revision();

@@ -273,6 +273,32 @@ class RebuiltStateTest extends RepairFixture {
     replayInexactly(pipeline, "delayed", badRevision, "split the windows of delayed.second");
   }
 
+  /** The first windows close after the revert, and open the second ones under its revision. */
+  @Test
+  void isInexactWhileALaterWindowHoldsAKeptWindow() throws IOException {
+    String graph =
+        """
+        pipelines:
+          forwarded:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+              first: {kind: junction, inputs: [source], steps: [{filter: %s}, %s{window: {time: time, size: 14s, idleTimeout: 1h, onChange: keep}}]}
+              second: {kind: junction, inputs: [first], steps: [{window: {time: time, size: 1h, onChange: keep}}]}
+              out: {kind: emitter, inputs: [second], sink: {type: http, url: "%s"}}
+        """;
+    String url = sink.getUrl("forwarded");
+    Pipeline pipeline = createPipeline("forwarded");
+    String badRevision = pipeline.applyText(graph.formatted("value < 7", TIME, url));
+    pipeline.sendValues(0, 13);
+    pipeline.applyText(graph.formatted("value >= 0", TIME, url));
+    pipeline.sendValues(14, 20);
+
+    JsonNode replay = replayFrom(pipeline, "forwarded", badRevision);
+
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+    assertThat(replay.path("notes").toString()).contains("forwarded.second can still hold");
+  }
+
   /** The window's junction is paused until the bad change behind it is active. */
   @Test
   void correctsIdleWindowsInARangeWithoutRecords() throws IOException {
