@@ -95,9 +95,10 @@ public final class BackupEndpoints {
     call.allowParameters();
     InputStream body = call.context().req().getInputStream();
     try {
+      ArchiveReader archive = new ArchiveReader(body);
       call.sendJson(
           new Restore(control, peers, tables::storeTable)
-              .restoreArchive(new ArchiveReader(body), call.token().name()));
+              .restoreArchive(archive, call.token().name()));
     } catch (IOException e) {
       // A client that is still sending would see a reset instead of the response.
       body.transferTo(OutputStream.nullOutputStream());

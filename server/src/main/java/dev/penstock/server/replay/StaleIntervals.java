@@ -7,9 +7,10 @@ import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTable;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /**
- * Counts the intervals that the live graph has emitted in a replay's range, and that a replay with
+ * Detects intervals that the live graph has emitted in a replay's range, and that a replay with
  * {@link RaisedVersions} does not emit. The installed state would start them from version 1, which
  * may not replace the stale row. Blocks; confined to one thread.
  */
@@ -22,7 +23,7 @@ final class StaleIntervals implements AutoCloseable {
   /** An entry's time is the ingest time of its last emission. */
   private final StateTable replayedWindows = store.openTable("windows");
 
-  // An entry's time is the start of its latest interval.
+  // An entry's time is its highest bound.
   private final StateTable resampledKeys = store.openTable("keys");
   private final StateTable stale = store.openTable("stale");
 
@@ -55,16 +56,17 @@ final class StaleIntervals implements AutoCloseable {
   }
 
   void addReplayed(FlowNode node, Intervals intervals) {
-    for (int row = 0; row < intervals.records().getRowCount(); row++) {
-      byte[] key = encodeKey(node, intervals, row);
-      long startNanos = intervals.getStartNanos(row);
-      raiseTime(getReplayed(intervals), key, intervals.isWindow() ? nowNanos : startNanos);
-      int address = stale.findAddress(key);
-      if (address != StateTable.ABSENT && stale.getTimeNanos(address) <= startNanos) {
-        stale.deleteEntry(address);
-        staleCount--;
-      }
-    }
+    forEachBound(
+        node,
+        intervals,
+        (key, bound) -> {
+          raiseTime(getReplayed(intervals), key, intervals.isWindow() ? nowNanos : bound);
+          int address = stale.findAddress(key);
+          if (address != StateTable.ABSENT && stale.getTimeNanos(address) <= bound) {
+            stale.deleteEntry(address);
+            staleCount--;
+          }
+        });
     replayedWindows.evictEntries(intervals.records().getRowCount(), nowNanos - horizonNanos);
     store.drainDelta();
   }
@@ -75,8 +77,7 @@ final class StaleIntervals implements AutoCloseable {
     delivered.emitOpenWindows();
     if (staleCount > 0) {
       context.gaps.add(
-          "The sink has intervals that only an earlier revision produced, and a later row for one may not have a higher version: minCount=%d. Delete their rows, or replay again once the live graph has emitted them"
-              .formatted(staleCount));
+          "The sink has intervals that only an earlier revision produced, and a later row for one may not have a higher version. Delete their rows, or replay again once the live graph has emitted them");
     }
   }
 
@@ -95,16 +96,17 @@ final class StaleIntervals implements AutoCloseable {
       return;
     }
     StateTable replayed = getReplayed(intervals);
-    for (int row = 0; row < intervals.records().getRowCount(); row++) {
-      byte[] key = encodeKey(node, intervals, row);
-      long startNanos = intervals.getStartNanos(row);
-      int address = replayed.findAddress(key);
-      if (address == StateTable.ABSENT
-          || (!intervals.isWindow() && replayed.getTimeNanos(address) < startNanos)) {
-        staleCount += stale.findAddress(key) == StateTable.ABSENT ? 1 : 0;
-        raiseTime(stale, key, startNanos);
-      }
-    }
+    forEachBound(
+        node,
+        intervals,
+        (key, bound) -> {
+          int address = replayed.findAddress(key);
+          if (address == StateTable.ABSENT
+              || (!intervals.isWindow() && replayed.getTimeNanos(address) < bound)) {
+            staleCount += stale.findAddress(key) == StateTable.ABSENT ? 1 : 0;
+            raiseTime(stale, key, bound);
+          }
+        });
     store.drainDelta();
   }
 
@@ -112,10 +114,22 @@ final class StaleIntervals implements AutoCloseable {
     return intervals.isWindow() ? replayedWindows : resampledKeys;
   }
 
-  /** A key's resampled intervals are consecutive, so one entry stands for all of them. */
-  private static byte[] encodeKey(FlowNode node, Intervals intervals, int row) {
-    return CorrectionIds.encodeInterval(
-        node, 0, intervals.isWindow() ? intervals.getStartNanos(row) : 0, intervals, row);
+  /**
+   * A window has its own entry. A key's resampled intervals are consecutive, so they have two: one
+   * for the latest start, and one for the earliest, in reversed time.
+   */
+  private static void forEachBound(
+      FlowNode node, Intervals intervals, ObjLongConsumer<byte[]> action) {
+    for (int row = 0; row < intervals.records().getRowCount(); row++) {
+      long startNanos = intervals.getStartNanos(row);
+      if (intervals.isWindow()) {
+        action.accept(CorrectionIds.encodeInterval(node, 0, startNanos, intervals, row), 0);
+      } else {
+        action.accept(CorrectionIds.encodeInterval(node, 0, 0, intervals, row), startNanos);
+        action.accept(
+            CorrectionIds.encodeInterval(node, 0, 1, intervals, row), Long.MAX_VALUE - startNanos);
+      }
+    }
   }
 
   private static void raiseTime(StateTable table, byte[] key, long timeNanos) {

@@ -13,8 +13,12 @@ import dev.penstock.ingest.IngestResponse;
 import dev.penstock.ingest.Upload;
 import dev.penstock.operator.TableHashes;
 import dev.penstock.operator.step.JunctionCompiler;
+import dev.penstock.runtime.Network;
+import dev.penstock.runtime.system.NettyEventLoop;
 import dev.penstock.runtime.tls.CertificateAuthority;
 import dev.penstock.runtime.tls.TlsIdentity;
+import dev.penstock.server.backup.BackupPeers;
+import dev.penstock.server.backup.BackupRuntime;
 import dev.penstock.server.metrics.MetricsHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +47,8 @@ import tools.jackson.databind.JsonNode;
 final class ApiFixture implements AutoCloseable {
   /** The answers of the control plane and the inspector, by method name. */
   final Map<String, Function<Object[], @Nullable Object>> answers = new ConcurrentHashMap<>();
+
+  private final NettyEventLoop loop = new NettyEventLoop("api", Throwable::printStackTrace);
 
   /** The secret of each token is its name. */
   private final List<Token> tokens =
@@ -91,10 +97,14 @@ final class ApiFixture implements AutoCloseable {
             TableHashes::computeHash,
             new JunctionCompiler(),
             createProxy(Connectors.class));
+    answers.put("openEndpoint", _ -> null);
     server.addEndpoints(
         new CredentialEndpoints(
             createProxy(ControlClient.class), ApiFixture::createIdentity, () -> null),
-        new BackupEndpoints(createProxy(ControlClient.class), null, null));
+        new BackupEndpoints(
+            createProxy(ControlClient.class),
+            new BackupPeers(loop, createProxy(Network.class), null, BackupRuntime.SYSTEM),
+            null));
     port = server.start("127.0.0.1", 0, null);
   }
 
@@ -146,6 +156,7 @@ final class ApiFixture implements AutoCloseable {
   public void close() {
     http.shutdownNow();
     server.close();
+    loop.close();
   }
 
   <T> T createProxy(Class<T> type) {

@@ -651,6 +651,32 @@ class RebuiltStateTest extends RepairFixture {
   }
 
   @Test
+  void isNotExactIfTheBadChangeEmittedIntervalsBeforeTheFirstRead() throws IOException {
+    Pipeline pipeline = createPipeline("behind");
+    pipeline.applyGraph(RESAMPLE, "behind");
+    sendReads(pipeline, 0, 10, 11);
+    String revision =
+        pipeline.applyGraph(
+            RESAMPLE.replace("timestamp(second)", "timestamp(second - 8)"), "behind");
+    sendReads(pipeline, 1, 12, 13);
+    pipeline.applyGraph(RESAMPLE, "behind");
+
+    assertThat(
+            pipeline
+                .runJson(
+                    "replay",
+                    "behind.out",
+                    "--from-revision",
+                    revision,
+                    "--rebuild-state",
+                    "--install-state",
+                    "--yes")
+                .path("exact")
+                .asBoolean(true))
+        .isFalse();
+  }
+
+  @Test
   void warmsUpTheStateFromBeforeAResetInTheRange() throws IOException {
     Pipeline pipeline = createPipeline("reset");
     pipeline.applyGraph(COUNT, "reset");
