@@ -59,6 +59,7 @@ final class RepartitionRun {
   private Simulation simulation;
   private SimulatedCluster cluster;
   private FaultSchedule faults;
+  private boolean hadClockStepBeforeRestore;
   private int runningClientCount;
   private int changeCount;
   private boolean isKilling;
@@ -190,6 +191,7 @@ final class RepartitionRun {
   /** Replaces the cluster, and sends again what the backup lacks. */
   private void restoreArchive(SimulatedBackups.Archive archive) {
     actionLog.add("Faults of the original: " + faults.getLog());
+    hadClockStepBeforeRestore = hasClockStep();
     sources.forEach(source -> originalIds.addAll(source.idsByRow.values()));
     Duration elapsed = Duration.ofNanos(simulation.getNowNanos());
     createCluster(random.nextLong());
@@ -398,11 +400,16 @@ final class RepartitionRun {
     RunChecker.requireEqual("Windows without a final version", List.of(), unfinishedWindows.get());
   }
 
+  /** The ingest times of a stepped clock stay in the state that a backup restores. */
+  private boolean hasClockStep() {
+    return hadClockStepBeforeRestore || faults.getFirstClockStepNanos() != Long.MAX_VALUE;
+  }
+
   private void checkOutages(OutageScenario scenario) {
     Map<Object, List<List<Object>>> alerts = scenario.computeAlerts(sources);
     Map<Object, List<List<Object>>> sessions = scenario.computeSessions(sources);
     int sessionCount = sessions.values().stream().mapToInt(List::size).sum();
-    boolean hasClockStep = faults.getFirstClockStepNanos() != Long.MAX_VALUE;
+    boolean hasClockStep = hasClockStep();
     // A fault can have caused an outage that does not count as silence.
     for (int i = 0;
         i < 40
