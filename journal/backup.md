@@ -77,7 +77,7 @@ between the cut and the removal, which is the accident that a backup is for.
 
 `Backup` and `Restore` block, so they seemed to need a rewrite as callbacks. Instead their waits go through `BackupRuntime`, whose simulated form runs the
 simulation until the reply has arrived. The sinks keep what they had received while all logs held their commits, so both clusters' outputs form one history for the existing checkers.
-It showed that a restore whose answer is lost left no way to learn `nextIds`, hence `restore --dry-run`.
+It showed that a restore whose answer is lost left no way to learn `nextIds`, hence `restore --dry-run`. With the hold of commits removed, 9 of 60 seeds fail.
 
 ## The pause
 
@@ -98,3 +98,17 @@ The largest latency of `bench` (8 pipelines, 400 sites with their own tokens, 3 
 | 10,000 | 116 ms | 272 ms |
 
 Other work shared the machine. In the slow runs the load generator and the servers were descheduled too, so these runs neither show nor refute the goal of 100 ms. It needs a quiet machine.
+
+## A stall at the end of a large backup
+
+On cores of their own, backups of 15 to 22 MB added 17 to 58 ms, and larger ones broke the goal. The suspects were the pause and the copy. The servers' recorded delays showed neither: all three waited for their
+disk at the moment when the command synced the finished archive to it. The command now writes synchronously, 2 MiB at a time.
+
+| Added latency with `keyed-state` at 300,000 records/s | About 125 MB | About 205 MB | About 295 MB |
+| --- | --- | --- | --- |
+| One sync at the end (one run) | 131 ms | 160 ms | 201 ms |
+| A sync for each 2 MiB (three later runs) | 62, 23, 12 ms | 29, 39, 37 ms | 48, 51, 56 ms |
+
+The backups took about as long: 3.4 to 5.1 s before, and 3.0 to 5.7 s afterwards. The rest is again a wait for the disk at the end, probably while the replaced archive is deleted.
+The stall of 3.2 s above did not recur, and its cause is unknown.
+One more run of `redwater-local` met an overloaded machine. Its maxima were 1,140, 745 and 497 ms before the backups and 1,144, 485 and 412 ms during them, so it shows nothing about the goal.

@@ -33,3 +33,6 @@ qualified by the bound value.
 
 Creating 40,000 takes 3.8 s. Against one token, the medians of six alternating runs differ by +4% (request), 0% (change), -12% (election), 0% (data server's start) and +4%
 (control server's start). The machine was busy, and runs of one kind varied by up to a factor of two, so none of these differences is significant.
+
+Two clusters that ran side by side and took turns gave a sharper comparison: +1.2% (request), 0% (change), -5.9% (election and a change), +1.4% (data server's start) and +1.9% (control server's start).
+The starts include the JVM of `local restart`, and varied from 1.6 to 2.8 s.
