@@ -197,14 +197,22 @@ final class DeliveredIntervals implements AutoCloseable {
 
   private void passChange(FormerGraphs.Version next) {
     Map<Long, FlowNode> holdersByKey = Maps.uniqueIndex(listHolders(), FlowNode::nodeKey);
+    List<StateHistory.Boundary> passed =
+        boundaries.stream()
+            .filter(boundary ->
+                boundary.revision() > version.revision() && boundary.revision() <= next.revision())
+            .toList();
+    for (StateHistory.Boundary boundary : passed) {
+      FlowNode holder = holdersByKey.get(boundary.node().nodeKey());
+      if (holder != null) {
+        scratch.emitIdleWindows(boundary, holder);
+      }
+    }
     next.releasedKeys().stream()
         .map(holdersByKey::get)
         .filter(Objects::nonNull)
         .forEach(node -> scratch.releaseRows(node, next.revision(), next.timeNanos()));
-    boundaries.stream()
-        .filter(boundary ->
-            boundary.revision() > version.revision() && boundary.revision() <= next.revision())
-        .forEach(scratch::switchStream);
+    passed.forEach(scratch::switchStream);
     version = next;
     scratch.replaceFlows(next.flowsByIngestor().values(), next.revision());
     if (!next.installedKeys().isEmpty() && next.revision() < endRevision) {

@@ -174,6 +174,7 @@ final class ScratchJunctions implements AutoCloseable {
    * ingestors had any.
    */
   void passBoundary(StateHistory.Boundary boundary, boolean followsRecords) {
+    emitIdleWindows(boundary, boundary.node());
     if (!context.ignoresResets(boundary.node())) {
       discardState(boundary);
     }
@@ -192,6 +193,13 @@ final class ScratchJunctions implements AutoCloseable {
       }
     }
     store.drainDelta();
+  }
+
+  /** A window's id names its log, so an idle one must leave before an edit of partitions. */
+  void emitIdleWindows(StateHistory.Boundary boundary, FlowNode node) {
+    if (boundary.changesPartitions() && node.getLogic().hasWindow()) {
+      emitIdleRows(node, boundary.timeNanos());
+    }
   }
 
   private void discardState(StateHistory.Boundary boundary) {

@@ -299,6 +299,23 @@ class RebuiltStateTest extends RepairFixture {
     assertThat(replay.path("notes").toString()).contains("forwarded.second can still hold");
   }
 
+  @Test
+  void givesNoSecondIdToAWindowThatWasIdleBeforeAnEditOfPartitions() throws IOException {
+    String steps = TIME + "{window: {time: time, size: 1h, idleTimeout: 1s, onChange: keep}}";
+    Pipeline pipeline = createPipeline("regrown");
+    pipeline.applyGraph(PASS + steps, "regrown");
+    pipeline.sendValues(0, 6);
+    waitUntil(() -> assertThat(getLatestById("regrown")).hasSize(7));
+    pipeline.ingestorProperties = "partitions: 3";
+    pipeline.applyGraph(PASS + steps, "regrown");
+    String badRevision = pipeline.applyGraph(DROP_ODD + steps, "regrown");
+    pipeline.applyGraph(PASS + steps, "regrown");
+
+    assertThat(replayFrom(pipeline, "regrown", badRevision).path("exact").asBoolean()).isTrue();
+
+    assertThat(getLatestById("regrown")).hasSize(7);
+  }
+
   /** The window's junction is paused until the bad change behind it is active. */
   @Test
   void correctsIdleWindowsInARangeWithoutRecords() throws IOException {
