@@ -112,3 +112,8 @@ disk at the moment when the command synced the finished archive to it. The comma
 The backups took about as long: 3.4 to 5.1 s before, and 3.0 to 5.7 s afterwards. The rest is again a wait for the disk at the end, probably while the replaced archive is deleted.
 The stall of 3.2 s above did not recur, and its cause is unknown.
 One more run of `redwater-local` met an overloaded machine. Its maxima were 1,140, 745 and 497 ms before the backups and 1,144, 485 and 412 ms during them, so it shows nothing about the goal.
+
+## A Kafka source without offsets at the cut (restore-1)
+
+Such a source, whose brokers did not answer from its creation until the cut, looks like a new ingestor that takes over a removed one's group, so it follows the final mark.
+The fix to try is a position that every source stores when it is created, before it connects, with the restore epoch of that time.

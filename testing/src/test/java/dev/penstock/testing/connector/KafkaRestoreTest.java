@@ -5,6 +5,7 @@ import static dev.penstock.testing.connector.S3BackupTest.runOn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.local.LocalCluster;
+import dev.penstock.testing.KnownBugs;
 import dev.penstock.testing.repair.RecordingSink;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,17 +55,7 @@ final class KafkaRestoreTest {
         backupCount = publishedCount;
         publishBatch(kafka);
         waitForLastReading(sink, 0);
-        cluster.applyChange(List.of("p.out", "p.count", "p.in"), Map.of());
-        waitUntil(() ->
-            assertThat(
-                    kafka
-                        .admin
-                        .listConsumerGroupOffsets(TOPIC)
-                        .partitionsToOffsetAndMetadata()
-                        .get()
-                        .values())
-                .map(OffsetAndMetadata::metadata)
-                .allMatch(metadata -> metadata.endsWith("final")));
+        removePipeline(cluster, kafka);
       }
       int originalRowCount = sink.getRecords("out").size();
 
@@ -82,6 +73,55 @@ final class KafkaRestoreTest {
           .as("the count of each of 100 meters")
           .allMatch(row -> row.path("count").asLong() == row.path("number").asLong() / 100 + 1);
     }
+  }
+
+  @Test
+  void readsAllMessagesIfTheSourceHadNoOffsetsAtTheCut(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    Path original = directory.resolve("original");
+    Path restored = directory.resolve("restored");
+    Path archive = directory.resolve("archive");
+    try (KafkaBroker kafka =
+            new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+        RecordingSink sink = new RecordingSink()) {
+      try (ClusterApi cluster = new ClusterApi(original)) {
+        kafka.createTopic(TOPIC, 1 << 20);
+ kafka.signalAll("STOP");
+ try { cluster.applyChange(createNodes(kafka, sink));
+        assertThat(runOn(original, "backup --max-pause 5s " + archive)).contains("Backed up revision 1");
+ } finally { kafka.signalAll("CONT"); }
+        publishBatch(kafka);
+        waitForLastReading(sink, 0);
+        removePipeline(cluster, kafka);
+      }
+      int originalRowCount = sink.getRecords("out").size();
+
+      LocalCluster.start(restored, 1, 1);
+      try {
+        assertThat(runOn(restored, "restore --yes " + archive)).contains("Restored revision 1");
+        publishBatch(kafka);
+        waitForLastReading(sink, originalRowCount);
+      } finally {
+        LocalCluster.stop(restored);
+      }
+      KnownBugs.expectFailure("restore-1", () ->
+          assertThat(sink.getValues("out", "number").stream().skip(originalRowCount))
+              .containsAll(LongStream.range(0, publishedCount).boxed().toList()));
+    }
+  }
+
+  private static void removePipeline(ClusterApi cluster, KafkaBroker kafka) throws Exception {
+        cluster.applyChange(List.of("p.out", "p.count", "p.in"), Map.of());
+        waitUntil(() ->
+            assertThat(
+                    kafka
+                        .admin
+                        .listConsumerGroupOffsets(TOPIC)
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .values())
+                .map(OffsetAndMetadata::metadata)
+                .allMatch(metadata -> metadata.endsWith("final")));
   }
 
   private void publishBatch(KafkaBroker kafka) {
