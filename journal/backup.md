@@ -115,5 +115,5 @@ One more run of `redwater-local` met an overloaded machine. Its maxima were 1,14
 
 ## A Kafka source without offsets at the cut (restore-1)
 
-Such a source, whose brokers did not answer from its creation until the cut, looks like a new ingestor that takes over a removed one's group, so it follows the final mark.
-The fix to try is a position that every source stores when it is created, before it connects, with the restore epoch of that time.
+Such a source, whose brokers did not answer from its creation until the cut, looked like a new ingestor that takes over a removed one's group, so it followed the final mark and skipped messages.
+Every new source now stores its restore epoch before it connects. A cut in the milliseconds between the barrier and that entry is not covered, and a source that was to take over a group reads the topic again.

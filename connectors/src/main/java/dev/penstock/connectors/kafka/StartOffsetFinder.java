@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
@@ -27,7 +28,7 @@ record StartOffsetFinder(
     Admin admin,
     KafkaPositions submittedOffsets,
     Map<TopicPartition, String> positionNames,
-    boolean isGroupFromBeforeRestore,
+    Predicate<String> isTopicFromBeforeRestore,
     GapListener gaps) {
   /** Learns of messages that Kafka has lost. */
   interface GapListener {
@@ -114,7 +115,7 @@ record StartOffsetFinder(
     }
     boolean isOfThisLog =
         KafkaPositions.isSameLog(name, group.metadata().replace(KafkaReader.FINAL_SUFFIX, ""));
-    if (isOfThisLog && isGroupFromBeforeRestore && submittedOffsets.hasTopic(partition.topic())) {
+    if (isOfThisLog && isTopicFromBeforeRestore.test(partition.topic())) {
       // The original cluster read beyond the cut, perhaps in partitions that were added since.
       return own;
     }

@@ -5,7 +5,6 @@ import static dev.penstock.testing.connector.S3BackupTest.runOn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.local.LocalCluster;
-import dev.penstock.testing.KnownBugs;
 import dev.penstock.testing.repair.RecordingSink;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,10 +85,14 @@ final class KafkaRestoreTest {
         RecordingSink sink = new RecordingSink()) {
       try (ClusterApi cluster = new ClusterApi(original)) {
         kafka.createTopic(TOPIC, 1 << 20);
- kafka.signalAll("STOP");
- try { cluster.applyChange(createNodes(kafka, sink));
-        assertThat(runOn(original, "backup --max-pause 5s " + archive)).contains("Backed up revision 1");
- } finally { kafka.signalAll("CONT"); }
+        kafka.signalAll("STOP");
+        try {
+          cluster.applyChange(createNodes(kafka, sink));
+          assertThat(runOn(original, "backup --max-pause 5s " + archive))
+              .contains("Backed up revision 1");
+        } finally {
+          kafka.signalAll("CONT");
+        }
         publishBatch(kafka);
         waitForLastReading(sink, 0);
         removePipeline(cluster, kafka);
@@ -104,24 +107,23 @@ final class KafkaRestoreTest {
       } finally {
         LocalCluster.stop(restored);
       }
-      KnownBugs.expectFailure("restore-1", () ->
-          assertThat(sink.getValues("out", "number").stream().skip(originalRowCount))
-              .containsAll(LongStream.range(0, publishedCount).boxed().toList()));
+      assertThat(sink.getValues("out", "number").stream().skip(originalRowCount))
+          .containsAll(LongStream.range(0, publishedCount).boxed().toList());
     }
   }
 
   private static void removePipeline(ClusterApi cluster, KafkaBroker kafka) throws Exception {
-        cluster.applyChange(List.of("p.out", "p.count", "p.in"), Map.of());
-        waitUntil(() ->
-            assertThat(
-                    kafka
-                        .admin
-                        .listConsumerGroupOffsets(TOPIC)
-                        .partitionsToOffsetAndMetadata()
-                        .get()
-                        .values())
-                .map(OffsetAndMetadata::metadata)
-                .allMatch(metadata -> metadata.endsWith("final")));
+    cluster.applyChange(List.of("p.out", "p.count", "p.in"), Map.of());
+    waitUntil(() ->
+        assertThat(
+                kafka
+                    .admin
+                    .listConsumerGroupOffsets(TOPIC)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .values())
+            .map(OffsetAndMetadata::metadata)
+            .allMatch(metadata -> metadata.endsWith("final")));
   }
 
   private void publishBatch(KafkaBroker kafka) {
