@@ -53,6 +53,8 @@ A tester found three more wrong results with `exact: true`. Each came from defin
 
 A fourth case is refused. If a change splits the second of two windows and not the first, a bad filter before the first decides which part gets a held row. The replay can then put it in the earlier part, and cannot retract the later one.
 
+An idle key's window got a second id if the temporary state held it through an edit of `partitions`. Idle windows now leave before such an edit. Behind another `window` or `sort`, the parts of an idle window depend on when the live sweep ran. Refusing all such chains would also refuse those with steady keys, so `IdleKeyCheck` measures each key's gaps and reports only a replay that has one.
+
 Releasing the temporary sort's records at once was rejected: the live sort would later replace them by the wrong ones. Omitting the windows whose idle timeout ended before the range was rejected too, because a paused junction emits them later.
 
 ## Wrong guesses

@@ -44,6 +44,7 @@ final class StatefulReplay implements AutoCloseable {
   private final Redelivery redelivery;
   private final DeliveryPacer pacer;
   private final ScratchJunctions scratch;
+  private final IdleKeyCheck idleKeys;
   private final List<FlowNode> nodes;
   private final FlowNode emitter;
   private final List<FlowNode> holders;
@@ -104,6 +105,7 @@ final class StatefulReplay implements AutoCloseable {
     this.redelivery = redelivery;
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
+    idleKeys = new IdleKeyCheck(context);
     StateHistory history = new StateHistory(context);
     scratch =
         new ScratchJunctions(
@@ -164,11 +166,13 @@ final class StatefulReplay implements AutoCloseable {
    */
   void finishHolders() {
     if (merger.hasEntry(origin -> origin.revision() < endRevision)) {
+      idleKeys.reportIdleKeys(latestNanos);
       return;
     }
     stepCount++;
     hasReachedRange = true;
     advanceTime(startedNanos);
+    idleKeys.reportIdleKeys(latestNanos);
     long pendingUntilNanos = 0;
     for (FlowNode node : holders) {
       if (raisedVersions != null) {
@@ -267,6 +271,7 @@ final class StatefulReplay implements AutoCloseable {
 
   private void checkMemory() {
     if (scratch.getMemoryBytes()
+            + idleKeys.getMemoryBytes()
             + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
             + (staleIntervals == null ? 0 : staleIntervals.getMemoryBytes())
         > maxStateBytes) {
@@ -400,6 +405,7 @@ final class StatefulReplay implements AutoCloseable {
                 }
               });
       if (projected != null) {
+        idleKeys.addRecords(ingestor.nodeKey(), projected, latestNanos);
         scratch.evaluateRecords(
             input.partition.flow(), projected, Math.max(origin.revision(), request.fromRevision()));
       }
@@ -407,6 +413,8 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   private void addOutputs(Map<Long, Junction.Output> outputs) {
+    outputs.forEach(
+        (nodeKey, output) -> idleKeys.addRecords(nodeKey, output.records(), latestNanos));
     if (!hasReachedRange || stepCount <= skippedStepCount) {
       return;
     }

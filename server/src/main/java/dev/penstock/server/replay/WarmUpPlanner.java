@@ -14,6 +14,7 @@ import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.slice.Barrier;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -90,6 +91,16 @@ final class WarmUpPlanner {
                   + readNanos(step, "maxHoldTime", 0);
       default -> UNBOUNDED;
     };
+  }
+
+  /** Returns the stated or default {@code idleTimeout} of a junction that holds rows. */
+  static long getIdleNanos(FlowNode holder) {
+    JsonNode step = Objects.requireNonNull(holder.getLogic().holdingStep()).properties();
+    long heldNanos = 2 * readNanos(step, "size", 0) + readNanos(step, "lateness", 0);
+    return readNanos(
+        step,
+        "idleTimeout",
+        holder.getLogic().hasSort() ? heldNanos : Math.max(heldNanos, TimeUnit.MINUTES.toNanos(1)));
   }
 
   private static long readNanos(JsonNode step, String name, long defaultNanos) {

@@ -316,6 +316,29 @@ class RebuiltStateTest extends RepairFixture {
     assertThat(getLatestById("regrown")).hasSize(7);
   }
 
+  @Test
+  void isInexactIfAKeyWasIdleInASortBeforeAWindow() throws IOException {
+    String graph =
+        """
+        pipelines:
+          divided:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+              first: {kind: junction, inputs: [source], steps: [%s{sort: {time: time, lateness: 1h, idleTimeout: 1s}}]}
+              second: {kind: junction, inputs: [first], steps: [{window: {time: time, size: 1h, idleTimeout: 1s}}]}
+              out: {kind: emitter, inputs: [second], sink: {type: http, url: "%s"}}
+        """;
+    Pipeline pipeline = createPipeline("divided");
+    String revision = pipeline.applyText(graph.formatted(TIME, sink.getUrl("divided")));
+    pipeline.sendValues(0, 6);
+    waitUntil(() -> assertThat(getLatestById("divided")).hasSize(7));
+
+    JsonNode replay = replayFrom(pipeline, "divided", revision);
+
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+    assertThat(replay.path("notes").toString()).contains("idleTimeout of divided.first");
+  }
+
   /** The window's junction is paused until the bad change behind it is active. */
   @Test
   void correctsIdleWindowsInARangeWithoutRecords() throws IOException {
