@@ -89,6 +89,12 @@ final class CorrectionIds implements AutoCloseable {
   /** By a correction's own id, the id and the version that it gets instead. */
   private final StateTable replacements = store.openTable("replacements");
 
+  /** By window, the numbers of its delivered and of its corrected parts. */
+  private final StateTable partCounts = store.openTable("parts");
+
+  /** The delivered parts of corrected windows that no correction has replaced. */
+  private long surplusPartCount;
+
   /** How much ingest time can lie between the two emissions of one interval. */
   private final long horizonNanos;
 
@@ -156,6 +162,9 @@ final class CorrectionIds implements AutoCloseable {
       if (!countsVersions) {
         Id id = Id.fromRow(intervals.records(), row);
         byte[] key = appendVersion(interval, intervals.getVersion(row));
+        if (intervals.isWindow() && !renumbersVersions) {
+          countParts(key, 1, 0);
+        }
         List<Id> ids = readIds(freeIds, key);
         ids.add(id);
         long timeNanos =
@@ -178,6 +187,9 @@ final class CorrectionIds implements AutoCloseable {
       }
       Id own = Id.fromRow(intervals.records(), row);
       long version = renumbersVersions ? versions.selectVersion(interval, ownVersion) : ownVersion;
+      if (intervals.isWindow() && !renumbersVersions) {
+        countParts(appendVersion(interval, version), 0, 1);
+      }
       Id selected =
           version == VersionCounts.SUPERSEDED
               ? own
@@ -191,6 +203,40 @@ final class CorrectionIds implements AutoCloseable {
       }
     }
     evictEntries(intervals.records().getRowCount());
+  }
+
+  private void countParts(byte[] window, long addedDeliveredCount, long addedCorrectedCount) {
+    int address = partCounts.findAddress(window);
+    long deliveredCount = 0;
+    long correctedCount = 0;
+    if (address != StateTable.ABSENT) {
+      ByteReader input = new ByteReader(partCounts.readValue(address), 0);
+      deliveredCount = input.readVarint();
+      correctedCount = input.readVarint();
+    }
+    surplusPartCount -= computeSurplus(deliveredCount, correctedCount);
+    deliveredCount += addedDeliveredCount;
+    correctedCount += addedCorrectedCount;
+    surplusPartCount += computeSurplus(deliveredCount, correctedCount);
+    ByteWriter value = new ByteWriter(8);
+    value.writeVarint(deliveredCount);
+    value.writeVarint(correctedCount);
+    partCounts.putEntry(address, window, Math.max(nowNanos, delivered.getTimeNanos()), value);
+  }
+
+  private static long computeSurplus(long deliveredCount, long correctedCount) {
+    return correctedCount == 0 ? 0 : Math.max(0, deliveredCount - correctedCount);
+  }
+
+  /** Makes the replay inexact if a delivered part remains beside the correction of its window. */
+  void reportSurplusParts() {
+    while (readAhead()) {
+      memoryCheck.run();
+    }
+    if (surplusPartCount > 0) {
+      context.gaps.add(
+          "idleTimeout has divided windows of the live graph into more parts than their corrections have. The other parts stay at the sink, where their records count twice; delete them there");
+    }
   }
 
   private Id selectId(FlowNode node, byte[] interval, Id own) {
@@ -351,7 +397,7 @@ final class CorrectionIds implements AutoCloseable {
   }
 
   private void evictEntries(int rowCount) {
-    for (StateTable table : List.of(freeIds, reservedIds, replacements)) {
+    for (StateTable table : List.of(freeIds, reservedIds, replacements, partCounts)) {
       table.evictEntries(rowCount, nowNanos - horizonNanos);
     }
     store.drainDelta();

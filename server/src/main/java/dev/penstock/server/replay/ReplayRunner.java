@@ -170,6 +170,7 @@ final class ReplayRunner {
           reportProgress(context, steps, phase, steps.flushOutputs(), reported.installedRevision());
         }
         steps.finishHolders();
+        steps.reportSurplusParts();
         reportProgress(
             context, steps, Phase.DONE, steps.flushOutputs(), reported.installedRevision());
       }

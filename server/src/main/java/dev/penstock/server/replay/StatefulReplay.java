@@ -209,6 +209,13 @@ final class StatefulReplay implements AutoCloseable {
             > 0;
   }
 
+  /** Call it after {@link #finishHolders}. */
+  void reportSurplusParts() {
+    if (correctionIds != null && context.hasWindow() && !context.deliversVersions()) {
+      correctionIds.reportSurplusParts();
+    }
+  }
+
   /**
    * Returns the value for {@link ReplayPart#deliveredCount}, once the sink has acknowledged all
    * outputs.

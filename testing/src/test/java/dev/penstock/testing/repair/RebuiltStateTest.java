@@ -339,6 +339,26 @@ class RebuiltStateTest extends RepairFixture {
     assertThat(replay.path("notes").toString()).contains("idleTimeout of divided.first");
   }
 
+  /** The key is idle only under the bad filter, so the live graph has two parts. */
+  @Test
+  void isInexactIfADeliveredPartRemainsBesideItsCorrection() throws IOException {
+    String steps =
+        "{filter: %s}, {set: {time: timestamp(0)}}, {window: {time: time, size: 1h, idleTimeout: 4s}}";
+    Pipeline pipeline = createPipeline("surplus");
+    String badRevision = pipeline.applyGraph(steps.formatted("value % 7000000 == 0"), "surplus");
+    for (int value = 0; sink.getRecords("surplus").isEmpty() && value < 7_000_000; value += 7) {
+      pipeline.sendValues(value, value);
+    }
+    pipeline.sendValues(7_000_000, 7_000_000);
+    pipeline.applyGraph(steps.formatted("value >= 0"), "surplus");
+    waitUntil(() -> assertThat(getLatestById("surplus")).hasSize(2));
+
+    JsonNode replay = replayFrom(pipeline, "surplus", badRevision);
+
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+    assertThat(replay.path("notes").toString()).contains("more parts than their corrections");
+  }
+
   /** The window's junction is paused until the bad change behind it is active. */
   @Test
   void correctsIdleWindowsInARangeWithoutRecords() throws IOException {
