@@ -327,9 +327,10 @@ class RebuiltStateTest extends RepairFixture {
               first: {kind: junction, inputs: [source], steps: [%s{sort: {time: time, lateness: 1h, idleTimeout: 1s}}]}
               second: {kind: junction, inputs: [first], steps: [{window: {time: time, size: 1h, idleTimeout: 1s}}]}
               out: {kind: emitter, inputs: [second], sink: {type: http, url: "%s"}}
-        """;
+        """
+            .formatted(TIME, sink.getUrl("divided"));
     Pipeline pipeline = createPipeline("divided");
-    String revision = pipeline.applyText(graph.formatted(TIME, sink.getUrl("divided")));
+    String revision = pipeline.applyText(graph);
     pipeline.sendValues(0, 6);
     waitUntil(() -> assertThat(getLatestById("divided")).hasSize(7));
 
