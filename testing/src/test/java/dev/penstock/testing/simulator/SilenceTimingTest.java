@@ -9,6 +9,7 @@ import dev.penstock.core.data.Keys;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -147,6 +148,29 @@ final class SilenceTimingTest {
     assertThat(listEvents())
         .filteredOn(event -> keys.contains(event.split(" ", 2)[0]))
         .containsExactly(keys.getFirst() + " true");
+  }
+
+  @Test
+  void emitsTheAlertsOfABacklogAfterTheIngestorHasMoved() {
+    String ingestor = ScriptedCluster.INGESTOR + ", 'partitions': 3";
+    cluster.applyChange(List.of(createNode("p.in", "data-1", ingestor)));
+    List<String> keys = listKeysOfFirstPartition();
+    sendHeartbeats(keys, 3);
+    cluster.setPaused("p.silence", true);
+    sendHeartbeats(keys.subList(1, keys.size()), 20);
+    sendHeartbeats(keys, 5);
+    cluster.applyChange(List.of(createNode("p.in", "data-3", ingestor)));
+    sendHeartbeats(keys, 3);
+
+    cluster.setPaused("p.silence", false);
+    sendHeartbeats(keys, 5);
+
+    KnownBugs.expectFailure(
+        "new4-5",
+        () ->
+            assertThat(listEvents())
+                .filteredOn(event -> keys.contains(event.split(" ", 2)[0]))
+                .containsExactly(keys.getFirst() + " true", keys.getFirst() + " false"));
   }
 
   private List<String> listKeysOfFirstPartition() {
