@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -177,11 +178,24 @@ final class SharedKeyChecker {
         inputsByKey.get(output.fields().get("key")).get((Long) output.fields().get("seconds"));
     boolean mayStartWithPart =
         mergeSeconds < WINDOW_SECONDS
-            && Boolean.TRUE.equals(output.fields().get("partial"))
+            && (Boolean.TRUE.equals(output.fields().get("partial")) || hasSplitInput(output))
             && (hasShortIdleTimeout || changesByRevision.lastKey() > first.revision);
     if (!mayStartWithPart || !id.equals(first.id)) {
       requireEqual("P4: id of " + output, mergedIds.first(), id);
     }
+  }
+
+  /** Returns whether a window has more records than intervals of {@code p.merge}. */
+  private boolean hasSplitInput(Output output) {
+    long mask = (Long) output.fields().get("mask");
+    long intervalCount =
+        LongStream.range(0, WINDOW_SECONDS)
+            .filter(seconds -> (mask & getMask(seconds)) != 0)
+            .map(seconds -> seconds / mergeSeconds)
+            .distinct()
+            .count();
+    return output.fields().get("recordCount") instanceof Long recordCount
+        && recordCount > intervalCount;
   }
 
   /** An input has the logic of its revision, or of a reprocess that may have included it. */
