@@ -166,8 +166,9 @@ final class ReprocessChecker {
 
   private static boolean selectsEntry(Reprocess reprocess, Entry entry, Revisions revisions) {
     int emitterIndex = reprocess.emitterIndex();
-    Long closeRevision = revisions.getSegmentBounds(entry, emitterIndex).higher(entry.revision());
-    return entry.revision() >= reprocess.firstRevision()
+    long rangeRevision = Math.max(entry.revision(), reprocess.firstRevision());
+    Long closeRevision = revisions.getSegmentBounds(entry, emitterIndex).higher(rangeRevision);
+    return (entry.revision() == rangeRevision || mayReachSortAfter(entry, rangeRevision, revisions))
         && closeRevision != null
         && closeRevision <= reprocess.revision()
         && revisions.keepsNode(emitterIndex, entry.revision(), reprocess.revision())
@@ -178,6 +179,19 @@ final class ReprocessChecker {
                 graph.containsKey(emitterIndex)
                     && Revisions.isUpstream(
                         graph, entry.getStreamIndex(), graph.get(emitterIndex)));
+  }
+
+  /**
+   * A sorted record belongs to the range in which it reached the sort. Changes of other ingestors
+   * open ranges up to {@code revision} without raising the record's revision.
+   */
+  private static boolean mayReachSortAfter(Entry entry, long revision, Revisions revisions) {
+    return entry.windowIndex() != 0
+        && revisions.isSort(entry.windowIndex())
+        && revisions
+            .getBarriers(entry.getIngestorIndex(), entry.windowIndex())
+            .subSet(entry.revision(), false, revision, true)
+            .isEmpty();
   }
 
   private static boolean hasOutput(Version version, Output output) {
