@@ -1,10 +1,15 @@
-# Failing seeds that are not explained (seeds-1)
+# Failing seeds that are not resolved (seeds-1)
 
-Seeds shift between commits, so each reproduces only at its own. None was traced through the engine, and no checker was changed for them.
+Seeds shift between commits, so each reproduces only at its own. No checker was changed for these three.
 
-| Commit, run, seed | Check | Reading of the history |
+| Commit, run, seed | Check | Finding |
 | --- | --- | --- |
-| `0118ca51`, `streams`, 5272112 | A sorted record follows a newer one | Probably the documented wait of 1 s, at a change of another ingestor. The checker expects it only where the records' own revisions differ. |
+| `0118ca51`, `streams`, 5272112, and `50c5e9dc`, `rollingStreams`, 5421129 | A sorted record follows a newer one | A trace of `ReaderOrder` shows the wait of 1 s expire at a change that only pins an ingestor. The manual allows the reordering at a change that can move keys, and a pin moves none. Its segment probably inherits the predecessors of an earlier change; that was not traced. |
 | `0118ca51`, `shards`, 5240036 | Two emitters of one sink deliver one id with different content | One was reprocessed after an edit that routes exploded copies differently. The manual lets a reprocess set that promise aside, and the checker does so only within one emitter. |
-| `7b2dcad1`, `shards`, 5100084 | A sorted record of revision 10 reaches the new sink after a reprocess from revision 11 | The reprocess may select held records by the revision of their arrival. If so, the product is wrong. |
-| `0118ca51`, `sharedKeys`, 5190178 | A complete window behind another takes its id from the higher of two partitions | Unknown. Its values are right. A replay would compute the other id. |
+
+## Resolved: the checker was wrong
+
+| Commit, run, seed | Check | Finding |
+| --- | --- | --- |
+| `7b2dcad1`, `shards`, 5100084 | A sorted record of revision 10 reaches the new sink after a reprocess from revision 11 | Change 11 connected another ingestor, so it opened a range and left this ingestor at revision 10. The range of revision 10 had retired 2 s before the reprocess. A sorted record belongs to the range in which it reached the `sort`. `ReprocessChecker` now allows that until the next barrier of the record's own ingestor. |
+| `0118ca51`, `sharedKeys`, 5190178 | A complete window behind another takes its id from the higher of two partitions | `idleTimeout` had split an upstream window: 5 records for 4 intervals. The id is that of the first part, as documented. `SharedKeyChecker` expected that only in a partial window, and now also where `recordCount` proves a split. |
