@@ -344,7 +344,7 @@ class RebuiltStateTest extends RepairFixture {
   @Test
   void isInexactIfADeliveredPartRemainsBesideItsCorrection() throws IOException {
     String steps =
-        "{filter: %s}, {set: {time: timestamp(0)}}, {window: {time: time, size: 1h, idleTimeout: 4s}}";
+        "{filter: %s}, {set: {time: timestamp(0)}}, {window: {time: time, size: 1h, idleTimeout: 10s}}";
     Pipeline pipeline = createPipeline("surplus");
     String badRevision = pipeline.applyGraph(steps.formatted("value % 7000000 == 0"), "surplus");
     for (int value = 0; sink.getRecords("surplus").isEmpty() && value < 7_000_000; value += 7) {
@@ -369,7 +369,7 @@ class RebuiltStateTest extends RepairFixture {
           idle:
             nodes:
               source: {kind: ingestor, key: key, partitions: 4, schema: {key: string, value: int}}
-              totals: {kind: junction, inputs: [source], steps: [%s{window: {time: time, size: 1h, idleTimeout: 5s}}]}
+              totals: {kind: junction, inputs: [source], steps: [%s{window: {time: time, size: 1h, idleTimeout: 10s}}]}
               step: {kind: junction, inputs: [totals], steps: [{set: {scaled: recordCount * %d}}]}
               out: {kind: emitter, inputs: [step], sink: {type: http, url: "%s"}}
         """;
