@@ -66,3 +66,61 @@ killed primary and a killed leader.
 Every run of `b04d07a7` misses P9, whose bound on one machine is 25% + 10 ms. The median flow's p99 changed by +46, -5 and
 +22 ms. Its stall at the killed leader, its change stall during a fault and its RSS are higher than in every run of 0.2.0.
 The host was contended during its second run, and during the first and third of 0.2.0.
+
+## 80 machines, before `cf3be7ac`
+
+`bin/penstock bench redwater --set warmup=50s`, with its [roles](../docs/benchmarking.md#several-machines) on 41 three-core machines: 1.5M readings/s from 40,000 sites
+and 1,000 changes, against 80 data and 3 control servers on two-core virtual machines. Their speeds vary by up to a factor of two, their hosts take a tenth
+of their processor time on average, and a round trip takes 2 to 3 ms. The two runs had different machines.
+
+| | `2dab33c8` | `b159587b` | Goal |
+| --- | --- | --- | --- |
+| Readings per CPU-second, thousands | 38.8 | 38.6 | 70 |
+| Latency p50, ms | 18 | 20 | |
+| Latency p99, ms | 88 | 111 | 30 |
+| Change stall p90, ms | 43 | 47 | |
+| Change stall p99, ms | 194 | 118 | 25 |
+| Change stall maximum, ms | 537 | 234 | 100 |
+| Control stall p99, ms | 43 | 83 | |
+| Raw maximum in a change's window, ms | 606 | 304 | |
+| Raw maximum with no change, ms | 323 | 527 | |
+| Submission to active, median, ms | 61 | 54 | 30 |
+| Submission to active, maximum, ms | 345 | 420 | |
+| Largest RSS, MiB | 830 | 848 | 1,536 |
+
+Every goal but that for memory is missed, and so are P9 and P11. The slowest changes coincide with periods in which a host takes up to half of one machine's processor time.
+Against an equal window just before it, the median change adds 2 ms to the largest latency of its flows. The machines' network tunnels use more processor time than the server,
+and that time is not counted. [The journal](tail-latency.md) has the causes.
+
+**Faults.** Three runs of 135 s at `bc2662e` had no changes. The primary of the third busiest pipeline paused for 3 s, that of the busiest was
+killed 20 s later, and a stateful junction's got SIGTERM after another 20 s. Then every sink stalled for 30 s. The fault rows
+are raw maxima, which include any earlier backlog.
+
+| | Runs | Goal |
+| --- | --- | --- |
+| Paused server, s | 104.5, 3.7, 21.0 | 1.5 |
+| Killed server, s | 96.2, 2.0, 20.5 | 0.3 |
+| SIGTERM, s | 77.1, 0.8, 8.2 | 0.1 |
+| Stalled sinks: largest latency, s | 61, 52, 61 | caught up 30 s after the stall |
+| Reports of a refused or reconnected source outside the faults | 106, 0, 0 | 0 |
+| Largest RSS, MiB | 1,343, 1,023, 1,285 | 1,536 |
+
+In the first and third runs the overload spread: saturated servers were declared silent, and their pipelines then saturated
+their successors. Every reading was delivered. [The journal](failover.md) has the same faults on ten servers.
+
+**Scale.** The same load for each server, with the pipelines, sites and keys in proportion; three runs of 40 s at `1db8359`,
+and for 80 servers at `bc2662e`. No run searched for the highest rate.
+
+| Data servers | Thousand readings per CPU-second | Latency p99, ms | Change stall maximum, ms |
+| --- | --- | --- | --- |
+| 10 | 28.3, 28.0, 28.2 | 105, 88, 97 | 191, 210, 204 |
+| 20 | 28.5, 28.3, 29.1 | 117, 158, 130 | 121, 74, 105 |
+| 40 | 29.5, 29.2, 28.7 | 174, 164, 138 | 205, 307, 158 |
+| 80 | 31.8, 31.9, 31.6 | 222, 264, 256 | 431, 1,615, 488 |
+
+**Burst.** One run of `bin/penstock bench burst` at `1db8359`, shortened to 110 s: a tenth of the sites backfill 20 s, and then
+all send 15M readings/s for 60 s. All 1,020M readings were delivered, but the goal is missed. The cluster accepted 6.9M a second
+near the end of the burst, the oldest record was 178 s late, and three servers were declared silent. During the backfill
+the median flow's largest latency rose from 0.15 to 0.8 s. The largest RSS was 1,368 MiB. The sources' machines were busy
+too, so 6.9M is a lower bound. A second run, at `bc2662e`, has no verdict, because one source ran out of memory for its unsent
+readings. In it twelve servers were declared silent, and the largest RSS was 1,477 MiB.

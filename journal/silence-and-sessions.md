@@ -74,5 +74,5 @@ partial ones, and a time from a clock that was ahead delays it (history-43). The
 ## A backlog before a failover (new4-5, open)
 
 The third rule reads availability when the junction processes an entry, and a primary knows only the period since it started. So all of a backlog before a move counts
-as an outage: a paused junction emitted 0 of 16 alerts. Counting that time as available would bring back the false alerts, since a failover is when partitions are unavailable.
+as an outage: a paused junction emitted 0 of 16 alerts. A partition that becomes full has the same effect, which has no test. Counting that time as available would bring back the false alerts, since a failover is when partitions are unavailable.
 The fix to try is that each partition stores its periods of unavailability in its replicated state, and reports them instead of one duration.
