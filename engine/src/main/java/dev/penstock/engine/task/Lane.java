@@ -220,10 +220,21 @@ final class Lane implements Scheduler.Pollable {
   void requestHeartbeat() {
     isHeartbeatDeferred =
         readers.isEmpty()
+            || isEndingSegment()
             || !readers
                 .getFirst()
                 .getInputs()
                 .tryRequestHeartbeat(context.output().delaysHeldRows());
+  }
+
+  /**
+   * Returns whether the log has yet to commit the end of a segment. Its consumers then still read
+   * it in that segment, and would forward a request back if the next segment reads their log.
+   */
+  private boolean isEndingSegment() {
+    return context.output().isLog()
+        && !finishingCursors.isEmpty()
+        && !context.completions().awaitEmpty(context.wake());
   }
 
   /** Asks the partition to leave {@code intervalNanos} between its next entries. */

@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.RowOrder;
@@ -41,6 +42,14 @@ final class ReaderOrder {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code entry} can belong to the segment of a reader other than {@code reader}.
+   */
+  boolean hasOtherOwner(SegmentReader reader, FeedEntry entry) {
+    return streamUnexhaustedReaders()
+        .anyMatch(other -> !other.equals(reader) && other.mayOwnEntry(entry));
   }
 
   /** Returns whether all further rows of {@code reader} are deferred. */

@@ -6,6 +6,8 @@ import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.Report;
@@ -260,7 +262,7 @@ final class SegmentReader {
             ? barrier != null
                 || entry.getPosition() > output.getProcessedMark(key.partitionId()).position()
             : isOwn && !isDiscarded && barrier == null;
-    if ((needsOrder && !lane.getOrder().isNext(this))
+    if ((needsOrder && !lane.getOrder().isNext(this) && !continuesLog(entry))
         || !output.prepareEntry(entry, opensSegment)) {
       return;
     }
@@ -285,6 +287,29 @@ final class SegmentReader {
     }
   }
 
+  /**
+   * Returns whether {@code entry} is the next one of the task's log, and no other reader evaluates
+   * it. The other readers need not have reached it: their input logs can be downstream of this log
+   * in the revision of {@code entry}.
+   */
+  private boolean continuesLog(FeedEntry entry) {
+    return output.isLog()
+        && entry.getHeader().origin().firstRecordNumber()
+            <= output.getProcessedMark(key.partitionId()).nextRecordNumber()
+        && !lane.getOrder().hasOtherOwner(this, entry);
+  }
+
+  /** Returns whether {@code entry} belongs to the segment, as far as the reader knows its end. */
+  boolean mayOwnEntry(FeedEntry entry) {
+    return entry.getBarrier() == null
+        ? containsRevision(entry.getHeader().origin().revision())
+        : closeRevision == 0;
+  }
+
+  private boolean containsRevision(long revision) {
+    return revision >= key.openRevision() && (closeRevision == 0 || revision < closeRevision);
+  }
+
   private void expireDeferralDelay() {
     hasDeferralDelayExpired = true;
     lane.wake();
@@ -302,9 +327,8 @@ final class SegmentReader {
         // A new flow first passes its opening barrier, because eviction needs its time.
         return awaitsPredecessors || output.hasPassedBarrier(partitionId, openRevision);
       }
-      // In a log, an older segment cannot overtake this one, and a predecessor may wait for it.
-      boolean ignoresPredecessors = output.isLog() && lane.getOrder().hasOlderReader(this);
-      if (!gate.tryOpen(findSliceSegment(), lane.getActiveRevision(), ignoresPredecessors)) {
+      if (!gate.tryOpen(
+          findSliceSegment(), lane.getActiveRevision(), ignoresPredecessors(current))) {
         return awaitsPredecessors;
       }
     }
@@ -314,15 +338,27 @@ final class SegmentReader {
         || !context.sharing().admitsRecords(output.isPaused());
   }
 
+  /**
+   * A replicated relay keeps its streams apart, and its consumers order them. Its predecessor can
+   * be the flow from a sort that the relay now feeds, which would wait for the relay's ingest time.
+   * In another log, segments overlap only if no key moves, and a predecessor may wait for the older
+   * one.
+   */
+  private boolean ignoresPredecessors(Program current) {
+    FlowNode node = current.getNode();
+    return (node.kind() == NodeKind.RELAY && node.getLogic().relayKey() == null)
+        || (output.isLog()
+            && lane.getOrder().hasOlderReader(this)
+            && inputs.getPassedMark().holdsRowsBefore(key.openRevision()));
+  }
+
   /** Returns whether the reader evaluates the entry now, and takes note if it is deferred. */
   private boolean selectEntry(StreamHeader header) {
     if (header.mark().revisions() == null) {
       return true;
     }
     long revision = header.origin().revision();
-    if (revision < key.openRevision()
-        || (closeRevision != 0 && revision >= closeRevision)
-        || lane.getOrder().isDelivered(revision)) {
+    if (!containsRevision(revision) || lane.getOrder().isDelivered(revision)) {
       return false;
     }
     if (lane.getOrder().isDeferred(revision)) {

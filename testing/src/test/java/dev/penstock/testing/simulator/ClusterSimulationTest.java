@@ -29,6 +29,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void conservesHeldRecordsWhileNodesAreSwapped() throws InterruptedException {
+    checkSeeds(StreamRun::runSeedWithSwaps, 100);
+  }
+
+  @Test
   void conservesHeldRecordsBetweenKeyedRelays() throws InterruptedException {
     checkSeeds(StreamRun::runSeedWithKeyedRelays, 100);
   }

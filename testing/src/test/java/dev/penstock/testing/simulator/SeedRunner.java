@@ -23,10 +23,10 @@ final class SeedRunner {
   /**
    * Takes {@code FIRST_SEED SEED_COUNT [THREAD_COUNT]}, and exits with 1 if a seed fails. {@code
    * -Dsimulation.run} selects {@code cluster} (the default), {@code shards}, {@code sharedKeys},
-   * {@code streams}, {@code shuffledStreams}, {@code rollingStreams}, {@code repartition}, {@code
-   * repartitionedCluster}, {@code restore}, {@code rekey}, {@code rekeyedChain} or {@code replays}.
-   * A third of the seeds spill their keyed state, and with {@code -Dsimulation.alwaysSpills=true}
-   * all that have small limits do.
+   * {@code streams}, {@code shuffledStreams}, {@code rollingStreams}, {@code swappedStreams},
+   * {@code repartition}, {@code repartitionedCluster}, {@code restore}, {@code rekey}, {@code
+   * rekeyedChain} or {@code replays}. A third of the seeds spill their keyed state, and with {@code
+   * -Dsimulation.alwaysSpills=true} all that have small limits do.
    */
   static void main(String[] arguments) throws InterruptedException {
     long seedCount = Long.parseLong(arguments[1]);
@@ -45,6 +45,7 @@ final class SeedRunner {
           case "shuffledStreams" -> StreamRun::runSeedWithKeyedRelays;
           case "corrections" -> RepartitionRun::runSeedWithCorrections;
           case "rollingStreams" -> StreamRun::runSeedWithRollingSinks;
+          case "swappedStreams" -> StreamRun::runSeedWithSwaps;
           case "outages" -> RepartitionRun::runSeedWithOutages;
           case "restore" -> RepartitionRun::runSeedWithRestore;
           case "rekey" -> RekeyRun::runSeed;

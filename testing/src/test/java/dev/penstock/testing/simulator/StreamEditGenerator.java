@@ -9,6 +9,7 @@ import dev.penstock.testing.simulator.StreamNode.Selector;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -93,6 +94,8 @@ final class StreamEditGenerator {
   private void applyAnyEdit(int additionPercentage) {
     if (features.contains(StreamFeature.KEYED_RELAYS) && random.nextInt(4) == 0) {
       editAny(node -> !node.inputs().isEmpty(), this::shuffleInputs);
+    } else if (features.contains(StreamFeature.SWAPS) && random.nextBoolean()) {
+      reorderNodes(additionPercentage);
     } else if (features.contains(StreamFeature.INGESTOR_REPLACEMENT) && random.nextInt(12) == 0) {
       putNode(StreamNode.createIngestor(pick(graph.listIngestorIndexes()), random.nextInt(1, 4)));
     } else if (random.nextInt(100) < additionPercentage) {
@@ -100,6 +103,44 @@ final class StreamEditGenerator {
     } else {
       editNode();
     }
+  }
+
+  private void reorderNodes(int additionPercentage) {
+    if (random.nextInt(100) < additionPercentage) {
+      editAny(node -> !node.inputs().isEmpty(), this::insertReplicatedRelay);
+    } else if (random.nextInt(5) == 0) {
+      editAny(
+          node -> node.inputs().size() > 1,
+          node -> putNode(node.withInputs(node.inputs().reversed())));
+    } else {
+      editAny(StreamNode::isInner, this::swapWithUpstreamNode);
+    }
+  }
+
+  /** Exchanges the inputs and the consumers of two nodes on one path. */
+  private void swapWithUpstreamNode(StreamNode second) {
+    editAny(
+        node -> node.isInner() && graph.isUpstream(node.index(), second),
+        first -> {
+          Map<Integer, StreamNode> counterparts =
+              Map.of(first.index(), second, second.index(), first);
+          for (StreamNode node : List.copyOf(graph.nodes.values())) {
+            putNode(
+                node.withInputs(
+                    counterparts.getOrDefault(node.index(), node).inputs().stream()
+                        .map(input ->
+                            counterparts.containsKey(input.index())
+                                ? new Input(counterparts.get(input.index()).index(), "")
+                                : input)
+                        .toList()));
+          }
+        });
+  }
+
+  private void insertReplicatedRelay(StreamNode consumer) {
+    int index = allocateIndex(consumer.inputs(), consumer.index());
+    putNode(StreamNode.createReplicatedRelay(index, consumer.inputs()));
+    putNode(consumer.withInputs(createInputs(index)));
   }
 
   private void addNodes() {
@@ -153,8 +194,7 @@ final class StreamEditGenerator {
     Holder holder = random.nextInt(hasCounter ? 5 : 2) == 0 ? pickHolder() : Holder.NONE;
     putNode(
         random.nextInt(8) == 0
-            ? new StreamNode(
-                index, StreamNode.Kind.REPLICATED_RELAY, consumer.inputs(), 0, EMPTY_LOGIC, "")
+            ? StreamNode.createReplicatedRelay(index, consumer.inputs())
             : StreamNode.createJunction(
                 index, consumer.inputs(), EMPTY_LOGIC.withHolder(holder).withCounter(hasCounter)));
     putNode(consumer.withInputs(createInputs(index)));
@@ -211,6 +251,9 @@ final class StreamEditGenerator {
 
   private void rerouteWithNewSinks(StreamNode junction) {
     rerouteNode(junction);
+    if (graph.hasCycle()) {
+      return;
+    }
     graph.findDownstream(junction.index()).stream()
         .filter(StreamNode::isEmitter)
         .forEach(emitter -> putNode(emitter.withSink(++sinkCount)));
@@ -261,7 +304,7 @@ final class StreamEditGenerator {
 
   private List<Input> pickInputs(int consumerIndex) {
     List<StreamNode> sources =
-        graph.findNodes(node -> node.index() < consumerIndex && !node.isEmitter());
+        graph.findNodes(node -> mayRead(consumerIndex, node.index()) && !node.isEmitter());
     return Stream.generate(() -> pick(sources))
         .limit(random.nextInt(3) == 0 ? 3 : 1)
         .distinct()
@@ -309,13 +352,18 @@ final class StreamEditGenerator {
   }
 
   private boolean hasValidEdges() {
-    return graph.nodes.values().stream()
-        .allMatch(node -> node.inputs().stream().allMatch(input -> isValidEdge(input, node)));
+    return !graph.hasCycle()
+        && graph.nodes.values().stream()
+            .allMatch(node -> node.inputs().stream().allMatch(input -> isValidEdge(input, node)));
+  }
+
+  private boolean mayRead(int consumerIndex, int sourceIndex) {
+    return sourceIndex < consumerIndex || features.contains(StreamFeature.SWAPS);
   }
 
   private boolean isValidEdge(Input input, StreamNode consumer) {
     StreamNode source = graph.nodes.get(input.index());
-    return input.index() < consumer.index()
+    return mayRead(consumer.index(), input.index())
         && (input.route().isEmpty()
             || (source.logic().route() != Selector.ALL
                 && !consumer.inputs().contains(new Input(input.index(), ""))));

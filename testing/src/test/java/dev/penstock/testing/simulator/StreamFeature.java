@@ -46,6 +46,11 @@ enum StreamFeature {
   KEYED_RELAYS(0),
   /** Sinks have a {@code rollAfter}. Only {@link StreamRun#runSeedWithRollingSinks} has it. */
   ROLLING_SINKS(0),
+  /**
+   * Changes swap two nodes, reverse edges and reorder inputs, among more replicated relays. Only
+   * {@link StreamRun#runSeedWithSwaps} has it.
+   */
+  SWAPS(0),
   /** Operators pause and resume emitters and junctions. */
   PAUSES(30),
   /** Junctions and relays have a small {@code maxBacklog}. */

@@ -1,5 +1,8 @@
 package dev.penstock.testing.simulator;
 
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import dev.penstock.testing.simulator.NodeSpec.Input;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,7 +57,7 @@ final class StreamGraph {
     String route =
         source.logic().route().selects(records) ? NodeSpec.SELECTED_ROUTE : NodeSpec.DEFAULT_ROUTE;
     List<StreamNode> consumers = new ArrayList<>();
-    for (StreamNode node : nodes.tailMap(source.index(), false).values()) {
+    for (StreamNode node : nodes.values()) {
       for (Input input : node.inputs()) {
         if (input.index() == source.index()
             && input.accepts(route)
@@ -110,6 +113,13 @@ final class StreamGraph {
     return node.inputs().stream()
         .anyMatch(input ->
             input.index() == sourceIndex || isUpstream(sourceIndex, nodes.get(input.index())));
+  }
+
+  boolean hasCycle() {
+    MutableGraph<Integer> edges = GraphBuilder.directed().allowsSelfLoops(true).build();
+    nodes.forEach(
+        (index, node) -> node.inputs().forEach(input -> edges.putEdge(input.index(), index)));
+    return Graphs.hasCycle(edges);
   }
 
   List<StreamNode> findDownstream(int sourceIndex) {

@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A node of a {@link StreamGraph}. It reads only nodes with lower indexes.
+ * A node of a {@link StreamGraph}. Without {@link StreamFeature#SWAPS}, it reads only nodes with
+ * lower indexes.
  *
  * @param parameter the partition count of an ingestor or a keyed relay, an emitter's sink, and 0
  *     for other nodes
@@ -121,6 +122,10 @@ record StreamNode(
     return new StreamNode(index, Kind.JUNCTION, inputs, 0, logic, "");
   }
 
+  static StreamNode createReplicatedRelay(int index, List<Input> inputs) {
+    return new StreamNode(index, Kind.REPLICATED_RELAY, inputs, 0, Logic.EMPTY, "");
+  }
+
   static StreamNode createEmitter(int index, List<Input> inputs, int sink) {
     return new StreamNode(index, Kind.EMITTER, inputs, sink, Logic.EMPTY, "");
   }
@@ -156,6 +161,10 @@ record StreamNode(
 
   boolean isEmitter() {
     return kind == Kind.EMITTER;
+  }
+
+  boolean isInner() {
+    return kind != Kind.INGESTOR && kind != Kind.EMITTER;
   }
 
   boolean isKeyedRelay() {

@@ -82,6 +82,10 @@ final class StreamRun {
     return runSeed(seed, Set.of(StreamFeature.ROLLING_SINKS));
   }
 
+  static ClusterRun.Summary runSeedWithSwaps(long seed) {
+    return runSeed(seed, Set.of(StreamFeature.SWAPS));
+  }
+
   private ClusterRun.Summary runPhases() {
     int ingestorCount = getGraph().listIngestorIndexes().size();
     runningClientCount = ingestorCount + 1;

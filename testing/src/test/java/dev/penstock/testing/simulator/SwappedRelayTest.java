@@ -1,0 +1,87 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.StreamNode.createEmitter;
+import static dev.penstock.testing.simulator.StreamNode.createIngestor;
+import static dev.penstock.testing.simulator.StreamNode.createInputs;
+import static dev.penstock.testing.simulator.StreamNode.createJunction;
+import static dev.penstock.testing.simulator.StreamNode.createReplicatedRelay;
+
+import dev.penstock.simulation.Simulation;
+import dev.penstock.testing.simulator.StreamNode.Holder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Replicated relays change their position on a path while a sort holds records. */
+final class SwappedRelayTest {
+  private static final int SORT = 10;
+  private static final int FIRST_RELAY = 11;
+  private static final int SECOND_RELAY = 12;
+
+  @Test
+  void deliversAfterARelayMovesBeforeTheSort() {
+    checkGraphs(createChain(SORT, FIRST_RELAY), createChain(FIRST_RELAY, SORT));
+  }
+
+  @Test
+  void deliversAfterARelayMovesBeforeTheSortInTwoChanges() {
+    StreamGraph detached = createChain(SORT);
+    detached.nodes.put(FIRST_RELAY, createReplicatedRelay(FIRST_RELAY, createInputs(0)));
+
+    checkGraphs(createChain(SORT, FIRST_RELAY), detached, createChain(FIRST_RELAY, SORT));
+  }
+
+  @Test
+  void deliversAfterTwoRelaysBehindTheSortAreSwapped() {
+    checkGraphs(
+        createChain(SORT, FIRST_RELAY, SECOND_RELAY), createChain(SORT, SECOND_RELAY, FIRST_RELAY));
+  }
+
+  @Test
+  void deliversAfterTwoRelaysLeaveTheSortAndReturnSwapped() {
+    checkGraphs(
+        createChain(SORT, FIRST_RELAY, SECOND_RELAY),
+        createChain(FIRST_RELAY, SECOND_RELAY, SORT),
+        createChain(SORT, SECOND_RELAY, FIRST_RELAY));
+  }
+
+  /** Sends two readings under each graph. The sort holds the last four. */
+  private static void checkGraphs(StreamGraph... graphs) {
+    Simulation simulation = new Simulation(1);
+    StreamCluster clients =
+        new StreamCluster(
+            SimulatedCluster.createWithDefaultExecution(simulation, 3), Set.of(), graphs[0]);
+    for (int index = 0; index < graphs.length; index++) {
+      if (index > 0) {
+        clients.applyGraph(graphs[index]);
+      }
+      CompletableFuture<Void> receipt = new CompletableFuture<>();
+      clients.sendSamples(
+          "source",
+          0,
+          List.of(
+              new StreamCluster.Sample(0, 2L * index), new StreamCluster.Sample(0, 2L * index + 1)),
+          () -> receipt.complete(null));
+      simulation.runUntil(receipt::isDone, StreamCluster.CONVERGENCE_TIMEOUT);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    clients.releaseAndCheck();
+  }
+
+  /** Returns the path from an ingestor through {@code indexes} to an emitter. */
+  private static StreamGraph createChain(int... indexes) {
+    List<StreamNode> nodes = new ArrayList<>(List.of(createIngestor(0, 1)));
+    for (int index : indexes) {
+      List<NodeSpec.Input> inputs = createInputs(nodes.getLast().index());
+      nodes.add(
+          index == SORT
+              ? createJunction(index, inputs, StreamNode.Logic.EMPTY.withHolder(Holder.SORT_4))
+              : createReplicatedRelay(index, inputs));
+    }
+    nodes.add(createEmitter(1000, createInputs(nodes.getLast().index()), 1));
+    return new StreamGraph(nodes);
+  }
+}
