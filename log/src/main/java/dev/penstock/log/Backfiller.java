@@ -76,10 +76,6 @@ final class Backfiller {
     return pending.contains(replica);
   }
 
-  boolean isSilent(String server) {
-    return retryNanosBySilentServer.containsKey(server);
-  }
-
   /** Answers a peer. {@code replica} is null if this server has none of the log. */
   void handleFetch(Peer sender, @Nullable ReplicaRetention replica, FetchRetained fetch) {
     if (replica == null) {
@@ -110,6 +106,8 @@ final class Backfiller {
     timeout.cancel();
     RetainedEntries retained = current.replica.log.getRetained();
     retained.dropConflicts(answer.ranges());
+    current.replica.recordAnswer(
+        sender.getName(), answer.chunk() == null ? current.offsets : OffsetRanges.EMPTY);
     if (answer.chunk() != null) {
       retained.storeChunk(
           answer.chunk(),
@@ -161,7 +159,6 @@ final class Backfiller {
             () -> {
               requestId++;
               retryNanosBySilentServer.put(server, loop.getMonotonicNanos() + RETRY_NANOS);
-              pending.forEach(ReplicaRetention::reportProgress);
               askNextServer(current);
             });
   }
@@ -175,7 +172,7 @@ final class Backfiller {
       // A peer may return, or get the entries from a former replica.
       retryLater(replica);
     }
-    replica.reportProgress();
+    replica.updateBackfillSources();
     loop.execute(this::startTurn);
   }
 

@@ -140,7 +140,8 @@ final class Follower {
         log.getSpace().isOutOfSpace(),
         replica.isReplaying(),
         log.getSpace().isSpaceCritical(),
-        log.hasDeferredEntries());
+        log.hasDeferredEntries(),
+        replica.getRetention().getBackfillSources());
   }
 
   private void runAfterSync(Runnable action) {

@@ -53,6 +53,7 @@ final class FollowerLink {
   private boolean isOutOfSpace;
   private boolean isSpaceCritical;
   private boolean hasDeferredEntries;
+  private List<String> backfillSources = List.of();
   private long nextOffset;
   private long syncedOffset;
   private long catchUpOffset;
@@ -99,6 +100,10 @@ final class FollowerLink {
 
   boolean hasDeferredEntries() {
     return hasDeferredEntries;
+  }
+
+  List<String> getBackfillSources() {
+    return backfillSources;
   }
 
   boolean isOutOfSpace() {
@@ -345,7 +350,9 @@ final class FollowerLink {
     if (becomesCaughtUp
         || isOutOfSpace != message.isOutOfSpace()
         || isReplaying != message.isReplaying()
-        || hasDeferredEntries != message.hasDeferredEntries()) {
+        || hasDeferredEntries != message.hasDeferredEntries()
+        || !backfillSources.equals(message.backfillSources())) {
+      backfillSources = message.backfillSources();
       hasDeferredEntries = message.hasDeferredEntries();
       isReplaying = message.isReplaying();
       isOutOfSpace = message.isOutOfSpace();

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
  *     another
  * @param fullLearners the learners whose copy waits for disk space
  * @param lacksMemory whether the primary cannot load the state that the log holds
+ * @param backfills the unfinished backfills of the primary and of the servers in {@code caughtUp}
  */
 public record LogStatus(
     long logId,
@@ -25,7 +26,11 @@ public record LogStatus(
     List<String> waitingFor,
     boolean resigned,
     List<String> fullLearners,
-    boolean lacksMemory) {
+    boolean lacksMemory,
+    List<Backfill> backfills) {
+  /** {@code source} may hold records within a stated retention which {@code server} lacks. */
+  public record Backfill(String server, String source) {}
+
   public LogStatus(
       long logId,
       long generation,
@@ -34,7 +39,8 @@ public record LogStatus(
       List<String> waitingFor,
       boolean resigned,
       List<String> fullLearners) {
-    this(logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, false);
+    this(
+        logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, false, List.of());
   }
 
   /** Returns a copy in which {@code mapper} has replaced each server's name. */
@@ -49,11 +55,15 @@ public record LogStatus(
         waitingFor.stream().map(mapper).toList(),
         resigned,
         fullLearners.stream().map(mapper).toList(),
-        lacksMemory);
+        lacksMemory,
+        backfills.stream()
+            .map(backfill ->
+                new Backfill(mapper.apply(backfill.server), mapper.apply(backfill.source)))
+            .toList());
   }
 
   public LogStatus withMemoryShortage() {
     return new LogStatus(
-        logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, true);
+        logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, true, backfills);
   }
 }

@@ -7,6 +7,7 @@ import dev.penstock.log.storage.LogState;
 import dev.penstock.log.storage.StoredLog;
 import dev.penstock.runtime.DelayStage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -282,13 +283,19 @@ final class Primary {
 
   LogStatus getStatus() {
     Map<String, Long> caughtUp = new TreeMap<>();
+    List<LogStatus.Backfill> backfills = new ArrayList<>();
     // The followers can commit an entry before this replica has synced it.
     if (hasCommittedOwnEntry() && syncedOffset > firstOwnOffset) {
       caughtUp.put(context.name(), context.incarnation());
     }
+    for (String source : replica.getRetention().getBackfillSources()) {
+      backfills.add(new LogStatus.Backfill(context.name(), source));
+    }
     links.forEach((server, link) -> {
       if (link.isCaughtUp()) {
         caughtUp.put(server, link.getIncarnation());
+        link.getBackfillSources()
+            .forEach(source -> backfills.add(new LogStatus.Backfill(server, source)));
       }
     });
     return new LogStatus(
@@ -300,7 +307,9 @@ final class Primary {
         false,
         assignment.learners().stream()
             .filter(server -> testServer(server, false, FollowerLink::isOutOfSpace))
-            .toList());
+            .toList(),
+        false,
+        backfills);
   }
 
   private List<String> listAwaited() {

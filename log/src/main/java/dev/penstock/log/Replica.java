@@ -231,7 +231,7 @@ final class Replica {
   }
 
   boolean isReplaying() {
-    return isReplaying || retention.delaysMove();
+    return isReplaying;
   }
 
   void handleServing() {
@@ -345,6 +345,7 @@ final class Replica {
     sealGeneration(seal.session().generation());
     closeRole();
     repairer.setVoters(seal.voters());
+    retention.setVoters(seal.voters());
     discardUnreadableSuffix();
     follower = new Follower(context, this, log, sender, senderIncarnation, seal.session());
     follower.start();

@@ -1,9 +1,12 @@
 package dev.penstock.log;
 
 import dev.penstock.log.storage.LogPolicy;
+import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.log.storage.RetainedReader;
 import dev.penstock.log.storage.StoredLog;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The {@link LogRetention} of one replica. Used only on the event loop. */
@@ -14,7 +17,11 @@ final class ReplicaRetention implements LogRetention {
   private final ServerContext context;
   private final Replica replica;
   private List<String> peers = List.of();
-  private boolean isLearner;
+
+  /** For each peer, the offsets of the last request of which it had none. */
+  private final Map<String, OffsetRanges> absentOffsetsByPeer = new HashMap<>();
+
+  private List<String> backfillSources = List.of();
 
   ReplicaRetention(ServerContext context, Replica replica, StoredLog log) {
     this.context = context;
@@ -78,9 +85,9 @@ final class ReplicaRetention implements LogRetention {
 
   void setVoters(List<String> voters) {
     List<String> newPeers = voters.stream().filter(name -> !name.equals(context.name())).toList();
-    isLearner = newPeers.size() == voters.size();
     if (!newPeers.equals(peers)) {
       peers = newPeers;
+      absentOffsetsByPeer.keySet().retainAll(peers);
       checkMissingEntries();
     }
   }
@@ -88,20 +95,36 @@ final class ReplicaRetention implements LogRetention {
   /** Call it when the replica may have skipped or lost released entries. */
   void checkMissingEntries() {
     context.backfiller().checkReplica(this);
+    updateBackfillSources();
   }
 
-  /**
-   * Returns whether a move must wait for this learner's backfill, so that moves cannot drop the
-   * last copy. The replacement of a silent server does not wait: the log's redundancy comes first.
-   */
-  boolean delaysMove() {
-    return isLearner
-        && log.getRetained().getPolicy().retentionNanos() > 0
-        && context.backfiller().isPending(this)
-        && peers.stream().noneMatch(context.backfiller()::isSilent);
+  /** Returns the peers that may hold records within a stated retention which this replica lacks. */
+  List<String> getBackfillSources() {
+    return backfillSources;
   }
 
-  void reportProgress() {
-    replica.reportToPrimary();
+  /** Records that {@code peer} has none of {@code absentOffsets}, and may have any other offset. */
+  void recordAnswer(String peer, OffsetRanges absentOffsets) {
+    absentOffsetsByPeer.put(peer, absentOffsets);
+    updateBackfillSources();
+  }
+
+  void updateBackfillSources() {
+    OffsetRanges missing =
+        log.getRetained().getPolicy().retentionNanos() > 0
+            ? log.getRetained().findMissingOffsets()
+            : OffsetRanges.EMPTY;
+    List<String> sources =
+        peers.stream()
+            .filter(peer ->
+                !missing
+                    .removeAll(absentOffsetsByPeer.getOrDefault(peer, OffsetRanges.EMPTY))
+                    .isEmpty())
+            .toList();
+    if (!sources.equals(backfillSources)) {
+      backfillSources = sources;
+      replica.reportToPrimary();
+      replica.markStatusChanged();
+    }
   }
 }

@@ -144,7 +144,8 @@ sealed interface ReplicationMessage {
       boolean isOutOfSpace,
       boolean isReplaying,
       boolean isSpaceCritical,
-      boolean hasDeferredEntries)
+      boolean hasDeferredEntries,
+      List<String> backfillSources)
       implements Response {}
 
   /** Asks whether the follower still has the session, and so no newer seal. */

@@ -36,12 +36,12 @@ class RetentionTest {
   }
 
   @Test
-  void delaysAMoveUntilTheLearnerHasTheEntries() {
+  void reportsABackfillUntilTheLearnerHasTheEntries() {
     createLog(1, "p", DAY_NANOS);
     commitAndRelease(1, 500);
 
     cluster.amendAssignment(1, List.of("d"), List.of());
-    cluster.waitUntil(() -> cluster.isCaughtUp(1, "d"));
+    cluster.waitUntil(() -> cluster.isCaughtUp(1, "d") && listBackfills(1).isEmpty());
 
     assertThat(getRetention(1, "d").getContiguousOffset()).isZero();
     assertThat(cluster.findUnreadableOffsets(1, "d").ranges()).isEmpty();
@@ -58,6 +58,22 @@ class RetentionTest {
 
     assertThat(getRetention(1, "d").getStatus().isBackfilling()).isTrue();
     cluster.waitUntil(() -> getRetention(1, "d").getContiguousOffset() == 0);
+  }
+
+  @Test
+  void endsABackfillOfEntriesThatNoPeerHas() {
+    createLog(1, "p", DAY_NANOS);
+    commitAndRelease(1, 3000);
+    cluster.getMachine("c").kill();
+    cluster.getMachine("c").getDisk().wipe();
+    cluster.getMachine("c").start();
+    runSeconds(5);
+
+    for (int step = 0; step < 3000; step++) {
+      cluster.simulation.runFor(Duration.ofMillis(10));
+      assertThat(listBackfills(1)).isEmpty();
+    }
+    assertThat(getRetention(1, "c").getContiguousOffset()).isBetween(1000L, 2300L);
   }
 
   @Test
@@ -221,6 +237,10 @@ class RetentionTest {
       cluster.commitEntries(logId, 1, ENTRY_BYTES);
     }
     return entryCount;
+  }
+
+  private List<LogStatus.Backfill> listBackfills(long logId) {
+    return cluster.getPrimary(logId).statuses.get(logId).backfills();
   }
 
   private LogRetention getRetention(long logId, String name) {

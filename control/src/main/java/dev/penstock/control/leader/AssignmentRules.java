@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides the next step of one assignment: failover, a change of replicas, or a return. */
 final class AssignmentRules {
-  private static final long REBUILD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
-
   /** Added to a returned server's hold time before it gets back primaries that are not pinned. */
   private static final long RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -280,10 +278,18 @@ final class AssignmentRules {
     }
     if (!learners.isEmpty()
         && learners.stream().allMatch(s -> statuses.isCaughtUp(log, s))
+        && replicas.stream().allMatch(s -> target.contains(s) || !isNeededForBackfill(log, s))
         && canSeal(log)) {
       draft.put(log.withReplicas(replicas, target, log.primary()));
     }
     return learners.isEmpty();
+  }
+
+  /** Returns whether a learner has yet to copy retained records from {@code server}. */
+  private boolean isNeededForBackfill(Assignment log, String server) {
+    return !health.isAbandoned(server)
+        && log.members().learners().stream()
+            .anyMatch(learner -> statuses.listBackfillSources(log, learner).contains(server));
   }
 
   /** Returns the replica set with one member replaced, or with the missing ones added. */
@@ -332,7 +338,9 @@ final class AssignmentRules {
     List<String> candidates =
         replicas.stream()
             .filter(this::shouldReplace)
-            .sorted(Comparator.comparing(server -> !isRetiring(server)))
+            .sorted(
+                Comparator.comparing((String server) -> isNeededForBackfill(log, server))
+                    .thenComparing(server -> !isRetiring(server)))
             .toList();
     for (String outgoing : candidates) {
       List<String> remaining = new ArrayList<>(replicas);
@@ -417,7 +425,7 @@ final class AssignmentRules {
   }
 
   private boolean shouldReplace(String server) {
-    return isRetiring(server) || health.isDownFor(server, REBUILD_DELAY_NANOS);
+    return isRetiring(server) || health.isAbandoned(server);
   }
 
   private boolean isRetiring(String server) {

@@ -1,5 +1,7 @@
 package dev.penstock.control.leader;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.StateDelta;
@@ -28,6 +30,9 @@ final class LogStatuses {
   /** For each log, the incarnation in which each member has caught up, in any generation. */
   private final Map<Long, Map<String, Long>> trustedIncarnations = new HashMap<>();
 
+  /** For each log, the backfills that each member had when it was last caught up. */
+  private final SetMultimap<Long, LogStatus.Backfill> backfills = HashMultimap.create();
+
   /** For each log, since when each current or former learner has had no space for it. */
   private final Map<Long, Map<String, Long>> fullSinceNanos = new HashMap<>();
 
@@ -46,6 +51,10 @@ final class LogStatuses {
       Map<String, Long> trusted =
           trustedIncarnations.computeIfAbsent(log.id(), _ -> new HashMap<>());
       trusted.putAll(status.caughtUp());
+      backfills
+          .get(log.id())
+          .removeIf(backfill -> status.caughtUp().containsKey(backfill.server()));
+      backfills.putAll(log.id(), status.backfills());
       recordFullLearners(log, status.fullLearners());
       if (status.lacksMemory()) {
         shortages
@@ -88,6 +97,7 @@ final class LogStatuses {
         statuses.remove(id);
         fullSinceNanos.remove(id);
         shortages.remove(id);
+        backfills.removeAll(id);
         trustedIncarnations.remove(id);
       } else if (trusted != null) {
         trusted.keySet().retainAll(log.members().getServers());
@@ -124,6 +134,15 @@ final class LogStatuses {
   boolean isTrusted(Assignment log, String server) {
     return hasIncarnation(log.members().founders(), server)
         || hasIncarnation(trustedIncarnations.getOrDefault(log.id(), Map.of()), server);
+  }
+
+  /** Returns the members that may hold retained records which {@code server} has yet to copy. */
+  List<String> listBackfillSources(Assignment log, String server) {
+    return backfills.get(log.id()).stream()
+        .filter(backfill -> backfill.server().equals(server))
+        .map(LogStatus.Backfill::source)
+        .filter(log.members().getServers()::contains)
+        .toList();
   }
 
   /** Returns whether the current generation serves and the server has caught up with it. */

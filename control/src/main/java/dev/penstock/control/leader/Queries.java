@@ -282,10 +282,14 @@ final class Queries {
     if (health.isDown(server)) {
       return ClusterView.State.DOWN;
     }
-    boolean trusted =
+    boolean isIntact =
         state.getAssignments().getIdsByMember(server).stream()
-            .allMatch(id -> statuses.isTrusted(state.getAssignments().get(id), server));
-    return trusted && health.isConnected(server) && !health.isMissingTables(server)
+            .map(state.getAssignments()::get)
+            .allMatch(log ->
+                statuses.isTrusted(log, server)
+                    && statuses.listBackfillSources(log, server).stream()
+                        .allMatch(health::isAbandoned));
+    return isIntact && health.isConnected(server) && !health.isMissingTables(server)
         ? ClusterView.State.UP
         : ClusterView.State.RECOVERING;
   }

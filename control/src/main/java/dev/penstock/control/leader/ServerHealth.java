@@ -24,6 +24,7 @@ final class ServerHealth {
   private static final int MAX_HOLD_DOUBLING_COUNT = 5;
   private static final long FLAP_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
   private static final long MIN_ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long REBUILD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long HAND_OVER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private static final class Entry {
@@ -84,6 +85,11 @@ final class ServerHealth {
 
   boolean isDownFor(String server, long durationNanos) {
     return isDown(server) && context.getNowNanos() - getEntry(server).faultNanos >= durationNanos;
+  }
+
+  /** Returns whether the server's replicas are to be rebuilt without waiting for its return. */
+  boolean isAbandoned(String server) {
+    return context.state.getServer(server).lost() || isDownFor(server, REBUILD_DELAY_NANOS);
   }
 
   /** Returns whether primaries on the server cannot work, so that any other replica is better. */

@@ -4,6 +4,7 @@ import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.ClusterView;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.Batch;
 import dev.penstock.engine.api.Inspector;
@@ -14,6 +15,7 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.graph.Operation;
+import dev.penstock.log.LogConfig;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,46 @@ final class RetentionSimulationTest {
 
     assertThat(run.recordCountsByLogId.values().stream().mapToLong(Long::longValue).sum())
         .isGreaterThan(300);
+  }
+
+  @Test
+  void keepsEveryRecordIfEachDiskIsReplacedOnceTheLastServerIsUp() {
+    Run run = createRunWithSlowCopies();
+    for (String server : run.listPartitions().getFirst().replicas()) {
+      run.replaceDisk(server);
+      run.waitForServer(server, status -> status.state() == ClusterView.State.UP);
+    }
+
+    assertThat(run.findMissingRecords()).isNull();
+  }
+
+  @Test
+  void drainsTheLastCompleteReplicaOnlyAfterItIsCopied() {
+    Run run = createRunWithSlowCopies();
+    List<String> replicas = run.listPartitions().getFirst().replicas();
+    run.replaceDisk(replicas.get(1));
+    run.simulation.getServer(replicas.get(2)).kill();
+    run.simulation.getServer(replicas.get(2)).getDisk().wipe();
+    run.cluster.members.await(member ->
+        member
+            .control()
+            .runCommand("operator", new AdminCommand.DrainServer(replicas.getFirst(), true)));
+    run.waitForServer(replicas.getFirst(), status -> status.replicaCount() == 0);
+
+    run.waitUntilRetained();
+  }
+
+  /** Returns a run whose history takes about 15 s to copy. */
+  private static Run createRunWithSlowCopies() {
+    LogConfig small = LogConfig.createSmall();
+    Run run =
+        new Run(
+            1,
+            "'retention': '48h', ",
+            new LogConfig(small.storage(), small.chunkBytes(), small.windowBytes(), 16 << 10));
+    run.sendRecords(500);
+    run.simulation.runFor(Duration.ofSeconds(30));
+    return run;
   }
 
   @Test
@@ -111,9 +154,15 @@ final class RetentionSimulationTest {
     private long nextSequence;
 
     Run(long seed, String retention) {
+      this(seed, retention, LogConfig.createSmall());
+    }
+
+    Run(long seed, String retention, LogConfig logConfig) {
       simulation = new Simulation(seed);
       random = simulation.getRandom();
-      cluster = new ScriptedCluster(SimulatedCluster.createWithDefaultExecution(simulation, 5));
+      SimulatedCluster members = SimulatedCluster.createWithDefaultExecution(simulation, 5);
+      members.logConfig = logConfig;
+      cluster = new ScriptedCluster(members);
       cluster.applyChange(
           List.of(
               createIngestor(retention, 1),
@@ -151,6 +200,24 @@ final class RetentionSimulationTest {
           }
         }
         simulation.runFor(Duration.ofMillis(40));
+      }
+    }
+
+    void replaceDisk(String name) {
+      SimulatedServer server = simulation.getServer(name);
+      server.kill();
+      server.getDisk().wipe();
+      waitForServer(name, status -> status.state() == ClusterView.State.DOWN);
+      server.start();
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    void waitForServer(String name, Predicate<ClusterView.Server> condition) {
+      long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
+      while (cluster.members.await(member -> member.control().getCluster()).servers().stream()
+          .noneMatch(server -> server.info().name().equals(name) && condition.test(server))) {
+        assertThat(simulation.getNowNanos()).as("server=%s", name).isLessThan(deadlineNanos);
+        simulation.runFor(Duration.ofMillis(100));
       }
     }
 
