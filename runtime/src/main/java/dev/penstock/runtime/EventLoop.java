@@ -2,6 +2,7 @@ package dev.penstock.runtime;
 
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
 
 /**
  * The thread that owns a server's protocol state, with its clocks and random source. Only {@link
@@ -62,6 +63,11 @@ public interface EventLoop extends Executor {
    * it.
    */
   default void chargeCost(long estimatedNanos) {}
+
+  /** Logs an exception that shows a bug, and that the caller has survived without any effect. */
+  default void reportDefect(String message, RuntimeException cause) {
+    LoggerFactory.getLogger(EventLoop.class).error(message, cause);
+  }
 
   /** A scheduled task. */
   interface Timer {

@@ -99,6 +99,11 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   @Override
+  public void reportDefect(String message, RuntimeException cause) {
+    simulation.reportDefect(message, cause);
+  }
+
+  @Override
   public long getBusyNanos() {
     return busyNanos;
   }

@@ -116,6 +116,11 @@ public final class SimulatedShard implements EventLoop {
   }
 
   @Override
+  public void reportDefect(String message, RuntimeException cause) {
+    simulation.reportDefect(message, cause);
+  }
+
+  @Override
   public long getBusyNanos() {
     return busyNanos;
   }

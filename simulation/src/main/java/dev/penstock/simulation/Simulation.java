@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,10 @@ public final class Simulation {
   private final Map<String, SimulatedServer> servers = new LinkedHashMap<>();
   private final Topology topology = new Topology(this);
   private final ConsensusGroup consensusGroup = new ConsensusGroup(this);
+  private BiConsumer<String, RuntimeException> defectListener =
+      (message, cause) -> {
+        throw new AssertionError(message, cause);
+      };
   private long nowNanos;
   private long nextSequence;
   private long eventCount;
@@ -49,6 +54,15 @@ public final class Simulation {
     SimulatedServer server = addServer(name, main);
     consensusGroup.addMember(server);
     return server;
+  }
+
+  /** Replaces the default, with which a defect that an event loop reports fails the run. */
+  public void setDefectListener(BiConsumer<String, RuntimeException> listener) {
+    defectListener = listener;
+  }
+
+  void reportDefect(String message, RuntimeException cause) {
+    defectListener.accept(message, cause);
   }
 
   /** Starts every server that is not running. */

@@ -74,11 +74,11 @@ final class CallHandler {
     if (openCalls.size() > MAX_OPEN_CALL_COUNT) {
       callback.accept(createUnavailable("Too many control calls: limit=" + MAX_OPEN_CALL_COUNT));
     } else if (!needsConfirmation(request.call())) {
-      runCall(sender, request.call(), callback);
+      runOrRefuseCall(sender, request.call(), callback);
     } else {
       context.confirmLeadership(leads -> {
         if (leads) {
-          runCall(sender, request.call(), callback);
+          runOrRefuseCall(sender, request.call(), callback);
         } else {
           callback.accept(NO_MAJORITY);
         }
@@ -96,6 +96,15 @@ final class CallHandler {
     return call instanceof Call.SubmitChange(ChangeRequest change)
         ? change.dryRun()
         : !(call instanceof Call.LocateIngestor);
+  }
+
+  /** A caller repeats its call at each new leader, so one that throws must not halt this server. */
+  private void runOrRefuseCall(String sender, Call call, Consumer<Result> callback) {
+    try {
+      runCall(sender, call, callback);
+    } catch (RuntimeException e) {
+      callback.accept(context.reportFailure(call, e));
+    }
   }
 
   private void runCall(String sender, Call call, Consumer<Result> callback) {
@@ -215,9 +224,10 @@ final class CallHandler {
                 lost.server(), queries.listStoppedLogIds(lost.server()))
             : call.command();
 
-    context.propose(
+    context.proposer.proposeCommand(
         new Command.Administer(
             call.commandId(), call.author(), context.getEpochNanos(), command, true),
+        List.of(),
         () -> {
           holds.finishProposal(holdId);
           if (call.command() instanceof AdminCommand.Rebalance) {
@@ -229,6 +239,10 @@ final class CallHandler {
                   createUnavailable("The control servers did not confirm the command"));
           // A later loop task lets the command's updates reach the caller's server first.
           context.createTrigger(() -> callback.accept(outcome)).run();
+        },
+        failure -> {
+          holds.finishProposal(holdId);
+          callback.accept(failure);
         });
   }
 

@@ -333,6 +333,12 @@ final class ChangeCoordinator {
                   && change.view().committedNanos() == view.committedNanos()
                   && change.view().revision() == view.revision());
           finishProposal(attempt);
+        },
+        failure -> {
+          pipeline.removeProposal(plan, false);
+          attempt.preparation.release();
+          finishAttempt(attempt, failure);
+          advanceTrigger.run();
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.Decision;
 import dev.penstock.control.state.DecisionApplier;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecisionProposer {
   private static final long UNKNOWN_OUTCOME_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Paces the repetitions of a command that throws, each of which copies the state. */
+  private static final long FAILURE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Bounds the proposals with an unknown outcome that are kept in case they commit. */
   private static final int MAX_ABANDONED_COUNT = 256;
@@ -50,15 +54,28 @@ final class DecisionProposer {
     nextSequence = context.generateId();
   }
 
-  void proposeCommand(Command command, List<PlannedEdit> plannedEdits, Runnable onDone) {
+  /** A command that throws has no effect, and {@code onFailure} runs instead of {@code onDone}. */
+  void proposeCommand(
+      Command command,
+      List<PlannedEdit> plannedEdits,
+      Runnable onDone,
+      Consumer<Result.Failure> onFailure) {
     long sequence = nextSequence++;
     if (speculation == null) {
       speculation = new SpeculativeState(context.state);
       speculationSequence = sequence;
     }
-    SpeculativeState.Outcome outcome =
-        speculation.decideCommand(context.term, sequence, command, plannedEdits);
-    byte[] encoded = outcome.decision().encode();
+    SpeculativeState.Outcome outcome;
+    byte[] encoded;
+    try {
+      outcome = speculation.decideCommand(context.term, sequence, command, plannedEdits);
+      encoded = outcome.decision().encode();
+    } catch (RuntimeException e) {
+      speculation = rebuildSpeculation();
+      Result.Failure failure = context.reportFailure(command, e);
+      context.schedule(FAILURE_DELAY_NANOS, () -> onFailure.accept(failure));
+      return;
+    }
     proposals.put(sequence, new Proposal(outcome, encoded, plannedEdits, onDone));
     context
         .environment
@@ -112,6 +129,15 @@ final class DecisionProposer {
         .values()
         .removeIf(earlier -> earlier.onDone == null);
     proposal.onDone.run();
+  }
+
+  /** Returns a new copy with the unapplied decisions of the current one. */
+  private SpeculativeState rebuildSpeculation() {
+    SpeculativeState copy = new SpeculativeState(context.state);
+    for (Proposal proposal : proposals.tailMap(speculationSequence).values()) {
+      copy.applyDecision(proposal.outcome.decision(), proposal.plannedEdits);
+    }
+    return copy;
   }
 
   /** Drops the copy if it includes the decision {@code sequence}. */

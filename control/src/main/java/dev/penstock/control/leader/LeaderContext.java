@@ -1,5 +1,7 @@
 package dev.penstock.control.leader;
 
+import dev.penstock.control.api.ControlException;
+import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.runtime.ClusterTiming;
@@ -68,11 +70,20 @@ final class LeaderContext {
   }
 
   /**
-   * Proposes {@code command}. {@code onDone} runs when it was applied or its outcome is unknown,
-   * and reads the state to find out whether it had an effect.
+   * Proposes {@code command}. {@code onDone} runs when it was applied, has failed or has an unknown
+   * outcome, and reads the state to find out whether it had an effect.
    */
   void propose(Command command, Runnable onDone) {
-    proposer.proposeCommand(command, List.of(), onDone);
+    proposer.proposeCommand(command, List.of(), onDone, _ -> onDone.run());
+  }
+
+  /** Logs that {@code request} has thrown, and returns its refusal. */
+  Result.Failure reportFailure(Object request, RuntimeException cause) {
+    String detail =
+        "%s has failed with an internal error, and had no effect; report the log of server %s: %s"
+            .formatted(request.getClass().getSimpleName(), environment.localName(), cause);
+    environment.loop().reportDefect(detail, cause);
+    return new Result.Failure(ControlException.Code.CONFLICT, detail);
   }
 
   void confirmLeadership(Consumer<Boolean> callback) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /** Records, on behalf of one command, that logs may continue without their newest entries. */
 final class LossEditor {
@@ -101,12 +102,20 @@ final class LossEditor {
         new LogRecovery(
             previous == null ? 1 : previous.lossCount() + 1,
             state.history.getRevision(),
-            ingestorKeys.stream()
-                .flatMap(key -> state.getNode(key).getInstanceIds().stream())
-                .toList(),
+            ingestorKeys.stream().flatMap(key -> listPartitionIds(key).stream()).toList(),
             ingestorKeys.stream().flatMap(key -> rebuildBarriers(key).stream()).toList(),
             consumers));
     delta.nodeKeys().add(nodeKey);
+  }
+
+  /** The flows behind a log outlive the node that has started their stream. */
+  private List<Long> listPartitionIds(long ingestorKey) {
+    NodeRecord ingestor = state.findNode(ingestorKey);
+    if (ingestor != null) {
+      return ingestor.getInstanceIds();
+    }
+    FlowRecord flow = state.flows.get(state.flows.getIdsByIngestor(ingestorKey).iterator().next());
+    return LongStream.range(ingestorKey, ingestorKey + flow.partitionCount()).boxed().toList();
   }
 
   private void incrementGeneration(long id) {
@@ -118,9 +127,13 @@ final class LossEditor {
    * No record is accepted between two restored barriers, so all get the ingestor's latest logic.
    */
   private List<Barrier> rebuildBarriers(long ingestorKey) {
-    NodeRecord ingestor = state.getNode(ingestorKey);
+    NodeRecord ingestor = state.findNode(ingestorKey);
     Map<Long, Map<Long, Barrier.FlowChange>> changesByRevision = new TreeMap<>();
-    changesByRevision.put(ingestor.activeRevision(), new TreeMap<>());
+    List<Barrier> stored = new ArrayList<>();
+    if (ingestor != null) {
+      changesByRevision.put(ingestor.activeRevision(), new TreeMap<>());
+      stored.addAll(ingestor.forcedBarriers());
+    }
     for (FlowId id : state.flows.getIdsByIngestor(ingestorKey)) {
       for (FlowRecord.Segment segment : state.flows.get(id).segments()) {
         for (long revision : List.of(segment.openRevision(), segment.closeRevision())) {
@@ -138,9 +151,8 @@ final class LossEditor {
             new Barrier(
                 revision,
                 ingestorKey,
-                ingestor.isIngestor() ? ingestor.createIngestorLogic() : null,
+                ingestor == null ? null : ingestor.createIngestorLogic(),
                 List.copyOf(changes.values()))));
-    List<Barrier> stored = new ArrayList<>(ingestor.forcedBarriers());
     PendingRecord pending = state.findPendingChange(state.getPendingRevision(ingestorKey));
     if (pending != null) {
       pending.listStreamBarriers().stream()

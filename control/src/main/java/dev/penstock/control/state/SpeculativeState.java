@@ -16,7 +16,15 @@ public final class SpeculativeState {
     state = StoredSnapshot.copyState(committed);
   }
 
-  /** Runs {@code command} on the copy, and returns what it has written. */
+  /** Adds a decision that was made on another copy. */
+  public void applyDecision(Decision decision, List<PlannedEdit> plannedEdits) {
+    DecisionApplier.applyDecision(state, decision, plannedEdits);
+  }
+
+  /**
+   * Runs {@code command} on the copy, and returns what it has written. If it throws, the copy is
+   * unusable.
+   */
   public Outcome decideCommand(
       long term, long sequence, Command command, List<PlannedEdit> plannedEdits) {
     StateDelta delta = new StateDelta();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.Decision;
@@ -14,6 +15,7 @@ import dev.penstock.runtime.Consensus;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class DecisionProposerTest {
   private final ControlState followerState = new ControlState();
   private final List<Proposal> proposals = new ArrayList<>();
   private final DecisionProposer proposer;
+  private final List<Result.Failure> failures = new ArrayList<>();
   private int completedCount;
 
   DecisionProposerTest() {
@@ -104,6 +107,22 @@ final class DecisionProposerTest {
     assertThat(proposer.findProposal(own.encode())).isNull();
   }
 
+  @Test
+  void refusesACommandThatThrowsAndKeepsTheDecisionsAroundIt() {
+    List<RuntimeException> defects = new ArrayList<>();
+    simulation.setDefectListener((_, cause) -> defects.add(cause));
+    registerServer("a");
+    // It marks the server as down before it reads the null assignment.
+    proposeCommand(new Command.Reassign(Map.of("a", 1L), Collections.singletonList(null)));
+    drainServer("a");
+    commitProposals(0, 1);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(state.getServer("a")).matches(server -> server.up() && server.draining());
+    assertThat(defects).singleElement().isInstanceOf(NullPointerException.class);
+    assertThat(failures).singleElement().asString().contains("Reassign", "had no effect");
+  }
+
   private void registerServer(String name) {
     proposeCommand(
         new Command.RegisterServer(new ServerInfo(name, false, true, "", Map.of()), 1, 1, true));
@@ -116,7 +135,7 @@ final class DecisionProposerTest {
   }
 
   private void proposeCommand(Command command) {
-    proposer.proposeCommand(command, List.of(), () -> completedCount++);
+    proposer.proposeCommand(command, List.of(), () -> completedCount++, failures::add);
   }
 
   private void commitProposals(int... indexes) {

@@ -124,6 +124,30 @@ final class DeclaredLossTest {
     assertDelivered(sendRecords("later", 5), 1, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void continuesBehindABacklogOfAReleasedIngestor(boolean losesBarrier) {
+    cluster.applyChange(List.of(Operation.delete("p.both")));
+    cluster.members.stalledDestinations.add(2);
+    List<String> backlog = sendRecords("backlog", 5);
+    Runnable replaceIngestor =
+        () -> {
+          cluster.applyChange(List.of(Operation.delete("p.in"), createIngestor()));
+          cluster.simulation.runFor(Duration.ofSeconds(10));
+        };
+    if (!losesBarrier) {
+      replaceIngestor.run();
+    }
+    loseEntries("p.count", losesBarrier ? replaceIngestor : () -> {});
+    cluster.members.stalledDestinations.clear();
+
+    assertDelivered(backlog, 2);
+    assertDelivered(sendRecords("later", 5), 1, 2);
+    List<ChangeView> changes =
+        cluster.members.await(member -> member.control().getHistory(Long.MAX_VALUE, 10));
+    assertThat(changes).allMatch(change -> change.state() == ChangeView.State.RETIRED);
+  }
+
   @Test
   void deliversTheIntactBacklogOfAnEmitterThatHasLeftTheJunction() {
     List<String> backlog = new ArrayList<>();

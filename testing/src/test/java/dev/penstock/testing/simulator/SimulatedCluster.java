@@ -111,6 +111,8 @@ final class SimulatedCluster {
   /** Applies to the processes that start afterwards. */
   LogConfig logConfig = LogConfig.createSmall();
 
+  private boolean probesCommands;
+
   /** Each start of a data server draws its number of shards, up to this. */
   int maxShardCount = Integer.getInteger("simulation.maxShards", 1);
 
@@ -160,7 +162,10 @@ final class SimulatedCluster {
 
   /** Creates a cluster that spills its keyed state in a third of the seeds. */
   static SimulatedCluster createForRandomRun(Simulation simulation, int dataServerCount) {
-    return new SimulatedCluster(simulation, dataServerCount, pickLimits(simulation, true));
+    SimulatedCluster cluster =
+        new SimulatedCluster(simulation, dataServerCount, pickLimits(simulation, true));
+    cluster.probesCommands = true;
+    return cluster;
   }
 
   private static EngineLimits pickLimits(Simulation simulation, boolean maySpill) {
@@ -452,7 +457,9 @@ final class SimulatedCluster {
     }
     if (!hasDataRole) {
       agent[0].startController(
-          process.getConsensus(), new Planner(COMPILER, sinks), Math.min(3, dataServers.size()));
+          probesCommands ? new CommandProbe(process.getConsensus()) : process.getConsensus(),
+          new Planner(COMPILER, sinks),
+          Math.min(3, dataServers.size()));
     }
     agent[0].setTokenStore(
         storedTokens.getOrDefault(process.getName(), StoredTokens.NONE),
