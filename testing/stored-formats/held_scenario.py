@@ -7,8 +7,16 @@ BATCH_MINUTES = 22
 INGESTOR = {"kind": "ingestor", "key": "key", "partitions": 2, "schema": {"key": "string", "time": "timestamp", "amount": "int"}}
 SORT = [{"sort": {"time": "time", "lateness": "10m", "idleTimeout": MAX_DURATION}}]
 COUNTER = [{"state": {"total": {"initial": 0, "update": "state.total + amount"}}}, {"set": {"total": "state.total"}}]
+# The register is the minute of the reading's time, so it rises in time order.
+RESAMPLE = [
+    {"set": {"register": "(amount + 1 - 2 * (amount % 2)) % 50"}},
+    {"resample": {"time": "time", "every": "5m", "counter": "register", "rollover": 50, "as": "used", "correctFor": "1h"}},
+    {"drop": ["time", "register", "amount"]},
+]
+TOTALS = {"time": "intervalStart", "size": "20m", "correctFor": "3650d", "idleTimeout": MAX_DURATION}
+CORRECTED_WINDOW = [{"window": {**TOTALS, "aggregates": {"amount": {"sum": "change"}}}}]
 PAUSED_NODES = [name + ".step0" for name in ("paused", "paused-sort", "paused-chain", "paused-merged", "removed")]
-PAUSED_NODES += ["paused-inner.step1", "paused-state.step1"]
+PAUSED_NODES += ["paused-inner.step1", "paused-state.step1", "paused-corrected.step0"]
 # Each has a second ingestor.
 MERGED_PIPELINES = ["merged", "paused-merged", "paused-state"]
 
@@ -38,6 +46,10 @@ def build_graph(phase):
         "merged": [build_window("10m")],
         "paused-merged": [build_window("5m"), COUNTER, build_window("20m")],
         "paused-state": [build_window("10m"), COUNTER],
+        "resampled": [RESAMPLE],
+        "corrected": [RESAMPLE, CORRECTED_WINDOW],
+        "paused-corrected": [RESAMPLE, CORRECTED_WINDOW],
+        "keyed": [None, build_window("10m")],
         "removed": [build_window("10m")] if phase < 3 else [],
     }
     nodes = {}
@@ -53,6 +65,7 @@ def build_graph(phase):
     for name in MERGED_PIPELINES:
         nodes[name + ".other"] = INGESTOR
         nodes[name + ".step0"]["inputs"] = ["in", "other"]
+    nodes["keyed.step0"] = {"kind": "relay", "inputs": ["in"], "key": "key", "partitions": 2}
     nodes["sorted.both"] = build_emitter(["in", "step0"], "both")
     # Phase 2 edits this emitter, and nothing upstream of it.
     nodes["stalled.direct"] = {**build_emitter(["step0"], "direct"), "onReject": "retry" if phase == 1 else "deadLetter"}
@@ -78,7 +91,8 @@ def list_batch_requests(batch_index):
 
 def apply_phase(cluster, phase):
     operations = [{"op": "put", "node": node_id, "definition": node} for node_id, node in build_graph(phase).items()]
-    cluster.call_api("/v1/changes", {"id": f"held-{phase}", "operations": operations, "allowReorder": True})
+    options = {"allowReorder": True, "redirectBacklog": False}
+    cluster.call_api("/v1/changes", {"id": f"held-{phase}", "operations": operations, **options})
 
 
 def send_requests(cluster, requests):
@@ -94,9 +108,10 @@ def fill_cluster(cluster):
             cluster.wait_until_drained(PAUSED_NODES)
             send_requests(cluster, [{"path": f"/v1/nodes/{node_id}/pause", "body": {}} for node_id in PAUSED_NODES])
         send_requests(cluster, list_batch_requests(phase))
-    cluster.run_command("backlog", "redirect", "shared.redirected", "--allow-reorder")
-    cluster.run_command("backlog", "reprocess", "shared.reprocessed", "--allow-reorder")
+    cluster.run_command("backlog", "redirect", "shared.redirected", "--allow-reorder", "--id-suffix=/redirected")
+    cluster.run_command("backlog", "reprocess", "shared.reprocessed", "--allow-reorder", "--id-suffix=/reprocessed")
     cluster.wait_until_drained(["stalled.step0", "sorted.step0", "counted.step1", "chain.step2", "merged.step0"])
+    cluster.wait_until_drained(["resampled.step0", "corrected.step1", "keyed.step1"])
 
 
 def list_continuation_requests():

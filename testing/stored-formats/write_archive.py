@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the data directories of a killed cluster to an archive, for StoredFormatTest.
+"""Writes the data directories of a killed cluster and its backup to an archive, for StoredFormatTest.
 
 Usage: write_archive.py PENSTOCK ARCHIVE, on Linux. PENSTOCK is the bin/penstock of a release.
 The archive's expected.json has what that release answered, and what it delivered from the same files.
@@ -152,8 +152,8 @@ def fill_cluster(cluster):
     # One backlog is redirected by a change, and one by a command.
     moved = build_emitters(f"http://{HOST}:2")
     expected["changes"].append(cluster.apply_change("move-in", {"in-out": moved["in-out"]}, redirectBacklog=True))
-    expected["changes"].append(cluster.apply_change("move-totals", {"totals-out": moved["totals-out"]}))
-    cluster.run_command("backlog", "redirect", "stored.totals-out")
+    expected["changes"].append(cluster.apply_change("move-totals", {"totals-out": moved["totals-out"]}, redirectBacklog=False))
+    cluster.run_command("backlog", "redirect", "--id-suffix=", "stored.totals-out")
     # Otherwise the test would compute the keyed state instead of reading it.
     cluster.wait_until_drained("stored." + name for name in ["totals", "windows", "checked", "buffer"])
     held_scenario.fill_cluster(cluster)
@@ -166,9 +166,10 @@ def collect_backlogs(cluster):
     """Returns the rows that each emitter delivers."""
     sink = http.server.ThreadingHTTPServer(("127.0.0.1", 0), SinkHandler)
     threading.Thread(target=sink.serve_forever, daemon=True).start()
-    cluster.apply_change("redirect", build_emitters(f"http://127.0.0.1:{sink.server_port}"))
+    emitters = build_emitters(f"http://127.0.0.1:{sink.server_port}")
+    cluster.apply_change("redirect", emitters, redirectBacklog=False, keepWindows=True)
     for name in EMITTER_INPUTS:
-        cluster.run_command("backlog", "redirect", f"stored.{name}-out")
+        cluster.run_command("backlog", "redirect", "--id-suffix=", f"stored.{name}-out")
         cluster.run_command("resume", f"stored.{name}-out")
     cluster.wait_until_drained(f"stored.{name}-out" for name in EMITTER_INPUTS)
     return take_rows()
@@ -207,6 +208,8 @@ def main():
         try:
             create_cluster(cluster)
             expected = fill_cluster(cluster)
+            backup_path = Path(directory, "data", "cluster.backup")
+            subprocess.run([penstock, "backup", backup_path, "--max-pause=5s", "--cluster", directory], check=True)
             cluster.run_local("stop")
             for file in sorted(Path(directory, "data").rglob("*")):
                 if file.is_file():
