@@ -44,13 +44,18 @@ final class CorrectedFields {
 
   String formatAdvice() {
     return changeNames.isEmpty()
-        ? "read the records from before that junction, or sum the field 'change' of a resample that no filter or route on corrected values follows"
-        : "sum '%s', the difference from the previous version"
+        ? "read the records from before that junction, or sum the field 'change' of a resample that no filter or route on corrected values follows; a filter on a field of the read belongs before the resample"
+        : "sum '%s', the difference from the previous version, and combine it only with the key, the interval's bounds or a lookup by those"
             .formatted(changeNames.iterator().next());
   }
 
-  /** Updates the fields to those of the output of {@code step}, which belongs to {@code nodeId}. */
-  void applyStep(JsonNode step, String nodeId) {
+  /**
+   * Updates the fields to those of the output of {@code step}, which belongs to {@code nodeId}.
+   *
+   * @param readNames the fields of its input that can differ within a key. Each version from a
+   *     {@code resample} has those of another read
+   */
+  void applyStep(JsonNode step, String nodeId, Set<String> readNames) {
     Set<String> writtenNames = LogCounts.listWrittenNames(step);
     writtenNames.remove("");
     if (step.has("window") || step.has("resample")) {
@@ -58,6 +63,7 @@ final class CorrectedFields {
       if (step.path("window").has("correctFor") || step.path("resample").has("correctFor")) {
         sourceId = nodeId;
         valueNames.addAll(writtenNames);
+        valueNames.addAll(step.has("resample") ? readNames : Set.of());
         valueNames.removeAll(Set.of("windowStart", "windowEnd", "intervalStart", "intervalEnd"));
         if (step.has("resample")) {
           valueNames.remove("change");
@@ -104,7 +110,7 @@ final class CorrectedFields {
     changeNames.clear();
   }
 
-  private static boolean readsAny(JsonNode logic, Set<String> names) {
+  static boolean readsAny(JsonNode logic, Set<String> names) {
     Set<String> words =
         names.isEmpty() ? Set.of() : Set.copyOf(RecordSelections.findInputWords(logic));
     return names.stream().anyMatch(name -> words.containsAll(RecordSelections.findWords(name)));

@@ -23,36 +23,58 @@ final class CorrectionCheck {
   private record Output(CorrectedFields fields, Set<String> windowIds) {}
 
   private final Graph graph;
+  private final boolean checksReadFields;
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
   private final Set<String> checkedIds = new TreeSet<>();
   private final List<NodeProblem> problems = new ArrayList<>();
 
-  private CorrectionCheck(Graph graph) {
+  private CorrectionCheck(Graph graph, boolean checksReadFields) {
     this.graph = graph;
+    this.checksReadFields = checksReadFields;
   }
 
   /**
-   * Returns the problems of the edited nodes and of those in scope.
+   * Returns the problems of the edited nodes and of those in scope. A stored node keeps one that it
+   * has already, until it is edited.
    *
+   * @param restores whether the change restores definitions from the history
    * @param losesWindows tests whether the change splits the corrected windows of a junction without
    *     {@code resetState}
    */
   static List<NodeProblem> findProblems(
-      GraphDelta delta, Graph.Transition transition, Predicate<GraphNode> losesWindows) {
-    CorrectionCheck check = new CorrectionCheck(transition.graph());
+      Graph before,
+      GraphDelta delta,
+      Graph.Transition transition,
+      boolean restores,
+      Predicate<GraphNode> losesWindows) {
     Set<String> nodeIds = new HashSet<>();
     delta.upserts().forEach(node -> nodeIds.add(node.nodeId()));
     transition.flowChanges().forEach(change -> nodeIds.add(change.nodeId()));
-    check.checkedIds.addAll(nodeIds);
-    for (String nodeId : check.checkedIds) {
-      GraphNode node = transition.graph().findNode(nodeId);
-      if (node != null && node.state() != null) {
-        check.traceOutput(node);
-      } else if (node != null && node.sink() != null) {
-        check.checkEmitter(node, node.sink(), losesWindows);
+    Graph after = transition.graph();
+    List<NodeProblem> problems =
+        new CorrectionCheck(after, !restores).checkNodes(nodeIds, losesWindows);
+    Set<String> uneditedIds = new HashSet<>();
+    for (NodeProblem problem : problems) {
+      GraphNode old = before.findNode(problem.node());
+      if (old != null && old.logicJson().equals(after.getNode(old.nodeId()).logicJson())) {
+        uneditedIds.add(old.nodeId());
       }
     }
-    return check.problems;
+    problems.removeAll(new CorrectionCheck(before, true).checkNodes(uneditedIds, _ -> false));
+    return problems;
+  }
+
+  private List<NodeProblem> checkNodes(Set<String> nodeIds, Predicate<GraphNode> losesWindows) {
+    checkedIds.addAll(nodeIds);
+    for (String nodeId : checkedIds) {
+      GraphNode node = graph.findNode(nodeId);
+      if (node != null && node.state() != null) {
+        traceOutput(node);
+      } else if (node != null && node.sink() != null) {
+        checkEmitter(node, node.sink(), losesWindows);
+      }
+    }
+    return problems;
   }
 
   private void checkEmitter(
@@ -105,11 +127,16 @@ final class CorrectionCheck {
         || logic.correctsWindows()
         || logic.stepTypes().contains("resample")) {
       JsonNode steps = GraphJson.MAPPER.readTree(node.logicJson()).path("steps");
+      Set<String> readNames = new HashSet<>();
+      node.inputSchema().fields().forEach(field -> readNames.add(field.name()));
+      node.keyFields().forEach(field -> readNames.remove(field.name()));
       for (int i = 0; i < steps.size(); i++) {
         if (output.fields.sourceId != null && checkedIds.contains(node.nodeId())) {
           checkStep(node, "steps[" + i + "]", steps.get(i), output.fields);
         }
-        output.fields.applyStep(steps.get(i), node.nodeId());
+        output.fields.applyStep(
+            steps.get(i), node.nodeId(), checksReadFields ? readNames : Set.of());
+        addReadNames(steps.get(i), readNames);
       }
     }
     if (logic.hasWindow() || logic.stepTypes().contains("resample")) {
@@ -120,6 +147,18 @@ final class CorrectionCheck {
     }
     outputsByNodeId.put(node.nodeId(), output);
     return output;
+  }
+
+  /** Adds the fields that {@code step} writes, unless it computes them from the key alone. */
+  private static void addReadNames(JsonNode step, Set<String> readNames) {
+    boolean isByKey =
+        (step.has("set") || step.has("lookup"))
+            && !RecordSelections.findInputWords(step).contains("state")
+            && !CorrectedFields.readsAny(step, readNames);
+    if (!isByKey) {
+      readNames.addAll(LogCounts.listWrittenNames(step));
+      readNames.remove("");
+    }
   }
 
   /** A record takes the first route that matches, so the later ones do not matter. */

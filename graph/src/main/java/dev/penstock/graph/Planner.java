@@ -206,8 +206,10 @@ public final class Planner {
       problems.addAll(SilenceCheck.findProblems(delta, transition));
       problems.addAll(
           CorrectionCheck.findProblems(
+              graph,
               delta,
               transition,
+              restores,
               node ->
                   splits.isSplit(node.nodeKey())
                       && graph.getNodeByKey(node.nodeKey()).getLogic().correctsWindows()

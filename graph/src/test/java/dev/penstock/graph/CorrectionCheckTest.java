@@ -37,6 +37,9 @@ class CorrectionCheckTest {
         "{'filter':'true'}|'sum':'version == 1 ? 1 : 0'|true",
         "{'filter':'version == 1'}|'sum':'wh'|true",
         "{'filter':'!estimated'}|'sum':'change'|false",
+        "{'filter':'register > 0'}|'sum':'change'|false",
+        "{'filter':'meter != null'}|'sum':'change'|true",
+        "{'filter':'true'}|'sum':'change * register'|false",
         "{'filter':'change > 0'}|'sum':'change'|false",
         "{'filter':'change != 0'}|'sum':'change'|true",
         "{'set':{'kwh':'change / 1000.0'}}|'sum':'kwh'|true",
@@ -56,6 +59,15 @@ class CorrectionCheckTest {
     } else {
       assertRefused("'p.intervals' emits a record again", daily);
     }
+  }
+
+  @Test
+  void acceptsAFilterOnAFieldThatOnlyTheKeyDetermines() {
+    String steps =
+        "'steps':[{'set':{'site':'%s'}},{'resample':{'time':'time','every':'15m','counter':'register','as':'wh','correctFor':'3d'}},{'filter':'site != null'}]";
+    graph.commit(putJunction("p.intervals", steps.formatted("meter"), "in"), putDaily(CORRECTED));
+    assertRefused(
+        "before the resample", putJunction("p.intervals", steps.formatted("string(time)"), "in"));
   }
 
   @Test

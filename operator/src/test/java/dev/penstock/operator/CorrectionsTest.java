@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.penstock.core.data.RecordFailure;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +156,114 @@ class CorrectionsTest {
             "1-1/1 default 2.5 true 1 2.5",
             "1-2/0 default 1.5 false 2 -1.0",
             "1-2/1 default 3.5 false 2 1.0");
+  }
+
+  /** The interval from 10 s has reads at 12, 15 and 18 s, of which one is first sent as 0. */
+  @ParameterizedTest
+  @ValueSource(longs = {12, 15, 18})
+  void removesTheRolloverOfACorrectedRead(long wrongSeconds) {
+    JunctionFixture fixture =
+        new JunctionFixture(defineResample("counter: 'value', rollover: 1000, correctFor: '1h'"));
+    String[] fields = {"intervalStart", "wh", "change"};
+    List<String> lines = new ArrayList<>();
+    for (long seconds : new long[] {10, 12, 15, 18, 20}) {
+      lines.addAll(sendValues(fixture, fields, seconds, seconds == wrongSeconds ? 0 : seconds));
+    }
+    fixture.promoteFollower();
+    lines.addAll(sendValues(fixture, fields, wrongSeconds, wrongSeconds));
+    assertThat(lines).hasSize(2);
+    assertThat(lines.getFirst()).endsWith(" 1010 1010");
+    assertThat(lines.getLast()).endsWith(" 10 -1000");
+  }
+
+  /** Each interval has 200 reads. One in 50 is first wrong, and the counter rolls over twice. */
+  @Test
+  void correctsDenseReadsInAnyOrderWithSmallState() {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      JunctionFixture fixture =
+          new JunctionFixture(
+              defineResample("counter: 'value', rollover: 900, correctFor: '1h'")
+                  .replace("10s", "200s"));
+      List<Integer> times = new ArrayList<>(IntStream.rangeClosed(0, 2000).boxed().toList());
+      if (seed % 2 == 1) {
+        Collections.shuffle(times, random);
+      }
+      List<Integer> wrongTimes = times.stream().filter(_ -> random.nextInt(50) == 0).toList();
+      String[] fields = {"change"};
+      List<String> lines = new ArrayList<>();
+      for (int time : times) {
+        long value = wrongTimes.contains(time) ? random.nextInt(900) : time % 900;
+        lines.addAll(sendValues(fixture, fields, time, value));
+      }
+      wrongTimes.forEach(time -> lines.addAll(sendValues(fixture, fields, time, time % 900)));
+      assertThat(fixture.failures).as("seed=%d", seed).isEmpty();
+      assertThat(lines.stream().mapToLong(line -> Long.parseLong(line.split(" ", -1)[2])).sum())
+          .as("seed=%d", seed)
+          .isEqualTo(2000);
+      assertThat(fixture.maxDeltaBytes).isLessThan(8000);
+    }
+  }
+
+  @Test
+  void failsACorrectionAmongMoreDecreasesThanAnIntervalKeeps() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', rollover: 10, correctFor: '1h'")
+                .replace("10s", "200s"));
+    List<String> lines = new ArrayList<>();
+    for (int seconds = 0; seconds <= 200; seconds++) {
+      lines.addAll(sendValues(fixture, new String[] {"wh"}, seconds, seconds % 2));
+    }
+    assertThat(lines).containsExactly("1-200/0 default 1000");
+    assertThat(sendValues(fixture, new String[] {"wh"}, 3, 0, 197, 0))
+        .containsExactly("1-202/0 default 990");
+    assertThat(fixture.failures).singleElement().asString().contains("no longer stored");
+  }
+
+  @Test
+  void correctsAReadWhoseNeighborsHaveNotExpired() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', correctFor: '70s', expireAfter: '140s'"));
+    for (long i = 0; i < 60; i++) {
+      fixture.ingestTimeNanos += 10 * SECOND;
+      sendValues(fixture, new String[0], 10 * i, 10 * i);
+      if (i > 4) {
+        assertThat(sendValues(fixture, new String[0], 10 * (i - 4), 10 * (i - 4) + 1)).hasSize(2);
+      }
+    }
+    assertThat(fixture.failures).isEmpty();
+  }
+
+  @Test
+  void failsOnlyTheIntervalOnWhichALaterStepFails() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value'").replace("]", ", {set: {rate: '12 / wh'}}]"));
+    assertThat(sendValues(fixture, new String[] {"rate"}, 0, 5, 10, 5, 20, 8, 30, 12))
+        .containsExactly("1-2/0 default 4", "1-3/0 default 3");
+    assertThat(fixture.failures).extracting(RecordFailure::id).containsExactly("1-1/0");
+  }
+
+  /** The gap starts 600 s before the read that ends it, and both steps correct for 60 s. */
+  @Test
+  void keepsTheWindowsOfAGapForAsLongAsAResampleCorrectsIt() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', correctFor: '1m'")
+                .replace(
+                    "]",
+                    ", {window: {time: 'intervalStart', size: '20s', correctFor: '1m', aggregates: {total: {sum: 'change'}}}}]"));
+    String[] fields = {"windowStart", "total"};
+    List<String> lines = new ArrayList<>(sendValues(fixture, fields, 0, 0, 600, 600, 650, 650));
+    fixture.promoteFollower();
+    lines.addAll(sendValues(fixture, fields, 590, 0));
+    lines.addAll(fixture.drain(100, fields));
+    Map<String, Long> totals = new HashMap<>();
+    lines.forEach(line -> totals.put(line.split(" ", -1)[2], Long.valueOf(line.split(" ", -1)[3])));
+    assertThat(lines).noneMatch(line -> line.contains(" late "));
+    assertThat(totals.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(650);
   }
 
   @Test

@@ -146,7 +146,7 @@ final class ReferenceJunction {
         ReferenceResample resample =
             new ReferenceResample(argument, slots, state.getTable(node, "resample"));
         yield (row, key) ->
-            resample.addRow(row, key, undoLog).forEach(output -> next.applyTo(output, key));
+            resample.addRow(row, key).forEach(output -> processInterval(output, key, next));
       }
       case "lookup" -> compileLookup(argument, next);
       default ->
@@ -154,6 +154,18 @@ final class ReferenceJunction {
               "Unsupported by the reference evaluator: step=%s, node=%s"
                   .formatted(type, node.id()));
     };
+  }
+
+  /** An interval fails alone, and its read stays. */
+  private void processInterval(@Nullable Object[] interval, long key, Step next) {
+    int outputCount = outputs.size();
+    undoLog.clear();
+    try {
+      next.applyTo(interval, key);
+    } catch (Expression.Failure _) {
+      undoLog.reversed().forEach(Runnable::run);
+      outputs.subList(outputCount, outputs.size()).clear();
+    }
   }
 
   private Step compileState(JsonNode variables, Step next) {

@@ -29,11 +29,25 @@ record CounterArithmetic(boolean isDouble, long rollover) {
         : Math.subtractExact(first, second);
   }
 
-  /** Returns the number of rollovers between two consecutive reads. */
+  boolean isRollover(CounterRead from, CounterRead to) {
+    return rollover != 0
+        && (isDouble ? toDouble(to.value) < toDouble(from.value) : to.value < from.value);
+  }
+
+  /** Returns the number of rollovers between two reads that have no kept read between them. */
+  long countDecreases(CounterRead from, CounterRead to) {
+    return to.extraRolloverCount + (isRollover(from, to) ? 1 : 0);
+  }
+
+  /** Returns the number of rollovers from {@code from} through the inner reads of {@code to}. */
   long countRollovers(CounterRead from, CounterRead to) {
-    boolean decreases =
-        isDouble ? toDouble(to.value) < toDouble(from.value) : to.value < from.value;
-    return to.extraRolloverCount + (rollover != 0 && decreases ? 1 : 0);
+    long count = 0;
+    CounterRead previous = from;
+    for (CounterRead inner : to.innerReads) {
+      count += countDecreases(previous, inner);
+      previous = inner;
+    }
+    return count + countDecreases(previous, to);
   }
 
   /**

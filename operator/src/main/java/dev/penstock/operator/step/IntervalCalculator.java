@@ -2,6 +2,7 @@ package dev.penstock.operator.step;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds reads to their neighbors, and collects the intervals that they affect. Used for one batch.
@@ -20,13 +21,15 @@ final class IntervalCalculator {
 
   private final long intervalNanos;
   private final CounterArithmetic arithmetic;
+  private final InnerReads innerReads;
 
   /** The current read's neighbors without it. */
   private final List<CounterRead> formerReads = new ArrayList<>();
 
-  IntervalCalculator(long intervalNanos, CounterArithmetic arithmetic) {
+  IntervalCalculator(long intervalNanos, InnerReads innerReads) {
     this.intervalNanos = intervalNanos;
-    this.arithmetic = arithmetic;
+    this.arithmetic = innerReads.arithmetic();
+    this.innerReads = innerReads;
   }
 
   /** Returns the number of {@code reads} before {@code timeNanos}. */
@@ -38,9 +41,27 @@ final class IntervalCalculator {
     return count;
   }
 
+  /** Returns the first kept read at or after {@code timeNanos}, which can be an inner one. */
+  static @Nullable CounterRead findCeilingRead(List<CounterRead> reads, long timeNanos) {
+    int position = countReadsBefore(reads, timeNanos);
+    if (position == reads.size()) {
+      return null;
+    }
+    List<CounterRead> candidates = InnerReads.listReads(reads.get(position));
+    return candidates.get(countReadsBefore(candidates, timeNanos));
+  }
+
+  /** Returns whether removed reads next to {@code timeNanos} had decreases. */
+  static boolean hasRemovedDecreases(List<CounterRead> reads, long timeNanos) {
+    CounterRead ceiling = findCeilingRead(reads, timeNanos);
+    CounterRead next = findCeilingRead(reads, timeNanos + 1);
+    return (ceiling != null && ceiling.extraRolloverCount != 0)
+        || (next != null && next.extraRolloverCount != 0);
+  }
+
   /**
    * Puts {@code read} into {@code reads}, in place of any with its time, and collects the complete
-   * intervals between its two neighbors.
+   * intervals between its two neighbors. {@link #hasRemovedDecreases} must be false for its time.
    *
    * @throws ArithmeticException on an integer overflow
    */
@@ -51,6 +72,7 @@ final class IntervalCalculator {
         && position > 0
         && position < reads.size()
         && reads.get(position - 1).intervalIndex == reads.get(position).intervalIndex) {
+      putInnerRead(reads, position, read, row);
       return;
     }
     formerReads.clear();
@@ -60,7 +82,7 @@ final class IntervalCalculator {
     read.version = findVersion(read.intervalIndex);
     read.gapVersion = findVersion(read.intervalIndex + 1);
     if (replaces) {
-      read.extraRolloverCount = reads.set(position, read).extraRolloverCount;
+      read.innerReads = reads.set(position, read).innerReads;
     } else {
       reads.add(position, read);
     }
@@ -75,6 +97,25 @@ final class IntervalCalculator {
     updateVersions(reads, position, outputStart);
     removeInnerRead(reads, position + 1);
     removeInnerRead(reads, position - 1);
+  }
+
+  /** Collects the interval of the read at {@code position} if {@code read} alters its rollovers. */
+  private void putInnerRead(List<CounterRead> reads, int position, CounterRead read, int row) {
+    CounterRead first = reads.get(position - 1);
+    CounterRead former = reads.get(position);
+    List<CounterRead> inner = new ArrayList<>(former.innerReads);
+    inner.removeIf(other -> other.timeNanos == read.timeNanos);
+    inner.add(countReadsBefore(inner, read.timeNanos), read);
+    CounterRead last = former.withInnerReads(inner);
+    formerReads.clear();
+    formerReads.addAll(reads);
+    reads.set(position, last);
+    if (arithmetic.countRollovers(first, last) != arithmetic.countRollovers(first, former)) {
+      int outputStart = intervals.size();
+      collectInterval(reads, read.intervalIndex, row);
+      updateVersions(reads, position, outputStart);
+    }
+    innerReads.applyLimit(first, last);
   }
 
   private void collectInterval(List<CounterRead> reads, long index, int row) {
@@ -159,18 +200,15 @@ final class IntervalCalculator {
     }
   }
 
-  /** Removes the read at {@code position} if it lies between two others of its interval. */
+  /**
+   * Makes the read at {@code position} an inner one if it lies between two others of its interval.
+   */
   private void removeInnerRead(List<CounterRead> reads, int position) {
     if (position > 0
         && position + 1 < reads.size()
         && reads.get(position - 1).intervalIndex == reads.get(position + 1).intervalIndex) {
       CounterRead inner = reads.remove(position);
-      CounterRead previous = reads.get(position - 1);
-      CounterRead next = reads.get(position);
-      next.extraRolloverCount +=
-          arithmetic.countRollovers(previous, inner)
-              + arithmetic.countRollovers(inner, next)
-              - arithmetic.countRollovers(previous, next);
+      innerReads.addInnerRead(reads.get(position - 1), inner, reads.get(position));
     }
   }
 }

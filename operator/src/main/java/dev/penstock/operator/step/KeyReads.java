@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that a {@code resample} keeps of one key, in the order of their times: the first and
- * the last of each interval. The newest are in the key's entry, and the others in pages of a {@link
- * KeyArchive}.
+ * the last of each interval, which has the {@link InnerReads}. The newest are in the key's entry,
+ * and the others in pages of a {@link KeyArchive}.
  */
 final class KeyReads {
   /**
@@ -28,6 +28,7 @@ final class KeyReads {
   // A read at the start of the next interval, whose intervals were emitted once, has no flag.
   private static final int TIME_FLAG = 1;
   private static final int VERSION_FLAG = 2;
+  private static final int INNER_FLAG = 4;
 
   final KeyArchive archive;
 
@@ -114,26 +115,38 @@ final class KeyReads {
     if (indexes.isEmpty() || recentReads.get(NEIGHBOR_COUNT - 1).timeNanos < read.timeNanos) {
       return recentReads;
     }
-    long startIndex = getPageIndex(read);
-    for (int i = 0; i < NEIGHBOR_COUNT && indexes.findLower(startIndex) != IndexRuns.NONE; i++) {
-      startIndex = indexes.findLower(startIndex);
-    }
     List<CounterRead> reads = new ArrayList<>();
-    for (long index = indexes.findHigher(startIndex - 1);
-        index != IndexRuns.NONE;
+    for (long index = indexes.findHigher(getPageIndex(read) - 1);
+        !hasLaterNeighbors(reads, read);
         index = indexes.findHigher(index)) {
+      if (index == IndexRuns.NONE) {
+        reads.addAll(recentReads);
+        break;
+      }
       byte[] page = pageReader.apply(index);
       if (page == null) {
         return null;
       }
       decodeReads(new ByteReader(page, 0), reads);
-      if (reads.size() >= NEIGHBOR_COUNT
-          && reads.get(reads.size() - NEIGHBOR_COUNT).timeNanos > read.timeNanos) {
-        return reads;
-      }
     }
-    reads.addAll(recentReads);
+    for (long index = indexes.findLower(getPageIndex(read));
+        index != IndexRuns.NONE
+            && IntervalCalculator.countReadsBefore(reads, read.timeNanos) < NEIGHBOR_COUNT;
+        index = indexes.findLower(index)) {
+      byte[] page = pageReader.apply(index);
+      if (page == null) {
+        return null;
+      }
+      List<CounterRead> earlierReads = new ArrayList<>();
+      decodeReads(new ByteReader(page, 0), earlierReads);
+      reads.addAll(0, earlierReads);
+    }
     return reads;
+  }
+
+  private static boolean hasLaterNeighbors(List<CounterRead> reads, CounterRead read) {
+    return reads.size() >= NEIGHBOR_COUNT
+        && reads.get(reads.size() - NEIGHBOR_COUNT).timeNanos > read.timeNanos;
   }
 
   /**
@@ -215,7 +228,10 @@ final class KeyReads {
       boolean hasTime = offsetNanos != 0 || read.intervalIndex != previousIndex + 1;
       boolean hasVersions =
           read.version != 1 || read.gapVersion != 0 || read.extraRolloverCount != 0;
-      output.writeByte((hasTime ? TIME_FLAG : 0) | (hasVersions ? VERSION_FLAG : 0));
+      output.writeByte(
+          (hasTime ? TIME_FLAG : 0)
+              | (hasVersions ? VERSION_FLAG : 0)
+              | (read.innerReads.isEmpty() ? 0 : INNER_FLAG));
       if (hasTime) {
         output.writeVarint(read.intervalIndex - previousIndex);
         output.writeVarint(offsetNanos);
@@ -226,9 +242,31 @@ final class KeyReads {
         output.writeVarint(read.gapVersion);
         output.writeVarint(read.extraRolloverCount);
       }
+      if (!read.innerReads.isEmpty()) {
+        encodeInnerReads(read, output);
+      }
       previousIndex = read.intervalIndex;
       previousValue = read.value;
     }
+  }
+
+  private static void encodeInnerReads(CounterRead last, ByteWriter output) {
+    output.writeVarint(last.innerReads.size());
+    for (CounterRead inner : last.innerReads) {
+      output.writeVarint(last.timeNanos - inner.timeNanos);
+      output.writeVarint(last.value - inner.value);
+      output.writeVarint(inner.extraRolloverCount);
+    }
+  }
+
+  private static List<CounterRead> decodeInnerReads(ByteReader input, CounterRead last) {
+    List<CounterRead> reads = new ArrayList<>();
+    for (int count = input.readLength(); count > 0; count--) {
+      long timeNanos = last.timeNanos - input.readVarint();
+      reads.add(new CounterRead(timeNanos, last.intervalIndex, last.value - input.readVarint()));
+      reads.getLast().extraRolloverCount = input.readVarint();
+    }
+    return reads;
   }
 
   private void decodeReads(ByteReader input, List<CounterRead> reads) {
@@ -245,6 +283,9 @@ final class KeyReads {
         read.version = input.readVarint();
         read.gapVersion = input.readVarint();
         read.extraRolloverCount = input.readVarint();
+      }
+      if ((flags & INNER_FLAG) != 0) {
+        read.innerReads = decodeInnerReads(input, read);
       }
       reads.add(read);
     }

@@ -52,7 +52,7 @@ final class ResampleBatch {
     entries = new KeyReads[keys.getGroupCount()];
     times = new Vector(input.batch().columns().get(step.timeIndex()), input.getRowCount());
     counters = new Vector(input.batch().columns().get(step.counterIndex()), input.getRowCount());
-    calculator = new IntervalCalculator(step.intervalNanos(), step.arithmetic());
+    calculator = new IntervalCalculator(step.intervalNanos(), step.createInnerReads());
   }
 
   Records processRows() {
@@ -112,14 +112,17 @@ final class ResampleBatch {
     if (reads == null) {
       return "the reads around it are older than expireAfter";
     }
-    int position = IntervalCalculator.countReadsBefore(reads, timeNanos);
-    if (position < reads.size() && reads.get(position).timeNanos == timeNanos) {
-      if (reads.get(position).value == read.value) {
+    CounterRead stored = IntervalCalculator.findCeilingRead(reads, timeNanos);
+    if (stored != null && stored.timeNanos == timeNanos) {
+      if (stored.value == read.value) {
         return null;
       }
       if (step.correctionNanos() == 0) {
         return "its key has another value for that time, and the step has no correctFor";
       }
+    }
+    if (IntervalCalculator.hasRemovedDecreases(reads, timeNanos)) {
+      return "the reads next to it had decreases and are no longer stored, so its effect on the rollovers of its interval is unknown";
     }
     try {
       calculator.addRead(reads, read, row);

@@ -33,6 +33,9 @@ record ResampleStep(
   /** Bounds the reads of one key, which a transfer copies as one entry. */
   private static final int MAX_CORRECTED_COUNT = 300_000;
 
+  /** Bounds the inner reads of one interval, because each batch writes the newest intervals. */
+  private static final int MAX_INNER_COUNT = 64;
+
   static @Nullable Step parseStep(Property step, Compilation compilation) {
     compilation.checkNames(
         step,
@@ -141,6 +144,15 @@ record ResampleStep(
           "Expected a positive %s, like the counter, found %s".formatted(type.getName(), value));
     }
     return type == FieldType.INT ? value.asLong() : Double.doubleToRawLongBits(value.asDouble());
+  }
+
+  /** Only the correction of a counter with a {@code rollover} needs inner reads. */
+  InnerReads createInnerReads() {
+    long maxCount =
+        arithmetic.rollover() == 0 || correctionNanos == 0
+            ? 0
+            : 2L * MAX_CORRECTED_COUNT / Math.ceilDiv(correctionNanos, intervalNanos);
+    return new InnerReads(arithmetic, (int) Math.min(MAX_INNER_COUNT, maxCount));
   }
 
   @Override

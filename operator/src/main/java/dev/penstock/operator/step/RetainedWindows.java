@@ -4,10 +4,19 @@ import com.google.common.math.LongMath;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 
-/** The emitted windows of one key that a {@code window} with {@code correctFor} can emit again. */
+/**
+ * The emitted windows of one key that a {@code window} with {@code correctFor} can emit again.
+ *
+ * <p>A {@code resample} emits a whole gap for one read, and corrects all of it for as long as that
+ * read is within its own {@code correctFor}. So windows are also kept for the longest span of event
+ * time that the rows of one record have covered.
+ */
 final class RetainedWindows {
   /** A transfer copies a key's windows as one entry. */
   private static final int MAX_BYTES = 4 << 20;
+
+  /** In the stored {@link #maxPageBytes}, marks that the fields of the span follow. */
+  private static final long SPAN_FLAG = 1L << 32;
 
   /** Has one page for each window. */
   final KeyArchive archive;
@@ -22,6 +31,15 @@ final class RetainedWindows {
   private long partialUntilNanos = Long.MIN_VALUE;
 
   private int maxPageBytes;
+
+  private long maxSpanNanos;
+
+  /** Whether the next fields describe the record of the key's latest row with an id suffix. */
+  private boolean hasRecord;
+
+  private long recordPartitionId;
+  private long recordNumber;
+  private long recordStartNanos;
 
   private RetainedWindows(KeyArchive archive) {
     this.archive = archive;
@@ -55,7 +73,15 @@ final class RetainedWindows {
     retained.logicHash = input.readLong();
     retained.finalUntilNanos = input.readLong();
     retained.partialUntilNanos = input.readVarint() ^ Long.MIN_VALUE;
-    retained.maxPageBytes = input.readLength();
+    long pageBytesAndFlag = input.readVarint();
+    retained.maxPageBytes = (int) pageBytesAndFlag;
+    retained.hasRecord = (pageBytesAndFlag & SPAN_FLAG) != 0;
+    if (retained.hasRecord) {
+      retained.maxSpanNanos = input.readVarint();
+      retained.recordPartitionId = input.readVarint();
+      retained.recordNumber = input.readVarint();
+      retained.recordStartNanos = input.readLong();
+    }
     return retained;
   }
 
@@ -64,7 +90,28 @@ final class RetainedWindows {
     output.writeLong(logicHash);
     output.writeLong(finalUntilNanos);
     output.writeVarint(partialUntilNanos ^ Long.MIN_VALUE);
-    output.writeVarint(maxPageBytes);
+    output.writeVarint(maxPageBytes | (hasRecord ? SPAN_FLAG : 0));
+    if (hasRecord) {
+      output.writeVarint(maxSpanNanos);
+      output.writeVarint(recordPartitionId);
+      output.writeVarint(recordNumber);
+      output.writeLong(recordStartNanos);
+    }
+  }
+
+  /**
+   * Notes a row that may be one of several of its record. Call it before the watermark advances.
+   */
+  void observeRow(long partitionId, long number, long timeNanos) {
+    if (hasRecord && recordPartitionId == partitionId && recordNumber == number) {
+      maxSpanNanos =
+          Math.max(maxSpanNanos, LongMath.saturatedSubtract(timeNanos, recordStartNanos));
+    } else {
+      hasRecord = true;
+      recordPartitionId = partitionId;
+      recordNumber = number;
+      recordStartNanos = timeNanos;
+    }
   }
 
   long getPartialUntilNanos() {
@@ -108,8 +155,8 @@ final class RetainedWindows {
             LongMath.saturatedSubtract(
                 entry.splitUntilNanos,
                 timing.getMaxSizeNanos() + timing.latenessNanos() + timing.maxSkewNanos()));
+    long retentionNanos = LongMath.saturatedAdd(timing.correctionNanos(), maxSpanNanos);
     finalUntilNanos =
-        Math.max(
-            finalUntilNanos, LongMath.saturatedSubtract(reachedNanos, timing.correctionNanos()));
+        Math.max(finalUntilNanos, LongMath.saturatedSubtract(reachedNanos, retentionNanos));
   }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Steps that succeed or fail together for each input row. Immutable.
  *
+ * <p>The steps after a {@code resample} are a stage of their own. If one of them failed the read,
+ * each later read would emit the failing interval again.
+ *
  * <p>The steps before the first stateful one run once over the batch and drop failed rows. The rest
  * run optimistically: if a row fails, the attempt's writes are discarded, and the rows before it
  * run again. A failure is final only for the first row of an attempt, which saw committed state
@@ -49,12 +52,12 @@ final class Stage {
   private final List<Step> transactionalSteps;
   private final int stateCount;
 
-  /** Whether the last field of the input is {@link WindowLayout#LATE_FIELD}. */
-  private final boolean followsWindow;
+  private final @Nullable Stage nextStage;
 
-  Stage(List<Step> steps, boolean followsWindow) {
-    this.followsWindow = followsWindow;
-    this.steps = List.copyOf(steps);
+  Stage(List<Step> allSteps) {
+    int end = findStageEnd(allSteps);
+    nextStage = end == allSteps.size() ? null : new Stage(allSteps.subList(end, allSteps.size()));
+    steps = List.copyOf(allSteps.subList(0, end));
     stateCount = steps.stream().mapToInt(step -> step.getStateDeclarations().size()).sum();
     int statelessCount = 0;
     while (statelessCount < steps.size()
@@ -63,6 +66,16 @@ final class Stage {
     }
     statelessSteps = List.copyOf(steps.subList(0, statelessCount));
     transactionalSteps = List.copyOf(steps.subList(statelessCount, steps.size()));
+  }
+
+  /** Returns the index after a {@code resample} and its report, or else the number of steps. */
+  private static int findStageEnd(List<Step> steps) {
+    for (int i = 1; i < steps.size(); i++) {
+      if (steps.get(i - 1) instanceof ResampleStep) {
+        return steps.get(i) instanceof IntervalReportStep ? i + 1 : i;
+      }
+    }
+    return steps.size();
   }
 
   /** Returns the output, and adds the rows of {@code input} that fail to {@code failures}. */
@@ -74,12 +87,15 @@ final class Stage {
     NavigableMap<Integer, String> errors = new TreeMap<>();
     Records output = evaluateRows(input, state, evictionTimeNanos, errors);
     if (!errors.isEmpty()) {
-      List<Field> fields = input.batch().schema().fields();
-      Schema reported = new Schema(fields.subList(0, fields.size() - (followsWindow ? 1 : 0)));
+      List<Field> fields = new ArrayList<>(input.batch().schema().fields());
+      fields.removeIf(field -> field.name().equals(WindowLayout.LATE_FIELD));
+      Schema reported = new Schema(fields);
       failures.addAll(
           FailedRecords.createChunks(input.withBatch(input.batch().project(reported)), errors));
     }
-    return output;
+    return nextStage == null
+        ? output
+        : nextStage.runSteps(output, state, evictionTimeNanos, failures);
   }
 
   /** Returns the output, and puts the error of each failed row of {@code input} in errors. */

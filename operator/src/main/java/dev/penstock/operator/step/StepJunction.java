@@ -54,14 +54,13 @@ final class StepJunction implements Junction {
             .findFirst()
             .orElse(-1);
     List<Step> laterSteps = steps.subList(windowIndex + 1, steps.size());
-    outputStage =
-        new OutputStage(new Stage(laterSteps, windowIndex >= 0), routeNames, outputProjection);
+    outputStage = new OutputStage(new Stage(laterSteps), routeNames, outputProjection);
     WindowStep window = windowIndex < 0 ? null : (WindowStep) steps.get(windowIndex);
     holder =
         window == null
             ? null
             : new StepHolder(
-                new Stage(steps.subList(0, windowIndex + 1), false), window, outputStage, compiler);
+                new Stage(steps.subList(0, windowIndex + 1)), window, outputStage, compiler);
     windowFormat =
         window == null
             ? null

@@ -213,6 +213,10 @@ final class WindowBatch {
       // If the former window would have accepted this record, it has had none beyond that time.
       entry.splitUntilNanos = boundaries[2 * count - 1] + timing.latenessNanos();
     }
+    if (entry.retained != null && input.suffixes() != null && !isSkewed) {
+      entry.retained.observeRow(
+          input.getPartitionId(row), attempt.getRecordNumber(input, row), timeNanos);
+    }
     byte[] fields = null;
     for (int i = 0; i < count; i++) {
       long endNanos = boundaries[count + i];
