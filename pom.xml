@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.penstock</groupId>
   <artifactId>penstock</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Penstock</name>
   <description>A replicated stream-processing graph that is edited while records flow.</description>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Penstock HTTP API
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Every server answers every call. After 429, 503 or no answer, send the same request again, to any server.
     x-permission is what a token needs: viewers have read, producers produce, operators read and change, and admins all.

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.penstock</groupId>
     <artifactId>penstock-peers</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>penstock-peers-driver</artifactId>
   <description>Starts each system, generates its load, checks its output and prints the table.</description>

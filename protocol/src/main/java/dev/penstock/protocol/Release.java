@@ -13,7 +13,7 @@ public record Release(String version, int minFeatureLevel, int maxFeatureLevel) 
   /** The level of release 0.2.0, and of a cluster whose data release 0.1.0 wrote. */
   public static final int FIRST_FEATURE_LEVEL = 1;
 
-  public static final Release CURRENT = new Release("0.4.0", 3, 3);
+  public static final Release CURRENT = new Release("0.5.0", 4, 4);
 
   /** Stands for a server that last registered before releases were recorded. */
   public static final Release UNRECORDED = new Release("0.1.0", 0, 0);

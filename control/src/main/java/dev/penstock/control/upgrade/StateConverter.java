@@ -10,11 +10,14 @@ import dev.penstock.graph.NodeKind;
 import java.util.List;
 
 /**
- * Converts the control state of a release before 0.4.0. The leader commits the result as one
- * consensus entry, so an interrupted conversion has no effect and runs again.
+ * Converts the control state of an earlier release. The leader commits the result as one consensus
+ * entry, so an interrupted conversion has no effect and runs again.
  */
 public final class StateConverter {
-  private static final int TARGET_FEATURE_LEVEL = 3;
+  private static final int TARGET_FEATURE_LEVEL = 4;
+
+  /** The level of release 0.4.0, from which a window or a sort has its own stream. */
+  private static final int STREAM_FEATURE_LEVEL = 3;
 
   /**
    * Exceeds the restarts that one task can have had since a snapshot. The former releases differ in
@@ -34,9 +37,11 @@ public final class StateConverter {
     if (state.getFeatureLevel() == 1) {
       markSegmentsConsumed(state);
     }
-    raiseTaskGenerations(state);
-    new StreamConverter(state).convertStreams(epochNanos);
-    state.getPlainIdClaims().clear();
+    if (state.getFeatureLevel() < STREAM_FEATURE_LEVEL) {
+      raiseTaskGenerations(state);
+      new StreamConverter(state).convertStreams(epochNanos);
+      state.getPlainIdClaims().clear();
+    }
     DecisionApplier.applyUpdate(
         state, new TableUpdate.SetIdentity(TARGET_FEATURE_LEVEL, state.getHistoryId()));
     return state;

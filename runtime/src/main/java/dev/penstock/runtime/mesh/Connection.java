@@ -41,7 +41,7 @@ final class Connection extends ByteToMessageDecoder {
    */
   static final int MAX_BUFFERED_FRAME_BYTES = 2 << 20;
 
-  private static final int WIRE_VERSION = 4;
+  private static final int WIRE_VERSION = 5;
   private static final int MAX_HELLO_BYTES = 4096;
   private static final long HANDSHAKE_TIMEOUT_NANOS =
       Session.HANDSHAKE_TICKS * MeshNetwork.TICK_NANOS;

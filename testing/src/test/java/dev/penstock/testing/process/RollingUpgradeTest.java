@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Upgrades to a build with additions to the formats, while records flow and the graph changes. */
 final class RollingUpgradeTest extends ClusterFixture {
-  private static final String NEW_COMMAND_ACTION = "use feature level 4";
+  private static final String NEW_COMMAND_ACTION = "use feature level 5";
 
   private final Set<String> upgradedServers = new TreeSet<>();
   private NextRelease next;
@@ -43,16 +43,16 @@ final class RollingUpgradeTest extends ClusterFixture {
     upgradedServers.addAll(listZone(3));
     launchServers(IntStream.of(1, 2, 3).boxed().flatMap(zone -> listZone(zone).stream()).toList());
     replaceZone(1, true);
-    assertThat(cluster.getDocument("/v1/cluster").path("featureLevel").asInt()).isEqualTo(3);
+    assertThat(cluster.getDocument("/v1/cluster").path("featureLevel").asInt()).isEqualTo(4);
     assertThat(cluster.getDocument("/v1/audit").toString()).doesNotContain(NEW_COMMAND_ACTION);
 
     cluster.runConfirmed("admin finalize-upgrade");
-    assertThat(cluster.getDocument("/v1/cluster").path("featureLevel").asInt()).isEqualTo(4);
+    assertThat(cluster.getDocument("/v1/cluster").path("featureLevel").asInt()).isEqualTo(5);
     waitUntil(
         "the new command is applied",
         () -> cluster.getDocument("/v1/audit").toString().contains(NEW_COMMAND_ACTION));
     Path levelFile = cluster.getDataDirectory("data-1").resolve("feature-level");
-    waitUntil("data-1 has recorded the level", () -> Files.readString(levelFile).startsWith("4"));
+    waitUntil("data-1 has recorded the level", () -> Files.readString(levelFile).startsWith("5"));
     assertDowngradeIsRefused("data-1");
     // The leader refuses a server that has not recorded the level.
     Files.delete(levelFile);
@@ -92,7 +92,7 @@ final class RollingUpgradeTest extends ClusterFixture {
   }
 
   private void assertDowngradeIsRefused(String server) throws IOException {
-    String message = Release.CURRENT.describeMismatch(4);
+    String message = Release.CURRENT.describeMismatch(5);
     String earlierLog = cluster.readLog(server);
     cluster.launchServer(server);
     waitUntil(

@@ -98,7 +98,7 @@ final class StoredFormatTest {
     JsonNode expected = readExpectedAnswers();
     cluster.startAll();
 
-    assertStoredPipelineContinues(expected);
+    assertStoredPipelineContinues(expected, 1);
   }
 
   /** The first start is killed, so the second one continues a partial upgrade. */
@@ -111,15 +111,8 @@ final class StoredFormatTest {
     LocalCluster.stop(cluster.directory);
     try (RecordingSink sink = new RecordingSink(HELD_SINK_ADDRESS)) {
       cluster.startAll();
-      assertStoredPipelineContinues(expected);
-      held.path("storedRows")
-          .forEachEntry((path, rows) ->
-              assertHeldRows(sink, path, rows.valueStream(), UnaryOperator.identity()));
-      try (ApiClient api = cluster.openApi()) {
-        for (JsonNode request : held.path("requests")) {
-          api.post(request.path("path").asString(), request.path("body"));
-        }
-      }
+      assertStoredPipelineContinues(expected, 1);
+      assertStoredRowsAndContinue(sink, held);
       held.path("laterRows")
           .forEachEntry((path, rows) ->
               assertHeldRows(
@@ -132,6 +125,62 @@ final class StoredFormatTest {
                   row -> removeIdentity(path, row)));
       waitUntilChangesRetire();
     }
+  }
+
+  @Test
+  void continuesTheStreamsOfFeatureLevel3() throws IOException {
+    restoreDataDirectories("0.4.0.zip");
+    JsonNode expected = readExpectedAnswers();
+    JsonNode held = expected.path("held");
+    cluster.startAll();
+    LocalCluster.stop(cluster.directory);
+    try (RecordingSink sink = new RecordingSink(HELD_SINK_ADDRESS)) {
+      cluster.startAll();
+      assertStoredPipelineContinues(expected, 0);
+      assertStoredRowsAndContinue(sink, held);
+      assertLaterRows(sink, held);
+    }
+  }
+
+  @Test
+  void restoresTheBackupOfFeatureLevel3() throws IOException {
+    Path files = directory.resolve("archive");
+    StoredCluster.extractArchive(Path.of("stored-formats", "0.4.0.zip"), files);
+    JsonNode expected = JsonMapper.shared().readTree(files.resolve("expected.json"));
+    cluster =
+        TestCluster.start(
+            directory.resolve("cluster"),
+            StoredCluster.DATA_SERVER_COUNT,
+            StoredCluster.CONTROL_SERVER_COUNT);
+    try (RecordingSink sink = new RecordingSink(HELD_SINK_ADDRESS)) {
+      cluster.runConfirmed("restore " + files.resolve("cluster.backup"));
+      assertStoredPipelineContinues(expected, 0);
+      assertStoredRowsAndContinue(sink, expected.path("held"));
+      assertLaterRows(sink, expected.path("held"));
+    }
+  }
+
+  private void assertStoredRowsAndContinue(RecordingSink sink, JsonNode held) throws IOException {
+    held.path("storedRows")
+        .forEachEntry((path, rows) ->
+            assertHeldRows(sink, path, rows.valueStream(), UnaryOperator.identity()));
+    try (ApiClient api = cluster.openApi()) {
+      for (JsonNode request : held.path("requests")) {
+        api.post(request.path("path").asString(), request.path("body"));
+      }
+    }
+  }
+
+  /** Record numbers have a gap after each start, so a later row can have another id. */
+  private void assertLaterRows(RecordingSink sink, JsonNode held) {
+    held.path("laterRows")
+        .forEachEntry((path, rows) ->
+            assertHeldRows(
+                sink,
+                path,
+                Stream.concat(held.path("storedRows").path(path).valueStream(), rows.valueStream()),
+                row -> removeIdentity(path, row)));
+    waitUntilChangesRetire();
   }
 
   /** The graph is that of {@code write_unretired_archive.py}. */
@@ -239,8 +288,9 @@ final class StoredFormatTest {
         .readTree(cluster.getDataDirectory("data-1").resolveSibling("expected.json"));
   }
 
-  private void assertStoredPipelineContinues(JsonNode expected) throws IOException {
-    assertStoredAnswers(expected);
+  private void assertStoredPipelineContinues(JsonNode expected, int upgradeChangeCount)
+      throws IOException {
+    assertStoredAnswers(expected, upgradeChangeCount);
     try (RecordingSink sink = new RecordingSink()) {
       redirectBacklogs(sink, List.of("in", "totals", "windows", "buffer", "bulk"));
       expected.path("backlogs").forEachEntry((input, rows) -> assertBacklog(sink, input, rows));
@@ -285,11 +335,11 @@ final class StoredFormatTest {
     return fields;
   }
 
-  private void assertStoredAnswers(JsonNode expected) throws IOException {
+  private void assertStoredAnswers(JsonNode expected, int upgradeChangeCount) throws IOException {
     JsonNode graph = cluster.getDocument("/v1/graph");
     assertThat(graph.path("revision").asLong())
         .as("the revision of the upgrade")
-        .isEqualTo(expected.path("graph").path("revision").asLong() + 1);
+        .isEqualTo(expected.path("graph").path("revision").asLong() + upgradeChangeCount);
     assertThat(((ObjectNode) graph).set("revision", expected.path("graph").path("revision")))
         .isEqualTo(expected.path("graph"));
     assertThat(cluster.getDocument("/v1/dead-letters?node=stored.checked").path("records"))
