@@ -87,9 +87,8 @@ final class KeyMoves {
             GraphNode node = version.findNodeByKey(nodeKey);
             if (node != null && node.state() != null) {
               names.addAll(node.state().layouts().keySet());
-              names.addAll(
-                  Destinations.findReached(version, version.getConsumerIds(node.nodeId()))
-                      .keySet());
+              Destinations.findReached(version, version.getConsumerIds(node.nodeId()))
+                  .forEach(destination -> names.addAll(Destinations.listSystemKeys(destination)));
             }
           }
           return names;

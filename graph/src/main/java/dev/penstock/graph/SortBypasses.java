@@ -2,9 +2,9 @@ package dev.penstock.graph;
 
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +27,16 @@ public final class SortBypasses {
           || Collections.disjoint(graph.getFlows(sort.nodeId()).keySet(), ingestorKeys)) {
         continue;
       }
-      Map<String, GraphNode> added = findBypassed(graph, sort);
+      List<GraphNode> added = new ArrayList<>(findBypassed(graph, sort));
       GraphNode old = base.findNodeByKey(sort.nodeKey());
       if (!added.isEmpty() && old != null && old.getLogic().reordersRecords()) {
-        added.keySet().removeAll(findBypassed(base, old).keySet());
+        added.removeIf(Destinations.matchAny(findBypassed(base, old), Destinations::listOrderKeys));
       }
       if (!added.isEmpty()) {
         return "Records would reach the %s of %s both through and around the %s %s, so later records of a key can overtake earlier ones. Let all of those paths pass that node, or submit the change with a new id and allowReorder=true (--force)"
             .formatted(
-                added.values().iterator().next().sink() == null ? "state" : "sink",
-                added.values().iterator().next().nodeId(),
+                added.getFirst().sink() == null ? "state" : "sink",
+                added.getFirst().nodeId(),
                 sort.isKeyedRelay() ? "keyed relay" : "sort in",
                 sort.nodeId());
       }
@@ -45,7 +45,7 @@ public final class SortBypasses {
   }
 
   /** A window consumes its records, so paths start at its output and end at its input. */
-  private static Map<String, GraphNode> findBypassed(Graph graph, GraphNode sort) {
+  private static List<GraphNode> findBypassed(Graph graph, GraphNode sort) {
     List<String> startIds =
         Streams.stream(
                 Traverser.<GraphNode>forGraph(node ->
@@ -58,19 +58,16 @@ public final class SortBypasses {
             .filter(node -> node.inputs().isEmpty() || node.getLogic().hasWindow())
             .flatMap(origin -> graph.getConsumerIds(origin.nodeId()).stream())
             .toList();
-    Map<String, GraphNode> around =
+    List<GraphNode> around =
         Destinations.findReached(
             graph,
             startIds,
             node -> node.nodeKey() != sort.nodeKey() && !node.getLogic().hasWindow());
-    around
-        .keySet()
-        .retainAll(
-            Destinations.findReached(
-                    graph,
-                    graph.getConsumerIds(sort.nodeId()),
-                    node -> !node.getLogic().hasWindow())
-                .keySet());
-    return around;
+    List<GraphNode> through =
+        Destinations.findReached(
+            graph, graph.getConsumerIds(sort.nodeId()), node -> !node.getLogic().hasWindow());
+    return around.stream()
+        .filter(Destinations.matchAny(through, Destinations::listOrderKeys))
+        .toList();
   }
 }

@@ -1,6 +1,12 @@
 package dev.penstock.graph;
 
+import static dev.penstock.graph.Destinations.hashDestination;
+import static dev.penstock.graph.Destinations.hashDestinations;
+import static dev.penstock.graph.Destinations.listSystemKeys;
+
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -23,9 +29,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which junctions' open windows a change splits: those in scope, those that a destination
- * leaves, and those that a destination joins which has had records of the same ingestor. An edit on
- * the way to a destination with another path can do either for some keys.
+ * Decides which junctions' open windows a change splits: those in scope, those that an emitter or a
+ * stateful step leaves, and those that a destination joins which has had records of the same
+ * ingestor. An edit on the way to a destination with another path can do either for some keys.
  */
 final class WindowSplits {
   private static final int MAX_FORMER_DESTINATION_COUNT = 1024;
@@ -38,8 +44,8 @@ final class WindowSplits {
   private final Graph graph;
   private final Map<Set<Long>, Reach> reachesByIngestors = new HashMap<>();
 
-  /** The identities of the sinks and states of which any node is in scope. */
-  private final Set<String> destinationsInScope = new HashSet<>();
+  /** The hashes of the sinks and states of which any node is in scope. */
+  private final Set<Long> hashesInScope = new HashSet<>();
 
   /** The hash of each sink whose backlog the change redirects, and that of the new sink. */
   private final SetMultimap<Long, Long> redirectedHashes = HashMultimap.create();
@@ -80,8 +86,8 @@ final class WindowSplits {
       if (!oldGraph.streams.isEmpty() && keysWithChanges.add(change.nodeKey())) {
         Stream.of(oldGraph, graph)
             .flatMap(version -> Stream.ofNullable(version.findNodeByKey(change.nodeKey())))
-            .flatMap(node -> Stream.ofNullable(Destinations.findIdentity(node)))
-            .forEach(destinationsInScope::add);
+            .filter(Destinations::isDestination)
+            .forEach(node -> hashesInScope.add(hashDestination(node)));
         GraphNode old = oldGraph.findNodeByKey(change.nodeKey());
         if (old != null
             && !Objects.equals(old.sink(), redirectedGraph.getNodeByKey(old.nodeKey()).sink())) {
@@ -136,12 +142,14 @@ final class WindowSplits {
       splitKeys.add(old.nodeKey());
       return;
     }
-    Map<String, GraphNode> before = findDestinations(oldGraph, old);
-    Map<String, GraphNode> after = findDestinations(graph, node);
-    List<GraphNode> leaving =
-        new ArrayList<>(subtract(findDestinations(redirectedGraph, old), after));
-    before.values().stream().filter(this::losesStatefulStep).forEach(leaving::add);
-    List<GraphNode> joining = subtract(after, before);
+    List<GraphNode> before = findDestinations(oldGraph, old);
+    List<GraphNode> after = findDestinations(graph, node);
+    List<GraphNode> leaving = findLeaving(findDestinations(redirectedGraph, old), after);
+    before.stream().filter(this::losesStatefulStep).forEach(leaving::add);
+    List<GraphNode> joining =
+        after.stream()
+            .filter(Destinations.matchAny(before, Destinations::listSystemKeys).negate())
+            .toList();
     GraphNode.State state = Objects.requireNonNull(node.state());
     Set<Long> formerHashes = followRedirects(state.formerDestinationHashes());
     Reach reach =
@@ -156,14 +164,14 @@ final class WindowSplits {
                 hashDestinations(before)));
     boolean movesRecords =
         joining.stream()
-            .map(WindowSplits::hashDestination)
+            .map(Destinations::hashDestination)
             .anyMatch(hash ->
                 usedHashes.contains(hash)
                     || redirectTargetHashes.contains(hash)
                     || formerHashes.size() >= MAX_FORMER_DESTINATION_COUNT);
     if (!Collections.disjoint(reach.endedHashes, hashDestinations(before))
         || !Collections.disjoint(
-            destinationsInScope, Sets.union(before.keySet(), after.keySet()))) {
+            hashesInScope, Sets.union(hashDestinations(before), hashDestinations(after)))) {
       Set<Long> oldBypassed = findBypassed(oldGraph, old, before);
       oldBypassed.addAll(
           findBypassed(redirectedGraph, old, findDestinations(redirectedGraph, old)));
@@ -199,7 +207,7 @@ final class WindowSplits {
     if (hashes.isEmpty()) {
       return;
     }
-    for (GraphNode later : findDestinations(graph, junction).values()) {
+    for (GraphNode later : findDestinations(graph, junction)) {
       if (later.getLogic().hasWindow()) {
         GraphNode.State state = getAmendedState(later);
         Set<Long> formerHashes = new TreeSet<>(hashes);
@@ -236,14 +244,15 @@ final class WindowSplits {
 
   /** Returns the hashes of those {@code destinations} that also have a path around the junction. */
   private static Set<Long> findBypassed(
-      Graph version, GraphNode junction, Map<String, GraphNode> destinations) {
+      Graph version, GraphNode junction, List<GraphNode> destinations) {
     List<String> ingestorIds =
         version.getFlows(junction.nodeId()).values().stream().map(Flow::getIngestorId).toList();
-    Map<String, GraphNode> reached =
-        Destinations.findReached(
-            version, ingestorIds, node -> node.nodeKey() != junction.nodeKey());
-    reached.keySet().retainAll(destinations.keySet());
-    return hashDestinations(reached);
+    Set<Long> hashes =
+        hashDestinations(
+            Destinations.findReached(
+                version, ingestorIds, node -> node.nodeKey() != junction.nodeKey()));
+    hashes.retainAll(hashDestinations(destinations));
+    return hashes;
   }
 
   /** Returns the hashes of the destinations whose steps or edges from the junction are edited. */
@@ -275,12 +284,6 @@ final class WindowSplits {
         node.inputs().stream()
             .map(edge -> version.getNode(edge.nodeId()).nodeKey() + ":" + edge.route())
             .collect(Collectors.toSet()));
-  }
-
-  private static Set<Long> hashDestinations(Map<String, GraphNode> destinations) {
-    return destinations.values().stream()
-        .map(WindowSplits::hashDestination)
-        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private boolean losesStatefulStep(GraphNode old) {
@@ -323,22 +326,36 @@ final class WindowSplits {
             || !Objects.equals(old.destination(), change.newNode().destination()));
   }
 
-  private static Map<String, GraphNode> findDestinations(Graph version, GraphNode junction) {
+  private static List<GraphNode> findDestinations(Graph version, GraphNode junction) {
     return Destinations.findReached(version, Destinations.listHeldConsumers(version, junction));
   }
 
-  private static List<GraphNode> subtract(
-      Map<String, GraphNode> first, Map<String, GraphNode> second) {
-    return first.entrySet().stream()
-        .filter(entry -> !second.containsKey(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .toList();
+  /**
+   * Returns those of {@code before} that neither stay with their sink or state, nor have a
+   * replacement. An emitter that was there already replaces none, because it gets other outputs.
+   */
+  private static List<GraphNode> findLeaving(List<GraphNode> before, List<GraphNode> after) {
+    Map<Long, GraphNode> addedByKey = new LinkedHashMap<>();
+    after.forEach(node -> addedByKey.put(node.nodeKey(), node));
+    List<GraphNode> leaving = new ArrayList<>();
+    for (GraphNode old : before) {
+      GraphNode node = addedByKey.remove(old.nodeKey());
+      if (node == null || Collections.disjoint(listSystemKeys(old), listSystemKeys(node))) {
+        leaving.add(old);
+      }
+    }
+    Multiset<List<Object>> replacements =
+        HashMultiset.create(
+            addedByKey.values().stream().map(WindowSplits::describeDelivery).toList());
+    leaving.removeIf(old -> replacements.remove(describeDelivery(old)));
+    return leaving;
   }
 
-  /** Sinks in which ids must be distinct have equal hashes. */
-  private static long hashDestination(GraphNode node) {
-    return node.sink() == null
-        ? node.getIdentityKey()
-        : new Hasher().add(IdSuffixes.getScope(node.sink().destination())).finishLong();
+  /** Returns a value that is equal for destinations of which one can replace the other. */
+  private static List<Object> describeDelivery(GraphNode node) {
+    return List.of(
+        Set.copyOf(node.inputs()),
+        Set.copyOf(listSystemKeys(node)),
+        Destinations.hasStreamPerEmitter(node) ? node.nodeId() : "");
   }
 }

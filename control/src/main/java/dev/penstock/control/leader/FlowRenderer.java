@@ -231,7 +231,15 @@ final class FlowRenderer {
                     ? finder.listMirroredSegments(alias, key.revision())
                     : finder.listPredecessors(alias, key.revision()))
                 .stream())
+        .filter(id -> key.emitter() == null || hasSameStream(id, key.emitter()))
         .toList();
+  }
+
+  /** An emitter's stream continues through a rename, and through a replacement under its id. */
+  private boolean hasSameStream(SegmentId id, SliceKey.Predecessors.Emitter emitter) {
+    FlowRecord.Segment segment = state.getFlows().get(id.flowId()).getSegment(id.openRevision());
+    return id.flowId().nodeKey() == emitter.nodeKey()
+        || state.getFlows().getNodeId(segment).equals(emitter.nodeId());
   }
 
   /** Returns whether a hold pauses the flow without pausing its whole task. */
@@ -277,12 +285,17 @@ final class FlowRenderer {
     if (group == null) {
       return List.of();
     }
+    SliceKey.Predecessors.Emitter emitter =
+        group.hasStreamPerEmitter()
+            ? new SliceKey.Predecessors.Emitter(
+                flow.id().nodeKey(), state.getFlows().getNodeId(segment))
+            : null;
     Set<SliceKey.Predecessors> keys = new LinkedHashSet<>();
     for (SegmentId id : segment.predecessors()) {
       OrderGroup awaited = new OrderGroup(group.domain(), id.flowId().ingestorKey());
-      keys.add(new SliceKey.Predecessors(awaited, segment.openRevision(), false));
+      keys.add(new SliceKey.Predecessors(awaited, emitter, segment.openRevision(), false));
       if (segment.mirrors(id)) {
-        keys.add(new SliceKey.Predecessors(awaited, segment.openRevision(), true));
+        keys.add(new SliceKey.Predecessors(awaited, emitter, segment.openRevision(), true));
       }
     }
     return List.copyOf(keys);

@@ -2,7 +2,6 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.OrderGroup;
-import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +17,17 @@ sealed interface SliceKey {
   record Flow(FlowId id) implements SliceKey {}
 
   /** With {@code mirrored}, they are those of {@link PredecessorFinder#listMirroredSegments}. */
-  record Predecessors(OrderGroup group, long revision, boolean mirrored) implements SliceKey {
+  /**
+   * {@code emitter} is the waiting one if the group has a stream for each emitter, or else null.
+   */
+  record Predecessors(OrderGroup group, @Nullable Emitter emitter, long revision, boolean mirrored)
+      implements SliceKey {
+    record Emitter(long nodeKey, String nodeId) {}
+
     String formatDomain() {
-      return mirrored ? "mirrored/" + group.domain() : group.domain();
+      return (mirrored ? "mirrored/" : "")
+          + (emitter == null ? "" : emitter.nodeKey + "/" + emitter.nodeId + "/")
+          + group.domain();
     }
   }
 

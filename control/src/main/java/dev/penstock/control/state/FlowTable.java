@@ -111,6 +111,11 @@ public final class FlowTable {
             derivedPrograms.get(signature), () -> "No program: signature=" + signature);
   }
 
+  /** Returns the id that the flow's node had when {@code segment} opened. */
+  public String getNodeId(FlowRecord.Segment segment) {
+    return getProgram(segment.version().signature()).nodeId();
+  }
+
   /** Returns whether every segment that {@code revision} closed has retired. */
   public boolean isRetired(long revision) {
     return !segmentCountsByCloseRevision.containsKey(revision);

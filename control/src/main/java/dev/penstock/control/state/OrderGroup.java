@@ -30,13 +30,15 @@ public record OrderGroup(String domain, long ingestorKey) implements Comparable<
   /** Returns keys of which two groups share one if their domains are equal or known aliases. */
   List<String> listDomainKeys() {
     String destination = findDestination();
-    if (destination == null) {
-      return List.of(domain);
-    }
-    SinkAddress address = SinkAddress.parseDestination(destination);
-    return address.endpoints().stream()
-        .map(endpoint -> SINK_PREFIX + endpoint + "/" + address.resource())
-        .toList();
+    return destination == null
+        ? List.of(domain)
+        : SinkAddress.parseDestination(destination).listSinkKeys();
+  }
+
+  /** Returns whether the domain orders the records of each emitter separately. */
+  public boolean hasStreamPerEmitter() {
+    String destination = findDestination();
+    return destination != null && SinkAddress.parseDestination(destination).hasStreamPerEmitter();
   }
 
   @Override

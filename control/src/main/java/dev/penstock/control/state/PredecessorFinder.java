@@ -1,12 +1,13 @@
 package dev.penstock.control.state;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,7 +74,8 @@ public final class PredecessorFinder {
   private final ControlState state;
   private final FlowTable flows;
   private final Map<OrderGroup, List<Predecessor>> predecessorsByGroup = new HashMap<>();
-  private final Map<OrderGroup, Map<SelectionChange, Predecessor>> changesByGroup = new HashMap<>();
+  private final Map<OrderGroup, Table<String, SelectionChange, Predecessor>> changesByGroup =
+      new HashMap<>();
   private final Map<FlowId, Set<String>> pipelinesByFlow = new HashMap<>();
   private final Map<String, Departures> departuresByDomain = new HashMap<>();
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
@@ -293,7 +295,11 @@ public final class PredecessorFinder {
     Set<String> now = flows.getSelection(segment);
     return before.equals(now)
         ? null
-        : changesByGroup.computeIfAbsent(group, this::findSelectionChanges).entrySet().stream()
+        : changesByGroup
+            .computeIfAbsent(group, this::findSelectionChanges)
+            .row(getSinkStream(group, segment))
+            .entrySet()
+            .stream()
             .filter(change ->
                 change.getKey().canMoveKey(before, now)
                     && change.getValue().segment.closeRevision() <= segment.openRevision())
@@ -342,20 +348,31 @@ public final class PredecessorFinder {
     return state.history.findPipelines(deleted.flow.ingestorId(), deleted.segment.closeRevision());
   }
 
-  /** Returns each distinct change with the predecessor that closed first. */
-  private Map<SelectionChange, Predecessor> findSelectionChanges(OrderGroup group) {
-    Map<SelectionChange, Predecessor> changes = new LinkedHashMap<>();
+  /**
+   * Returns the emitter's id if the group orders each emitter separately, or else an empty text.
+   */
+  private String getSinkStream(OrderGroup group, FlowRecord.Segment segment) {
+    return group.hasStreamPerEmitter() ? flows.getNodeId(segment) : "";
+  }
+
+  /**
+   * Returns each distinct change by {@link #getSinkStream}, with the predecessor that closed first.
+   */
+  private Table<String, SelectionChange, Predecessor> findSelectionChanges(OrderGroup group) {
+    Table<String, SelectionChange, Predecessor> changes = HashBasedTable.create();
     for (Predecessor predecessor : listPredecessors(group)) {
       List<FlowRecord.Segment> segments = predecessor.flow.segments();
       FlowRecord.Segment last = segments.getLast();
       boolean isPresent = !last.isClosed() && group.equals(flows.findGroup(predecessor.flow, last));
-      changes.merge(
-          new SelectionChange(
-              flows.getSelection(predecessor.segment),
-              flows.getSelection(last.isClosed() ? last : segments.get(segments.size() - 2)),
-              isPresent ? flows.getSelection(last) : Set.of()),
-          predecessor,
-          (a, b) -> a.segment.closeRevision() <= b.segment.closeRevision() ? a : b);
+      changes
+          .row(getSinkStream(group, last))
+          .merge(
+              new SelectionChange(
+                  flows.getSelection(predecessor.segment),
+                  flows.getSelection(last.isClosed() ? last : segments.get(segments.size() - 2)),
+                  isPresent ? flows.getSelection(last) : Set.of()),
+              predecessor,
+              (a, b) -> a.segment.closeRevision() <= b.segment.closeRevision() ? a : b);
     }
     return changes;
   }

@@ -10,7 +10,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The parts of a {@linkplain Connectors#getDestination destination}.
+ * The parts of a {@linkplain Connectors#getDestination destination}. Two emitters share an order if
+ * they have {@linkplain #isSameSink the same sink}, unless it {@linkplain #hasStreamPerEmitter has
+ * a stream for each}. No code may compare their destinations as text for that.
  *
  * @param resource the type of the sink, and its path, topic or table
  * @param endpoints the normalized scheme, host and port of each server
@@ -35,6 +37,11 @@ public record SinkAddress(String resource, Set<String> endpoints) {
   /** Returns whether both certainly lead to one sink. */
   public boolean isSameSink(SinkAddress other) {
     return resource.equals(other.resource) && !Collections.disjoint(endpoints, other.endpoints);
+  }
+
+  /** Returns keys of which two addresses share one exactly if they are the same sink. */
+  public List<String> listSinkKeys() {
+    return endpoints.stream().map(endpoint -> endpoint + "/" + resource).toList();
   }
 
   /**

@@ -56,7 +56,10 @@ final class SimulatedSinks implements Connectors {
 
   @Override
   public String getDestination(JsonNode sink) {
-    String prefix = sink.has("host") ? "http://" + sink.path("host").asString() + "/" : "";
+    String prefix =
+        sink.has("host")
+            ? sink.path("scheme").asString("http") + "://" + sink.path("host").asString() + "/"
+            : "";
     return prefix + sink.path("destination");
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -179,14 +180,39 @@ final class StreamRules {
     return before == null || after == null || before.logic().holder() != after.logic().holder();
   }
 
-  /** Returns whether a destination leaves a window, or one of {@code formerDestinations} joins. */
+  /**
+   * Returns whether an emitter or a stateful step leaves a window, or one of {@code
+   * formerDestinations} joins.
+   */
   private boolean changesDestinations(
       long revision, int windowIndex, Set<String> formerDestinations) {
     Set<String> before = history.getGraph(revision - 1).findDestinations(windowIndex);
     Set<String> after = history.getGraph(revision).findDestinations(windowIndex);
     return !after.containsAll(before)
+        || losesEmitter(revision, windowIndex)
         || after.stream()
             .anyMatch(name -> !before.contains(name) && formerDestinations.contains(name));
+  }
+
+  /** Only an emitter that joins the window with equal inputs and sink replaces one that leaves. */
+  private boolean losesEmitter(long revision, int windowIndex) {
+    Map<Integer, StreamNode> added = new HashMap<>();
+    history.getGraph(revision).findDownstream(windowIndex).stream()
+        .filter(StreamNode::isEmitter)
+        .forEach(emitter -> added.put(emitter.index(), emitter));
+    List<List<Object>> leaving = new ArrayList<>();
+    for (StreamNode old : history.getGraph(revision - 1).findDownstream(windowIndex)) {
+      StreamNode emitter = added.remove(old.index());
+      if (old.isEmitter() && (emitter == null || emitter.parameter() != old.parameter())) {
+        leaving.add(describeDelivery(old));
+      }
+    }
+    added.values().forEach(emitter -> leaving.remove(describeDelivery(emitter)));
+    return !leaving.isEmpty();
+  }
+
+  private static List<Object> describeDelivery(StreamNode emitter) {
+    return List.of(Set.copyOf(emitter.inputs()), emitter.parameter());
   }
 
   private boolean memoizeAnswer(List<Object> query, BooleanSupplier computation) {
