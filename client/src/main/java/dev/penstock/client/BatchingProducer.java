@@ -121,9 +121,9 @@ final class BatchingProducer implements Producer {
     Formats.getByName(format);
     EncodedRequest request =
         new EncodedRequest(
-            layout.firstPartitionId(), partitionIndex, new int[0], null, format, payload, 0);
+            layout.firstPartitionId(), partitionIndex, new int[0], null, format, payload, 0, null);
     try {
-      return submitInOrder(isRepartitioned ? request.divideRecords(layout) : List.of(request));
+      return submitInOrder(isRepartitioned ? dividePayload(request, layout) : List.of(request));
     } catch (PenstockException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -148,6 +148,14 @@ final class BatchingProducer implements Producer {
   @Override
   public void close() {
     session.close();
+  }
+
+  /** A payload that {@code layout} cannot decode may be for a schema that has changed. */
+  private List<EncodedRequest> dividePayload(EncodedRequest request, Frame.Layout layout) {
+    List<EncodedRequest> parts = request.divideRecords(layout);
+    return parts.getFirst().source() == null && refreshLayout()
+        ? request.divideRecords(session.getLayout())
+        : parts;
   }
 
   /**

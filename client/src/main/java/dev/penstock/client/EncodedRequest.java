@@ -2,18 +2,17 @@ package dev.penstock.client;
 
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
+import dev.penstock.client.protocol.FrameCodec;
 import dev.penstock.client.protocol.Share;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.format.Encoder;
 import dev.penstock.core.format.FormatException;
-import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.format.OutputBuffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceRows the index of each row in what the caller sent; empty if {@code batch} is null
  * @param batch the rows of {@code payload}; null if the caller has encoded them
  * @param schemaHash see {@link Frame.Append#schemaHash}
+ * @param source what the producer has decoded to get {@code batch}, if anything
  */
 record EncodedRequest(
     long firstPartitionId,
@@ -33,7 +33,8 @@ record EncodedRequest(
     @Nullable Batch batch,
     String format,
     byte[] payload,
-    long schemaHash) {
+    long schemaHash,
+    @Nullable SourcePayload source) {
   private static final int OVERHEAD_BYTES = 256;
 
   /**
@@ -45,7 +46,7 @@ record EncodedRequest(
   /** Divides {@code batch} among the partitions of {@code layout}. */
   static List<EncodedRequest> encodeBatch(
       Frame.Layout layout, Batch batch, String format, long schemaHash) {
-    return encodeRows(layout, batch, new int[0], format, schemaHash);
+    return encodeRows(layout, batch, new int[0], format, schemaHash, null);
   }
 
   /** Returns the answers of all {@code parts}, in order. */
@@ -71,47 +72,79 @@ record EncodedRequest(
         null,
         first.format,
         output.toByteArray(),
-        first.schemaHash);
+        first.schemaHash,
+        null);
   }
 
   long getBufferedBytes() {
-    return (long) payload.length + OVERHEAD_BYTES;
+    long sourceBytes =
+        source == null ? 0 : (long) source.data().length * sourceRows.length / source.rowCount();
+    return payload.length + sourceBytes + OVERHEAD_BYTES;
+  }
+
+  /** Returns an attempt of this request while the producer knows {@code layout}. */
+  Frame.Append createAppend(
+      long partitionId, long sequence, long previousSequence, int attempt, Frame.Layout layout) {
+    long layoutHash = source == null ? 0 : FrameCodec.hashLayout(layout.schema(), layout.options());
+    SourcePayload.Content content =
+        source == null || source.layoutHash() == layoutHash
+            ? new SourcePayload.Content(format, payload)
+            : source.encodeRows(sourceRows, layout);
+    return new Frame.Append(
+        partitionId,
+        sequence,
+        previousSequence,
+        attempt,
+        content.format(),
+        ByteBuffer.wrap(content.payload()),
+        schemaHash,
+        layoutHash);
   }
 
   /** Returns the requests that take these records to the partitions of {@code layout}. */
   List<EncodedRequest> divideRecords(Frame.Layout layout) {
     if (batch != null) {
-      return encodeRows(layout, batch, sourceRows, format, schemaHash);
+      return encodeRows(layout, batch, sourceRows, format, schemaHash, source);
     }
     Batch decoded = tryDecodePayload(layout);
-    return decoded != null && decoded.rowCount() > 0
-        ? encodeBatch(layout, decoded, "binary", 0)
-        : List.of(
-            new EncodedRequest(
-                layout.firstPartitionId(),
-                partitionIndex % layout.primaries().size(),
-                sourceRows,
-                null,
-                format,
-                payload,
-                schemaHash));
+    if (decoded == null || decoded.rowCount() == 0) {
+      return List.of(
+          new EncodedRequest(
+              layout.firstPartitionId(),
+              partitionIndex % layout.primaries().size(),
+              sourceRows,
+              null,
+              format,
+              payload,
+              schemaHash,
+              null));
+    }
+    long layoutHash = FrameCodec.hashLayout(layout.schema(), layout.options());
+    return encodeRows(
+        layout,
+        decoded,
+        sourceRows,
+        "binary",
+        0,
+        new SourcePayload(format, payload, layoutHash, decoded.rowCount()));
   }
 
   /** Returns null for a payload that the partition must judge, because its schema may be newer. */
   private @Nullable Batch tryDecodePayload(Frame.Layout layout) {
     try {
-      return Codecs.getDecoder(
-              format,
-              layout.schema(),
-              IngestorOptions.mergeOptions(layout.options(), Map.of(), format, Set.of()))
-          .decodeWithinLimits(payload, 0, payload.length);
+      return SourcePayload.decodeRows(format, payload, layout);
     } catch (FormatException _) {
       return null;
     }
   }
 
   private static List<EncodedRequest> encodeRows(
-      Frame.Layout layout, Batch batch, int[] sourceRows, String format, long schemaHash) {
+      Frame.Layout layout,
+      Batch batch,
+      int[] sourceRows,
+      String format,
+      long schemaHash,
+      @Nullable SourcePayload source) {
     if (batch.schema().indexOf(layout.keyField()) < 0) {
       throw new PenstockException(
           PenstockException.Code.INVALID_RECORDS,
@@ -136,7 +169,8 @@ record EncodedRequest(
                     share.batch(),
                     format,
                     payload,
-                    schemaHash));
+                    schemaHash,
+                    source));
           });
     }
     return requests;

@@ -3,7 +3,6 @@ package dev.penstock.client;
 import dev.penstock.client.PartitionSenders.Submission;
 import dev.penstock.client.protocol.Frame;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,14 +166,8 @@ final class PartitionSender {
       inFlight.add(request);
       EncodedRequest encoded = request.submission.request();
       connection.sendFrame(
-          new Frame.Append(
-              partitionId,
-              request.sequence,
-              previousSequence,
-              attempt,
-              encoded.format(),
-              ByteBuffer.wrap(encoded.payload()),
-              encoded.schemaHash()));
+          encoded.createAppend(
+              partitionId, request.sequence, previousSequence, attempt, session.getLayout()));
     }
   }
 

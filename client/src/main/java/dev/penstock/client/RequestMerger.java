@@ -94,6 +94,8 @@ final class RequestMerger {
     return next.payload().length <= MAX_PART_BYTES
         && first.batch() != null
         && next.batch() != null
+        && first.source() == null
+        && next.source() == null
         && first.schemaHash() == next.schemaHash()
         && first.format().equals(next.format())
         && first.batch().schema().equals(next.batch().schema());

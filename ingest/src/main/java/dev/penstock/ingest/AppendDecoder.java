@@ -2,6 +2,7 @@ package dev.penstock.ingest;
 
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.client.protocol.Frame;
+import dev.penstock.client.protocol.FrameCodec;
 import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
@@ -10,13 +11,12 @@ import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.FormatException;
-import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +35,21 @@ final class AppendDecoder {
    */
   static final String OTHER_SCHEMA = "The records did not fit the schema when they first arrived";
 
-  /** What to append. It stands for an invalid request if there is an {@code error}. */
-  record Decoded(AppendRequest request, @Nullable String error, Frame.Status errorStatus) {
+  private static final long DECODED_CONTENT_HASH =
+      Payloads.hashContent("decoded", new byte[0], 0, 0);
+
+  /**
+   * What to append. It stands for an invalid request if there is an {@code error}.
+   *
+   * @param hasOppositeVerdict whether it looks for an earlier attempt with the other verdict
+   */
+  record Decoded(
+      AppendRequest request,
+      @Nullable String error,
+      Frame.Status errorStatus,
+      boolean hasOppositeVerdict) {
     Decoded(AppendRequest request, @Nullable String error) {
-      this(request, error, Frame.Status.INVALID_RECORDS);
+      this(request, error, Frame.Status.INVALID_RECORDS, false);
     }
   }
 
@@ -59,6 +70,14 @@ final class AppendDecoder {
   @Nullable Decoded decodeAppend(Frame.Append append, IngestorRoute target, boolean isInline) {
     ByteBuffer payload = append.payload();
     long contentHash = hashContent(append);
+    if (append.layoutHash() != 0
+        && append.layoutHash() != FrameCodec.hashLayout(target.schema(), target.options())) {
+      // An earlier attempt may have been accepted. If not, the producer decodes its records again.
+      return new Decoded(
+          new AppendRequest(
+              append.partitionId(), producerId, append.sequence(), -1, contentHash, null),
+          null);
+    }
     Batch batch;
     String error = null;
     Frame.Status errorStatus = Frame.Status.INVALID_RECORDS;
@@ -67,12 +86,15 @@ final class AppendDecoder {
           && append.schemaHash() != schemaHashes.getHash(target.schema())) {
         throw new FormatException(OTHER_SCHEMA);
       }
+      if (append.layoutHash() != 0 && append.format().equals(Frame.Append.ERROR_FORMAT)) {
+        throw new FormatException(StandardCharsets.UTF_8.decode(payload.duplicate()).toString());
+      }
       // A producer that names the schema has already converted its values.
       Decoder decoder =
           getDecoder(
               append.format(),
               target.schema(),
-              append.schemaHash() == 0 ? target.options() : Map.of());
+              append.schemaHash() == 0 && append.layoutHash() == 0 ? target.options() : Map.of());
       byte[] data = payload.array();
       batch =
           isInline
@@ -102,7 +124,8 @@ final class AppendDecoder {
                 batch)
             .withOptions(target.options()),
         error,
-        errorStatus);
+        errorStatus,
+        false);
   }
 
   /** Returns the request for the receipt of an append to a former partition of {@code target}. */
@@ -116,7 +139,11 @@ final class AppendDecoder {
         null);
   }
 
+  /** The attempts of a request that its producer has decoded can have different payloads. */
   private static long hashContent(Frame.Append append) {
+    if (append.layoutHash() != 0) {
+      return DECODED_CONTENT_HASH;
+    }
     ByteBuffer payload = append.payload();
     return Payloads.hashContent(
         append.format(), payload.array(), payload.arrayOffset(), payload.remaining());
@@ -128,29 +155,10 @@ final class AppendDecoder {
         || !cachedDecoder.schema.equals(schema)
         || !cachedDecoder.options.equals(options)) {
       cachedDecoder =
-          new CachedDecoder(format, schema, options, createDecoder(format, schema, options));
+          new CachedDecoder(
+              format, schema, options, Codecs.getAppendDecoder(format, schema, options));
     }
     return cachedDecoder.decoder;
-  }
-
-  private static Decoder createDecoder(String format, Schema schema, Map<String, String> options) {
-    Decoder decoder =
-        Codecs.getDecoder(
-            format, schema, IngestorOptions.mergeOptions(options, Map.of(), format, Set.of()));
-    if (!format.equals("json")) {
-      return decoder;
-    }
-    return (data, offset, length) -> {
-      try {
-        return decoder.decode(data, offset, length);
-      } catch (FormatException e) {
-        byte[] erased = NullMembers.eraseUnknownMembers(data, offset, length, schema);
-        if (erased == null) {
-          throw e;
-        }
-        return decoder.decode(erased);
-      }
-    };
   }
 
   private static void checkPartition(Batch batch, IngestorRoute target, long partitionId) {

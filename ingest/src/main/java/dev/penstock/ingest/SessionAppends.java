@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -156,8 +155,9 @@ final class SessionAppends {
       decodeOnWorker(queued, target);
       return;
     }
-    if (decoded.error() == null) {
-      queued.recordDecodedSize(Objects.requireNonNull(decoded.request().batch()).getSizeBytes());
+    Batch batch = decoded.request().batch();
+    if (decoded.error() == null && batch != null) {
+      queued.recordDecodedSize(batch.getSizeBytes());
     }
     channelThread.execute(() -> {
       submitRequest(queued, decoded);
@@ -216,8 +216,7 @@ final class SessionAppends {
     AppendRequest request = decoded.request();
     String error = decoded.error();
     boolean isFormer = request.partitionId() != queued.append.partitionId();
-    if (outcome.isRefusal(Reason.CONTENT_CONFLICT)
-        && (isFormer ? error == null : request.batch() != null)) {
+    if (outcome.isRefusal(Reason.CONTENT_CONFLICT) && !decoded.hasOppositeVerdict()) {
       // An earlier attempt may have had the opposite verdict, under another schema.
       submitRequest(
           queued,
@@ -229,7 +228,9 @@ final class SessionAppends {
                   -1,
                   ~request.contentHash(),
                   null),
-              error == null ? AppendDecoder.OTHER_SCHEMA : null));
+              error == null ? AppendDecoder.OTHER_SCHEMA : null,
+              Status.INVALID_RECORDS,
+              true));
       return;
     }
     queued.finish(outcome instanceof AppendOutcome.Answered(AppendResult.Accepted _));
@@ -242,7 +243,8 @@ final class SessionAppends {
         IngestorRoute known = layout.getRoute();
         layout.updateSchema(append.partitionId(), current);
         queueAppend(append, null);
-        if (!current.schema().equals(known.schema())) {
+        if (!current.schema().equals(known.schema())
+            || !current.options().equals(known.options())) {
           layout.locateIngestor();
         }
       }
@@ -278,6 +280,9 @@ final class SessionAppends {
       refuseAppend(append, Status.PARTITION_CLOSED, "The ingestor has another partition count");
     } else if (!isFormer && layout.getRoute().hasFormerPartition(append.partitionId())) {
       queueAppend(append, null);
+    } else if (append.layoutHash() != 0 && refused.reason() == Reason.NOT_FOUND) {
+      layout.locateIngestor();
+      refuseAppend(append, Status.UNAVAILABLE, "The ingestor has another schema or other options");
     } else {
       refuseAppend(append, convertReason(refused.reason()), refused.detail());
     }

@@ -6,8 +6,11 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.Encoder;
+import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.IngestorOptions;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -51,6 +54,28 @@ public final class Codecs {
         DECODERS,
         new Key(format, schema, options),
         () -> Formats.getByName(format).createDecoder(schema, options));
+  }
+
+  /** Returns the decoder of a native payload for an ingestor with {@code options}. */
+  public static Decoder getAppendDecoder(
+      String format, Schema schema, Map<String, String> options) {
+    Decoder decoder =
+        getDecoder(
+            format, schema, IngestorOptions.mergeOptions(options, Map.of(), format, Set.of()));
+    if (!format.equals("json")) {
+      return decoder;
+    }
+    return (data, offset, length) -> {
+      try {
+        return decoder.decode(data, offset, length);
+      } catch (FormatException e) {
+        byte[] erased = NullMembers.eraseUnknownMembers(data, offset, length, schema);
+        if (erased == null) {
+          throw e;
+        }
+        return decoder.decode(erased);
+      }
+    };
   }
 
   private static <T> T getOrCreate(Cache<T> cache, Key key, Supplier<T> factory) {

@@ -66,6 +66,9 @@ public sealed interface Frame {
    * @param payload backed by an array
    * @param schemaHash {@link FrameCodec#hashSchema} of the only schema under which it may be
    *     accepted, or 0 for any that it fits
+   * @param layoutHash {@link FrameCodec#hashLayout} of the schema and options with which the
+   *     producer has decoded the records, or 0. Under others, the request is refused with {@link
+   *     Status#UNAVAILABLE}, and its next attempt may have another payload
    */
   record Append(
       long partitionId,
@@ -74,8 +77,12 @@ public sealed interface Frame {
       int attempt,
       String format,
       ByteBuffer payload,
-      long schemaHash)
+      long schemaHash,
+      long layoutHash)
       implements Frame {
+    /** With a {@code layoutHash}, marks a payload that is the error of decoding, in UTF-8. */
+    public static final String ERROR_FORMAT = "error";
+
     public Append(
         long partitionId,
         long sequence,
@@ -83,7 +90,7 @@ public sealed interface Frame {
         int attempt,
         String format,
         ByteBuffer payload) {
-      this(partitionId, sequence, previousSequence, attempt, format, payload, 0);
+      this(partitionId, sequence, previousSequence, attempt, format, payload, 0, 0);
     }
   }
 

@@ -33,6 +33,7 @@ public final class FrameCodec {
   private static final byte ACKNOWLEDGE = 10;
   private static final byte APPEND_EXACT = 11;
   private static final byte SCHEMA_MISMATCH = 12;
+  private static final byte APPEND_DECODED = 13;
   private static final FieldType[] FIELD_TYPES = {
     FieldType.STRING,
     FieldType.BOOL,
@@ -87,6 +88,26 @@ public final class FrameCodec {
   public static long hashSchema(Schema schema) {
     ByteBuf bytes = Unpooled.buffer();
     writeSchema(bytes, schema);
+    return hashAndRelease(bytes);
+  }
+
+  /** Like {@link #hashSchema}, with the list of {@code options} in the order of their names. */
+  public static long hashLayout(Schema schema, Map<String, String> options) {
+    ByteBuf bytes = Unpooled.buffer();
+    writeSchema(bytes, schema);
+    writeOptions(bytes, new TreeMap<>(options));
+    return hashAndRelease(bytes);
+  }
+
+  private static void writeOptions(ByteBuf output, Map<String, String> options) {
+    output.writeInt(options.size());
+    options.forEach((name, value) -> {
+      writeString(output, name);
+      writeString(output, value);
+    });
+  }
+
+  private static long hashAndRelease(ByteBuf bytes) {
     long hash = 0xCBF29CE484222325L;
     while (bytes.isReadable()) {
       hash = (hash ^ bytes.readUnsignedByte()) * 0x100000001B3L;
@@ -116,20 +137,17 @@ public final class FrameCodec {
         output.writeInt(layout.replicas().size());
         layout.replicas().forEach(address -> writeString(output, address));
         writeString(output, layout.clusterId());
-        output.writeInt(layout.options().size());
-        layout
-            .options()
-            .forEach((name, value) -> {
-              writeString(output, name);
-              writeString(output, value);
-            });
+        writeOptions(output, layout.options());
         output.writeInt(layout.formerPartitionIds().size());
         layout.formerPartitionIds().forEach(output::writeLong);
       }
       case Frame.Append append -> {
-        output.writeByte(append.schemaHash() == 0 ? APPEND : APPEND_EXACT);
-        if (append.schemaHash() != 0) {
-          output.writeLong(append.schemaHash());
+        if (append.layoutHash() != 0) {
+          output.writeByte(APPEND_DECODED).writeLong(append.layoutHash());
+        } else if (append.schemaHash() != 0) {
+          output.writeByte(APPEND_EXACT).writeLong(append.schemaHash());
+        } else {
+          output.writeByte(APPEND);
         }
         output.writeLong(append.partitionId()).writeLong(append.sequence());
         output.writeLong(append.previousSequence()).writeInt(append.attempt());
@@ -182,8 +200,9 @@ public final class FrameCodec {
               input.hasRemaining() ? readString(input) : "",
               input.hasRemaining() ? readOptions(input) : Map.of(),
               input.hasRemaining() ? readList(input, ByteBuffer::getLong) : List.of());
-      case APPEND -> readAppend(input, 0);
-      case APPEND_EXACT -> readAppend(input, input.getLong());
+      case APPEND -> readAppend(input, 0, 0);
+      case APPEND_EXACT -> readAppend(input, input.getLong(), 0);
+      case APPEND_DECODED -> readAppend(input, 0, input.getLong());
       case SCHEMA_MISMATCH ->
           new Frame.SchemaMismatch(input.getLong(), input.getLong(), readSchema(input));
       case ACCEPTED ->
@@ -204,7 +223,7 @@ public final class FrameCodec {
     };
   }
 
-  private static Frame.Append readAppend(ByteBuffer input, long schemaHash) {
+  private static Frame.Append readAppend(ByteBuffer input, long schemaHash, long layoutHash) {
     return new Frame.Append(
         input.getLong(),
         input.getLong(),
@@ -212,7 +231,8 @@ public final class FrameCodec {
         input.getInt(),
         readString(input),
         input.slice(),
-        schemaHash);
+        schemaHash,
+        layoutHash);
   }
 
   private static Frame.Hello readHello(ByteBuffer input) {

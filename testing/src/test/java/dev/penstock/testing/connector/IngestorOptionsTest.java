@@ -2,6 +2,7 @@ package dev.penstock.testing.connector;
 
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.client.ClientOptions;
 import dev.penstock.client.PenstockClient;
@@ -13,8 +14,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 class IngestorOptionsTest {
   /** Without a unit, the time is inferred as milliseconds of 2027. */
@@ -69,6 +76,63 @@ class IngestorOptionsTest {
                   "native 1970-01-01T00:30:00Z",
                   "write 1970-01-01T00:30:00Z",
                   "explicit 2027-01-15T08:00:00Z"));
+    }
+  }
+
+  /** The producer decodes each payload itself once the partition count has changed. */
+  @Test
+  void decodesADividedPayloadOnceUnderTheRevisionOfItsReceipt(@TempDir Path directory)
+      throws Exception {
+    try (ClusterApi cluster = new ClusterApi(directory);
+        RecordingSink sink = new RecordingSink();
+        PenstockClient client = new PenstockClient(ClientOptions.of(cluster.getClusterFile()))) {
+      Map<String, String> schema = new TreeMap<>(Map.of("meter", "string", "a", "int", "b", "int"));
+      Map<String, String> options =
+          new TreeMap<>(Map.of("column.a", "b", "column.b", "a", "ignoreUnknown", "true"));
+      Map<String, Object> ingestor =
+          new TreeMap<>(
+              Map.of("kind", "ingestor", "key", "meter", "schema", schema, "options", options));
+      Map<String, Object> sinkDefinition = Map.of("type", "http", "url", sink.getUrl("p"));
+      Map<String, Object> emitter =
+          Map.of("kind", "emitter", "inputs", List.of("in"), "sink", sinkDefinition);
+      cluster.applyChange(Map.of("p.in", ingestor, "p.out", emitter));
+      Producer producer = client.openProducer("p.in", ProducerOptions.DEFAULT).join();
+      byte[] payload =
+          IntStream.range(0, 8)
+              .mapToObj("{\"meter\":\"m%d\",\"a\":1,\"b\":2,\"c\":3}\n"::formatted)
+              .collect(Collectors.joining())
+              .getBytes(StandardCharsets.UTF_8);
+      Map<Long, String> expectedByRevision = new TreeMap<>();
+      Consumer<String> sendPayloads =
+          expected ->
+              IntStream.range(0, 3)
+                  .mapToObj(_ -> producer.sendEncoded(0, "json", payload))
+                  .toList()
+                  .forEach(sent -> expectedByRevision.put(sent.join().getRevision(0), expected));
+
+      ingestor.put("partitions", 3);
+      cluster.applyChange(Map.of("p.in", ingestor));
+      sendPayloads.accept("2 1 ");
+      options.keySet().removeIf(name -> name.startsWith("column."));
+      cluster.applyChange(Map.of("p.in", ingestor));
+      sendPayloads.accept("1 2 ");
+      schema.put("c", "int?");
+      cluster.applyChange(Map.of("p.in", ingestor));
+      sendPayloads.accept("1 2 3");
+      schema.put("d", "int");
+      cluster.applyChange(Map.of("p.in", ingestor));
+      assertThatThrownBy(producer.sendEncoded(0, "json", payload)::join)
+          .hasMessageContaining("'d'");
+
+      assertThat(expectedByRevision).hasSize(3);
+      waitUntil(() -> assertThat(sink.getRecords("p").stream().distinct()).hasSize(72));
+      for (JsonNode record : sink.getRecords("p")) {
+        assertThat(
+                Stream.of("a", "b", "c")
+                    .map(name -> record.path(name).asString(""))
+                    .collect(Collectors.joining(" ")))
+            .isEqualTo(expectedByRevision.get(record.path("_revision").asLong()));
+      }
     }
   }
 

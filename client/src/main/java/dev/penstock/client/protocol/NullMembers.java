@@ -1,4 +1,4 @@
-package dev.penstock.ingest;
+package dev.penstock.client.protocol;
 
 import dev.penstock.core.data.Schema;
 import java.util.Arrays;
