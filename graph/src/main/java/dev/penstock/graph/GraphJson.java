@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import tools.jackson.core.JsonParser;
@@ -62,6 +63,9 @@ public final class GraphJson {
       return array;
     }
     if (parser.currentToken() != JsonToken.START_OBJECT) {
+      if (parser.currentToken().isNumeric() && isOption(parser.streamReadContext())) {
+        return keepOptionText(parser.getString(), SCALAR_READER.readTree(parser));
+      }
       return SCALAR_READER.readTree(parser);
     }
     ObjectNode object = MAPPER.createObjectNode();
@@ -77,6 +81,20 @@ public final class GraphJson {
               : readValue(parser, compactor));
     }
     return object;
+  }
+
+  /** Returns whether a value in {@code context} is a format option, or an element of one. */
+  private static boolean isOption(TokenStreamContext context) {
+    TokenStreamContext options = context.inArray() ? context.getParent() : context;
+    return options.getNestingDepth() > 2
+        && "options".equals(options.getParent().currentName())
+        && List.of("definition", "source", "lookup")
+            .contains(String.valueOf(options.getParent().getParent().currentName()));
+  }
+
+  /** Returns {@code text} as a string, unless {@code value} is written that way. */
+  static JsonNode keepOptionText(String text, JsonNode value) {
+    return text.equals(value.toString()) && !value.isNull() ? value : MAPPER.stringNode(text);
   }
 
   /** Returns whether two definitions are equal, including the order of fields and steps. */

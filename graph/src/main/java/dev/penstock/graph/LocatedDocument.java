@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,7 +54,8 @@ public final class LocatedDocument {
   private static final String NODE_PATH = "pipelines\\.[^.]*\\.nodes\\.[^.]*\\.";
   private static final Pattern EXPRESSION_PATH = Pattern.compile(NODE_PATH + "(steps|routes)\\[");
   private static final Pattern OPTION_PATH =
-      Pattern.compile(NODE_PATH + "(source|steps\\[\\d+]\\.lookup)\\.options\\.(?<name>[^\\[]*)");
+      Pattern.compile(
+          NODE_PATH + "(source\\.|steps\\[\\d+]\\.lookup\\.)?options\\.(?<name>[^\\[]*)");
 
   private final String content;
   private final boolean isGraphFile;
@@ -155,7 +157,7 @@ public final class LocatedDocument {
   /** Returns the value of a format option. Options are text, so {@code 1.10} keeps its digits. */
   private static JsonNode convertOption(
       JsonParser parser, JsonNode value, String name, Consumer<String> problems) {
-    if (value.isArray() && (name.equals("nullValues") || name.equals("series"))) {
+    if (value.isArray() && Set.of("nullValues", "series", "ignoreElements").contains(name)) {
       if (value
           .valueStream()
           .anyMatch(element -> element.isContainer() || element.asString().contains(","))) {
@@ -168,9 +170,7 @@ public final class LocatedDocument {
       problems.accept("Expected a string, a number or a boolean");
       return value;
     }
-    return text.equals(value.toString()) && !value.isNull()
-        ? value
-        : GraphJson.MAPPER.stringNode(text);
+    return GraphJson.keepOptionText(text, value);
   }
 
   /** Returns the current YAML scalar as it is written. */

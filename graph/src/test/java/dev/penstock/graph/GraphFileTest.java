@@ -2,6 +2,7 @@ package dev.penstock.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -125,6 +126,7 @@ class GraphFileTest {
           """
           source: {options: {constant.a: 1.10, constant.b: 1e3, headerLine: 2}} @ {"constant.a":"1.10","constant.b":"1e3","headerLine":2}
           source: {options: {nullValues: [-9999.00, null, ~]}} @ ["-9999.00","null","~"]
+          options: {constant.a: 1.10, nullValues: [-999.00], ignoreElements: [a]} @ {"constant.a":"1.10","nullValues":["-999.00"],"ignoreElements":["a"]}
           steps: [{lookup: {options: {constant.a: 1.10}}}] @ "1.10"
           steps: [{set: {a: ~, b: "~", options: 1.10}}] @ {"a":null,"b":"~","options":1.1}
           steps:`- filter: |`    a // first`    && b @ first\\n&& b
@@ -135,6 +137,17 @@ class GraphFileTest {
     GraphFile file = parseNode(definition);
     assertThat(file.getProblems()).isEmpty();
     assertThat(file.getDefinitions().get("p.n")).asString().contains(expectedJson);
+  }
+
+  @Test
+  void keepsTheDigitsOfAnOptionInARequest() {
+    String options = "{\"constant.a\":%s,\"nullValues\":[%s],\"headerLine\":2}";
+    String request =
+        "{\"operations\":[{\"definition\":{\"options\":%1$s,\"source\":{\"options\":%1$s}}}]}";
+    byte[] body =
+        request.formatted(options.formatted("1.10", "99999999.9")).getBytes(StandardCharsets.UTF_8);
+    assertThat(GraphJson.readRequest(body))
+        .hasToString(request.formatted(options.formatted("\"1.10\"", "\"99999999.9\"")));
   }
 
   @ParameterizedTest
@@ -148,6 +161,7 @@ class GraphFileTest {
           steps:`- filter: 'a == "x" // first`    && b' @ comment
           source: {options: {constant: {a: 1}}} @ Expected a string
           source: {options: {constant.a: null}} @ Expected a string
+          options: {nullValues: ["1,5"]} @ comma
           source: {options: {nullValues: ["1,5"]}} @ comma
           """)
   void refusesValuesThatYamlChanges(String definition, String expectedMessage) {

@@ -6,12 +6,14 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Formats;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.format.JsonText;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.SourceLogic;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.state.StateStore;
@@ -22,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -37,21 +40,29 @@ final class OfflineRun implements AutoCloseable {
   private final Map<Long, FlowEvaluator> evaluatorsByIngestorKey = new LinkedHashMap<>();
   private final Map<Long, List<Junction.Output>> outputsByNodeKey = new HashMap<>();
   private Origin lastOrigin = new Origin(0, -1, REVISION, 0);
+  private long recordCount;
 
   OfflineRun(Graph graph, Function<FlowNode, Junction> junctions) {
     this.graph = graph;
     this.junctions = junctions;
   }
 
-  /** Ingests one record and runs it through every node downstream of {@code ingestor}. */
+  /**
+   * Ingests one JSON object and runs its records through every node downstream of {@code ingestor}.
+   */
   void ingestRecord(GraphNode ingestor, JsonNode record, long ingestTimeNanos) {
     long ingestorKey = ingestor.nodeKey();
+    DecodeOptions options =
+        IngestorOptions.mergeOptions(SourceLogic.readOptions(ingestor), Map.of(), "json", Set.of());
     Batch batch =
         Formats.JSON
-            .createDecoder(ingestor.outputSchema(), DecodeOptions.DEFAULT)
+            .createDecoder(ingestor.outputSchema(), options)
             .decode(record.toString().getBytes(StandardCharsets.UTF_8));
-    lastOrigin =
-        new Origin(ingestorKey, lastOrigin.firstRecordNumber() + 1, REVISION, ingestTimeNanos);
+    if (batch.rowCount() == 0) {
+      return;
+    }
+    lastOrigin = new Origin(ingestorKey, recordCount, REVISION, ingestTimeNanos);
+    recordCount += batch.rowCount();
     Records records =
         Records.of(
             lastOrigin, batch, batch.columns().get(batch.schema().indexOf(ingestor.getKeyField())));

@@ -21,6 +21,8 @@ final class OfflineCommandsTest {
           nodes:
             a: {kind: ingestor, key: k, schema: {k: string, t: timestamp, v: int}}
             b: {kind: ingestor, key: k, schema: {k: string, t: timestamp, v: int}}
+            c: {kind: ingestor, key: k, schema: {k: string, t: timestamp}, options: {epochUnit: ns, constant.k: 1.10, recordsPath: r}}
+            copy: {kind: relay, inputs: [c]}
             sum:
               kind: junction
               inputs: [a, b]
@@ -41,6 +43,20 @@ final class OfflineCommandsTest {
 
   @TempDir private Path directory;
   private final StringWriter output = new StringWriter();
+
+  @Test
+  void decodesInputsWithTheOptionsOfTheirIngestor() throws IOException {
+    runCases(
+        """
+        tests:
+          - name: options
+            inputs:
+              p.c: [{r: [{t: 1800000000000}, {t: 0}]}, {r: []}]
+            outputs:
+              p.copy: [{k: "1.10", t: "1970-01-01T00:30:00Z"}, {t: "1970-01-01T00:00:00Z"}]
+        """);
+    assertThat(output.toString()).contains("1 passed, 0 failed.");
+  }
 
   @Test
   void runsStateRoutesLookupsAndWindows() throws IOException {

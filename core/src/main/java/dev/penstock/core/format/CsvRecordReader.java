@@ -250,10 +250,10 @@ final class CsvRecordReader {
       return null;
     }
     return switch (type) {
-      case INT -> NumberParser.parseInt(normalizeNumber(text, type));
+      case INT -> NumberParser.parseInt(normalizeNumber(text, type, column));
       case DOUBLE ->
           NumberParser.parseDoubleBits(
-              NumberParser.isNonFinite(text) ? text : normalizeNumber(text, type), options);
+              NumberParser.isNonFinite(text) ? text : normalizeNumber(text, type, column), options);
       case TIMESTAMP -> parseTimestamp(field, text);
       case STRING, BYTES, BOOL -> ValueParser.parse(text, type, options);
     };
@@ -299,15 +299,24 @@ final class CsvRecordReader {
     return nanos;
   }
 
-  private String normalizeNumber(String text, FieldType type) throws InvalidValueException {
+  private String normalizeNumber(String text, FieldType type, int column)
+      throws InvalidValueException {
     String withPoint = NumberParser.normalize(text, '.');
     String withComma = NumberParser.normalize(text, ',');
     if (withPoint == null && withComma == null) {
       throw ValueParser.createTypeError(type);
     }
     Character separator = options.decimalSeparator();
+    boolean ambiguous = withPoint != null && withComma != null && !withPoint.equals(withComma);
+    if (ambiguous
+        && options.isDecimalInherited()
+        && Objects.equals(separator, ',')
+        && header.delimiter() == ','
+        && !row.isQuoted(column)) {
+      throw new InvalidValueException(
+          "the ingestor has the option decimal=comma, but a file with commas as delimiter usually has decimal points; give the input the option decimal");
+    }
     if (separator == null) {
-      boolean ambiguous = withPoint != null && withComma != null && !withPoint.equals(withComma);
       if (header.delimiter() == ',' && !(ambiguous && text.contains(","))) {
         separator = '.';
       } else if (!ambiguous) {

@@ -11,6 +11,8 @@ final class CsvTitleCheck {
   private static final Pattern TIME = Pattern.compile("(\\D*+\\d){4}.*");
   private static final Pattern DATE_TIME =
       Pattern.compile("^\\d{1,4}[-./]\\w{1,3}[-./]\\d{1,4}[T ]\\d\\d?:\\d\\d");
+  private static final Pattern STARTS_WITH_DIGIT = Pattern.compile("^[-+]?[.,]?\\d");
+  private static final Pattern DATE = Pattern.compile("\\d{1,4}[-./]\\w{1,3}[-./]\\d{1,4}");
   private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no|0|1");
 
   /** Export details, such as a label and a date, have one value. */
@@ -46,7 +48,7 @@ final class CsvTitleCheck {
         if ((delimiter == header.delimiter()
                 && cells.size() == header.columns().getColumnCount()
                 && CsvHeader.isMostlyFilled(cells))
-            || fitsColumns(cells)
+            || fitsColumns(cells, index == 0 || fitsColumns(rows.get(index - 1), true))
             || hasTimeAndNumber(cells)
             || (index > 0 && isHeaderOf(rows.get(index - 1), cells))
             || (index + 1 < rows.size() && areTableRows(cells, rows.get(index + 1)))) {
@@ -58,10 +60,15 @@ final class CsvTitleCheck {
     }
   }
 
-  /** Returns whether a row has every required field, or several values of their columns' types. */
-  private boolean fitsColumns(List<String> cells) {
+  /**
+   * Returns whether a row has every required field, or several values of their columns' types.
+   *
+   * @param acceptsShortRow whether a key and a time of day suffice, which below a title are a label
+   */
+  private boolean fitsColumns(List<String> cells, boolean acceptsShortRow) {
     int typedCount = 0;
     boolean hasRequiredFields = true;
+    boolean hasRecordValue = false;
     for (int field = 0; field < target.getSchema().size(); field++) {
       int column = header.columns().getValueColumn(field);
       String text = column == CsvColumns.NONE || column >= cells.size() ? "" : cells.get(column);
@@ -73,16 +80,29 @@ final class CsvTitleCheck {
             case BOOL -> BOOLEAN.matcher(text).matches();
             case STRING, BYTES -> !text.isEmpty();
           };
-      typedCount += isFitting && type != FieldType.STRING && type != FieldType.BYTES ? 1 : 0;
+      if (isFitting && type != FieldType.STRING && type != FieldType.BYTES) {
+        typedCount++;
+        hasRecordValue |= isRecordValue(text, type, cells.size(), acceptsShortRow);
+      }
       hasRequiredFields &= isFitting || !target.isRequired(field);
     }
-    // A label and a date can look like a key and a time.
     int minFilledCount =
         Math.clamp(
             header.columns().getColumnCount(), MIN_RECORD_VALUE_COUNT, MIN_RECORD_VALUE_COUNT + 1);
     return typedCount >= MIN_RECORD_VALUE_COUNT
+        || (hasRequiredFields && hasRecordValue)
         || (hasRequiredFields
             && cells.stream().filter(text -> !text.isEmpty()).count() >= minFilledCount);
+  }
+
+  /** A label with a date or a number looks like a key and a value, but has fewer cells. */
+  private boolean isRecordValue(
+      String text, FieldType type, int cellCount, boolean acceptsShortRow) {
+    boolean isComplete = cellCount >= header.columns().getColumnCount();
+    return type == FieldType.TIMESTAMP
+        ? STARTS_WITH_DIGIT.matcher(text).find()
+            && (isComplete || (acceptsShortRow && !DATE.matcher(text).matches()))
+        : isComplete;
   }
 
   private boolean isHeaderOf(List<String> names, List<String> cells) {

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultedFields the fields whose constant gives way to a CSV column
  * @param hasFieldNameFallback whether a field of {@code columns} matches its own name in a record
  *     that lacks its column, except in CSV
+ * @param isDecimalInherited whether the ingestor has declared {@code decimalSeparator}, and not the
+ *     input
  */
 public record DecodeOptions(
     @Nullable Character delimiter,
@@ -53,6 +55,7 @@ public record DecodeOptions(
     Map<String, String> constants,
     Set<String> defaultedFields,
     boolean hasFieldNameFallback,
+    boolean isDecimalInherited,
     Rules rules) {
   private static final String COLUMN_PREFIX = "column.";
   private static final String CONSTANT_PREFIX = "constant.";
@@ -193,6 +196,7 @@ public record DecodeOptions(
         selectByPrefix(parameters, CONSTANT_PREFIX),
         Set.copyOf(defaultedFields),
         false,
+        false,
         Rules.CURRENT);
   }
 
@@ -215,11 +219,15 @@ public record DecodeOptions(
   }
 
   public DecodeOptions withFieldNameFallback() {
-    return copyOptions(epochUnits, true, rules);
+    return copyOptions(epochUnits, true, isDecimalInherited, rules);
+  }
+
+  DecodeOptions withInheritedDecimal() {
+    return copyOptions(epochUnits, hasFieldNameFallback, true, rules);
   }
 
   public DecodeOptions withRules(Rules newRules) {
-    return copyOptions(epochUnits, hasFieldNameFallback, newRules);
+    return copyOptions(epochUnits, hasFieldNameFallback, isDecimalInherited, newRules);
   }
 
   boolean usesInitialRules() {
@@ -232,10 +240,11 @@ public record DecodeOptions(
   }
 
   private DecodeOptions withEpochUnits(EpochUnits units) {
-    return copyOptions(units, hasFieldNameFallback, rules);
+    return copyOptions(units, hasFieldNameFallback, isDecimalInherited, rules);
   }
 
-  private DecodeOptions copyOptions(EpochUnits units, boolean hasFallback, Rules newRules) {
+  private DecodeOptions copyOptions(
+      EpochUnits units, boolean hasFallback, boolean isInherited, Rules newRules) {
     return new DecodeOptions(
         delimiter,
         decimalSeparator,
@@ -255,6 +264,7 @@ public record DecodeOptions(
         constants,
         defaultedFields,
         hasFallback,
+        isInherited,
         newRules);
   }
 

@@ -24,6 +24,12 @@ public final class IngestorOptions {
     if (options.has("precision")) {
       throw new FormatException("The option precision belongs to a request; declare epochUnit");
     }
+    options.forEachEntry((name, list) -> {
+      if (list.valueStream().anyMatch(element -> element.asString("").contains(","))) {
+        throw new FormatException(
+            "Invalid option %s: expected a list of values without a comma".formatted(name));
+      }
+    });
     var _ = new TargetSchema(schema, DecodeOptions.parse(readOptions(options)));
   }
 
@@ -66,7 +72,7 @@ public final class IngestorOptions {
     if (hasUnit) {
       inherited.remove("epochUnit");
     }
-    if (hasUnit || isLineProtocol || explicit.containsKey("dateOrder")) {
+    if (hasUnit || isLineProtocol || replacesTimeFormat(explicit, inherited)) {
       inherited.remove("timeFormat");
     }
     DecodeOptions defaults = DecodeOptions.parse(inherited);
@@ -74,7 +80,29 @@ public final class IngestorOptions {
     allDefaultedFields.addAll(defaults.constants().keySet());
     inherited.putAll(explicit);
     DecodeOptions merged = DecodeOptions.parse(inherited, allDefaultedFields);
+    merged = defaults.decimalSeparator() == null ? merged : merged.withInheritedDecimal();
     return defaults.columns().isEmpty() ? merged : merged.withFieldNameFallback();
+  }
+
+  /**
+   * A {@code dateOrder} says nothing about a run of digits, which would count as an epoch number
+   * without its pattern.
+   */
+  private static boolean replacesTimeFormat(
+      Map<String, String> explicit, Map<String, String> inherited) {
+    String order = explicit.get("dateOrder");
+    String pattern = inherited.get("timeFormat");
+    if (order == null || pattern == null || !pattern.matches("[yuMdHkmsS]+")) {
+      return order != null;
+    }
+    String patternOrder =
+        pattern.replace('u', 'y').replaceAll("[^yMd]", "").replaceAll("(.)\\1+", "$1");
+    if (!patternOrder.equalsIgnoreCase(order)) {
+      throw new FormatException(
+          "The option dateOrder=%s contradicts the ingestor's timeFormat=%s; give the input a timeFormat instead"
+              .formatted(FormatException.quote(order), pattern));
+    }
+    return false;
   }
 
   /** Returns the value of the header {@code Penstock-Exact-Options}. */

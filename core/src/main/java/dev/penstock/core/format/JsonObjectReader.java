@@ -47,6 +47,12 @@ final class JsonObjectReader {
   /** The index in {@code data} of the current object's value at {@code recordsPath}, or -1. */
   private int recordsStart;
 
+  /** Whether that value is null, which counts as an empty array. */
+  private boolean hasNullRecords;
+
+  /** Inside an element at {@code recordsPath}, that path and a dot. */
+  private String elementPrefix = "";
+
   /** Creates a reader; {@code lineFinder} returns the line of an index in {@code data}. */
   JsonObjectReader(
       TargetSchema target, BatchBuilder builder, byte[] data, IntToLongFunction lineFinder) {
@@ -66,6 +72,8 @@ final class JsonObjectReader {
     values = new Object[target.getSchema().size()];
     fallbacks.clear();
     recordsStart = -1;
+    hasNullRecords = false;
+    elementPrefix = "";
     JsonParser parser = createParser(start, end);
     try (parser) {
       parser.nextToken();
@@ -98,10 +106,10 @@ final class JsonObjectReader {
     if (!Bytes.isUtf8(data, start, end)) {
       throw FormatException.forLine(lineFinder.applyAsLong(start), "invalid UTF-8");
     }
-    if (recordsStart < 0) {
-      addRecord(present, start, consumedLength);
-    } else {
+    if (recordsStart >= 0) {
       readElements(present, end, consumedLength - start);
+    } else if (!hasNullRecords) {
+      addRecord(present, start, consumedLength);
     }
   }
 
@@ -122,12 +130,13 @@ final class JsonObjectReader {
         fallbacks.clear();
         fallbacks.addAll(parentFallbacks);
         if (parser.currentToken() == JsonToken.START_OBJECT) {
+          elementPrefix = path + ".";
           for (String name; (name = parser.nextName()) != null; ) {
             parser.nextToken();
-            readMember(
-                parser, isKnownPath(path + "." + name) ? path + "." + name : name, present, start);
+            readMember(parser, name, present, start);
           }
-        } else if (isKnownPath(path)) {
+          elementPrefix = "";
+        } else if (isKnownValue(parser, path)) {
           readMember(parser, path, present, start);
         } else {
           throw createValueError(
@@ -197,9 +206,12 @@ final class JsonObjectReader {
       if (parser.currentToken() == JsonToken.PROPERTY_NAME) {
         String path = prefix + parser.currentName();
         parser.nextToken();
-        readMember(
-            parser, path, prefix.isEmpty() ? path : getFieldName(path), present, objectStart);
-      } else if (isKnownPath(prefix + index)
+        if (prefix.isEmpty()) {
+          readMember(parser, path, path, present, objectStart);
+        } else {
+          readMember(parser, path, present, objectStart);
+        }
+      } else if (isKnownValue(parser, prefix + index)
           || !skipElement(parser, prefix.substring(0, prefix.length() - 1), index, objectStart)) {
         readMember(parser, prefix + index, present, objectStart);
       }
@@ -208,11 +220,13 @@ final class JsonObjectReader {
 
   /** Handles an element without a field. Returns false if it is like any other unknown value. */
   private boolean skipElement(JsonParser parser, String arrayPath, int index, int objectStart) {
-    if (target.getOptions().arrays().ignoredPaths().contains(arrayPath)) {
+    List<String> ignoredPaths = target.getOptions().arrays().ignoredPaths();
+    if (ignoredPaths.contains(arrayPath) || ignoredPaths.contains(elementPrefix + arrayPath)) {
       parser.skipChildren();
       return true;
     }
-    if (parser.currentToken() != JsonToken.VALUE_NULL && target.isIndexedPath(arrayPath)) {
+    if (parser.currentToken() != JsonToken.VALUE_NULL
+        && (target.isIndexedPath(arrayPath) || target.isIndexedPath(elementPrefix + arrayPath))) {
       throw createValueError(
           parser,
           arrayPath + "." + index,
@@ -227,16 +241,46 @@ final class JsonObjectReader {
     return target.findField(path) == TargetSchema.UNKNOWN ? path.replace('.', '_') : path;
   }
 
-  private boolean isKnownPath(String path) {
+  /** Returns whether the current value, which is at {@code path}, is a field or may hold one. */
+  private boolean isKnownValue(JsonParser parser, String path) {
+    return isFieldPath(path)
+        || isFieldPath(elementPrefix + path)
+        || (isParentPath(path)
+            && (parser.currentToken().isStructStart()
+                || parser.currentToken() == JsonToken.VALUE_NULL));
+  }
+
+  private boolean isParentPath(String path) {
+    return target.isParentPath(path) || target.isParentPath(elementPrefix + path);
+  }
+
+  private boolean isFieldPath(String path) {
     String name = getFieldName(path);
     return target.findField(name) != TargetSchema.UNKNOWN
-        || target.isParentPath(path)
         || target.findReplacedColumn(path) != null
         || target.findReplacedColumn(name) != null;
   }
 
+  /** A value in an element fills the field of its whole path if there is one. */
   private void readMember(JsonParser parser, String path, boolean[] present, int objectStart) {
-    readMember(parser, path, getFieldName(path), present, objectStart);
+    String wholePath = elementPrefix + path;
+    if (elementPrefix.isEmpty() || isFieldPath(wholePath)) {
+      readMember(parser, wholePath, getFieldName(wholePath), present, objectStart);
+    } else if (!target.isParentPath(wholePath) || !isFieldPath(path)) {
+      readMember(parser, path, getFieldName(path), present, objectStart);
+    } else if (parser.currentToken().isStructStart() && !acceptsContainer(path)) {
+      readMembers(parser, path + ".", present, objectStart);
+    } else if (parser.currentToken() != JsonToken.VALUE_NULL) {
+      readMember(parser, path, getFieldName(path), present, objectStart);
+    }
+  }
+
+  private boolean acceptsContainer(String path) {
+    int field = target.findField(getFieldName(path));
+    return target.getOptions().arrays().nestedAsStrings()
+        && field >= 0
+        && field < target.getSchema().size()
+        && target.getSchema().getField(field).type() == FieldType.STRING;
   }
 
   private void readMember(
@@ -245,18 +289,17 @@ final class JsonObjectReader {
     boolean isContainer = parser.currentToken().isStructStart();
     String replacedColumn =
         target.findReplacedColumn(target.findReplacedColumn(path) == null ? name : path);
-    if (isContainer
-        && recordsStart < 0
-        && path.equals(target.getOptions().arrays().recordsPath())) {
+    boolean isRecords = recordsStart < 0 && path.equals(target.getOptions().arrays().recordsPath());
+    if (isRecords && parser.currentToken() == JsonToken.VALUE_NULL) {
+      hasNullRecords = true;
+    } else if (isRecords && isContainer) {
       recordsStart = objectStart + (int) parser.currentTokenLocation().getByteOffset();
       parser.skipChildren();
-    } else if (!isField && isContainer && target.isParentPath(path)) {
+    } else if (!isField && isContainer && isParentPath(path)) {
       readMembers(parser, path + ".", present, objectStart);
     } else if (!isField && replacedColumn != null) {
       fallbacks.add(readFallback(parser, path, replacedColumn, objectStart));
-    } else if (isField
-        || parser.currentToken() != JsonToken.VALUE_NULL
-        || !target.isParentPath(path)) {
+    } else if (isField || parser.currentToken() != JsonToken.VALUE_NULL || !isParentPath(path)) {
       readProperty(parser, isField ? name : path, present, objectStart);
     }
   }

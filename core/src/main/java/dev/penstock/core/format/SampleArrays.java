@@ -83,7 +83,7 @@ final class SampleArrays {
         records.add(parent);
         continue;
       }
-      for (JsonNode element : array.isArray() ? array.values() : List.of(array)) {
+      for (JsonNode element : array.isObject() ? List.of(array) : array.values()) {
         ObjectNode merged = parent.objectNode().setAll(parent);
         element.forEachEntry((name, value) ->
             merged.set(parentNames.contains(name) ? path + "." + name : name, value));
@@ -94,7 +94,7 @@ final class SampleArrays {
   }
 
   private static @Nullable JsonNode removeContainer(JsonNode object, String path) {
-    if (object.path(path).isContainer()) {
+    if (object.path(path).isContainer() || object.path(path).isNull()) {
       return object.asObject().remove(path);
     }
     String[] parts = path.split("\\.", 2);

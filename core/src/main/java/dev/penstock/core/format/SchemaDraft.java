@@ -20,12 +20,13 @@ public record SchemaDraft(
     List<String> warnings,
     int rowCount) {
   /**
-   * Returns the options that suit every input: no placeholder, column position or permission to
-   * discard.
+   * Returns the options that suit every input: no placeholder, column position, permission to
+   * discard, or decimal separator, which would turn the other one into digit grouping.
    */
   public Map<String, String> selectIngestorOptions() {
     Map<String, String> selected = new LinkedHashMap<>(options);
     selected.remove("ignoreUnknown");
+    selected.remove("decimal");
     selected
         .entrySet()
         .removeIf(option ->

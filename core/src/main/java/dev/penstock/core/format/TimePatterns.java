@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -42,7 +43,14 @@ final class TimePatterns {
 
   /** Throws {@link DateTimeException} if {@code text} does not match. */
   static ParsedTime parseTime(String text, String pattern) {
-    TemporalAccessor parsed = createFormatter(pattern).parse(text);
+    DateTimeFormatter formatter = createFormatter(pattern);
+    boolean isEndOfDay = hasHour24(formatter, text);
+    // Only the smart style accepts 24:00, but it also moves a day such as 30 February.
+    TemporalAccessor parsed =
+        (isEndOfDay ? formatter.withResolverStyle(ResolverStyle.SMART) : formatter).parse(text);
+    if (isEndOfDay) {
+      checkDayOfMonth(formatter, text, LocalDate.from(parsed).minusDays(1));
+    }
     LocalTime time = parsed.query(TemporalQueries.localTime());
     if (time == null
         && Stream.of(ChronoField.values())
@@ -53,6 +61,22 @@ final class TimePatterns {
     return new ParsedTime(
         LocalDate.from(parsed).atTime(time == null ? LocalTime.MIDNIGHT : time),
         offset == null ? parsed.query(TemporalQueries.zoneId()) : offset);
+  }
+
+  private static boolean hasHour24(DateTimeFormatter formatter, String text) {
+    return text.contains("24") && findField(formatter, text, ChronoField.HOUR_OF_DAY) == 24;
+  }
+
+  private static void checkDayOfMonth(DateTimeFormatter formatter, String text, LocalDate date) {
+    if (findField(formatter, text, ChronoField.DAY_OF_MONTH) > date.getDayOfMonth()) {
+      throw new DateTimeException("the month has no such day");
+    }
+  }
+
+  /** Returns the value that {@code text} has for {@code field}, or -1. */
+  private static long findField(DateTimeFormatter formatter, String text, ChronoField field) {
+    TemporalAccessor fields = formatter.parseUnresolved(text, new ParsePosition(0));
+    return fields != null && fields.isSupported(field) ? fields.getLong(field) : -1;
   }
 
   private static DateTimeFormatter createFormatter(String pattern) {

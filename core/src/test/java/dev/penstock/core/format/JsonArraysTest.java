@@ -27,6 +27,10 @@ class JsonArraysTest {
           g m | recordsPath=r | {"g":"x","m":"a"} | x a
           g r | recordsPath=r | {"g":"x","r":["a",null,"b"]} | x a; x null; x b
           t r_t | recordsPath=r | {"t":"1","r":[{"t":"2"}]} | 1 2
+          t r_t_zone | recordsPath=r | {"r":[{"t":"1","t_zone":"z"}]} | 1 z
+          t_a r_t_b | recordsPath=r | {"r":[{"t":{"a":"1","b":"2"}}]} | 1 2
+          t r_t_b | recordsPath=r | {"t":"1","r":[{"t":{"b":"2"}},{"t":null}]} | 1 2; 1 null
+          g m | recordsPath=r | {"g":"x","r":null} {"g":"y","r":[{"m":"a"}]} | y a
           g r | nestedAsStrings=true | {"g":"w"} {"r": [1, {"a":"]"}] ,"g":"x"} | w null; x [1, {"a":"]"}]
           r_0 | ignoreElements=q,r | {"r":["a",["b"]]} | a
           r_0 | ignoreUnknown=true | {"r":["a",null]} | a
@@ -42,6 +46,7 @@ class JsonArraysTest {
       textBlock =
           """
           r_0_m r_1_m | ignoreUnknown=true | {"r":[{"m":"a"},{"m":"b"},{"m":"c"}]} | r.2
+          r_0 r_1_unit | ignoreUnknown=true | {"r":["a","b"]} | r.1
           r_1 | ignoreUnknown=true | {"r":["a","b"]} | ignoreElements=r
           r_0 | ignoreUnknown=false | {"r":["a","b"]} | recordsPath=r
           r_0_0 | ignoreUnknown=true | {"r":[["a","b"]]} | r.0.1
