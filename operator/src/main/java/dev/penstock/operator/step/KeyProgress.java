@@ -4,6 +4,7 @@ import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +27,26 @@ final class KeyProgress {
     /** The greatest event time, minus the lateness. */
     long watermarkNanos;
 
-    /** The ingest time of the latest record. */
+    /** The ingest time of the latest record that was not late. */
     long lastNanos;
+
+    /** The ingest time at which {@link #watermarkNanos} last increased. */
+    long advancedNanos;
 
     Source(long partitionId, boolean isRekeyed, long watermarkNanos, long lastNanos) {
       this.isRekeyed = isRekeyed;
       this.partitionId = partitionId;
       this.watermarkNanos = watermarkNanos;
       this.lastNanos = lastNanos;
+      advancedNanos = lastNanos;
+    }
+
+    /**
+     * Returns when {@code idleNanos} starts. Records renew the wait without a later event time, but
+     * not once that has stood still for half of the timeout.
+     */
+    long getActiveNanos(long idleNanos) {
+      return lastNanos - advancedNanos > idleNanos / 2 ? advancedNanos : lastNanos;
     }
   }
 
@@ -78,6 +91,22 @@ final class KeyProgress {
     }
   }
 
+  boolean hasStalledSource() {
+    return sources.stream().anyMatch(source -> source.advancedNanos != source.lastNanos);
+  }
+
+  /** Call it after {@link #readSources}. */
+  void readAdvanceTimes(ByteReader input) {
+    sources.forEach(source -> source.advancedNanos = source.lastNanos - input.readVarint());
+  }
+
+  /** Writes {@link Source#advancedNanos} in the order in which the sources are read. */
+  void writeAdvanceTimes(ByteWriter output) {
+    sources.stream()
+        .sorted(Comparator.comparing(source -> source.isRekeyed))
+        .forEach(source -> output.writeVarint(source.lastNanos - source.advancedNanos));
+  }
+
   /**
    * Ends the wait for the partitions that {@code partitionId} continues. They represent it until it
    * has sent the key.
@@ -99,6 +128,10 @@ final class KeyProgress {
     if (source == null) {
       sources.add(new Source(partitionId, isRekeyed, watermarkNanos, nowNanos));
     } else {
+      // The step upstream decides what is progress of its own lagging inputs.
+      if (watermarkNanos > source.watermarkNanos || partitionId < 0) {
+        source.advancedNanos = Math.max(source.advancedNanos, nowNanos);
+      }
       source.watermarkNanos = Math.max(source.watermarkNanos, watermarkNanos);
       source.lastNanos = Math.max(source.lastNanos, nowNanos);
     }

@@ -28,7 +28,7 @@ final class KeyWindows {
   /** The latest end of a window that was emitted before the watermark reached it. */
   long splitUntilNanos = Long.MIN_VALUE;
 
-  /** The latest time of a record that a drain or {@code maxHoldTime} has released from a sort. */
+  /** The latest time of a record that a drain or a limit has released from a sort. */
   long drainedUntilNanos = Long.MIN_VALUE;
 
   /** Records of the key before this event time may have taken another path. */
@@ -45,6 +45,9 @@ final class KeyWindows {
 
   /** In a table that a reset has inherited, the state that the watermark belongs to; else 0. */
   long stateId;
+
+  /** The size of a sort's records, which {@link WindowBatch} maintains. Not stored. */
+  long heldBytes;
 
   /**
    * Accounts for the input changes since the key's latest record. Unless it had one between the
@@ -168,19 +171,27 @@ final class KeyWindows {
   /** As {@link #removeWindows}, for windows that are not complete. */
   List<OpenWindow> splitWindows(Predicate<OpenWindow> predicate, WindowTiming timing) {
     List<OpenWindow> removed = removeWindows(predicate);
+    markSplit(removed, timing);
+    return removed;
+  }
+
+  void markSplit(List<OpenWindow> removed, WindowTiming timing) {
     for (OpenWindow window : removed) {
       window.isEarly = true;
       splitUntilNanos = Math.max(splitUntilNanos, timing.getSplitUntilNanos(window));
     }
-    return removed;
   }
 
   /** As {@link #removeWindows}, for held records whose release makes no other one fail. */
   List<OpenWindow> drainRecords(Predicate<OpenWindow> predicate) {
     List<OpenWindow> removed = removeWindows(predicate);
+    markDrained(removed);
+    return removed;
+  }
+
+  void markDrained(List<OpenWindow> removed) {
     if (!removed.isEmpty()) {
       drainedUntilNanos = Math.max(drainedUntilNanos, removed.getLast().startNanos);
     }
-    return removed;
   }
 }

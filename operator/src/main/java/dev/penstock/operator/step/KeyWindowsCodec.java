@@ -25,6 +25,7 @@ final class KeyWindowsCodec {
   private static final int INCOMPLETE_FLAG = 16;
   private static final int REKEYED_FLAG = 32;
   private static final int RETAINED_FLAG = 64;
+  private static final int STALLED_FLAG = 128;
 
   private static final int PARTIAL_WINDOW_FLAG = 1;
   private static final int REFERENCE_WINDOW_FLAG = 2;
@@ -76,6 +77,9 @@ final class KeyWindowsCodec {
       entry.progress = KeyProgress.readProgress(input);
       if ((flags & REKEYED_FLAG) != 0) {
         entry.progress.readSources(input, true);
+      }
+      if ((flags & STALLED_FLAG) != 0) {
+        entry.progress.readAdvanceTimes(input);
       }
     }
     if ((flags & RETAINED_FLAG) != 0) {
@@ -141,6 +145,7 @@ final class KeyWindowsCodec {
       ByteWriter scratch) {
     boolean isIncomplete = entry.incompleteUntilNanos != Long.MIN_VALUE;
     boolean isRekeyed = entry.progress != null && entry.progress.countSources(true) > 0;
+    boolean isStalled = entry.progress != null && entry.progress.hasStalledSource();
     output.clear();
     output.writeByte(VERSION);
     writeWindowCounts(entry.windows, output);
@@ -154,6 +159,7 @@ final class KeyWindowsCodec {
             | (isSort ? SORT_FLAG : 0)
             | (entry.retained != null ? RETAINED_FLAG : 0)
             | (isRekeyed ? REKEYED_FLAG : 0)
+            | (isStalled ? STALLED_FLAG : 0)
             | (isIncomplete ? INCOMPLETE_FLAG : 0));
     if (isSort) {
       output.writeLong(entry.getOldestArrivalNanos());
@@ -171,6 +177,9 @@ final class KeyWindowsCodec {
       entry.progress.writeProgress(output);
       if (isRekeyed) {
         entry.progress.writeSources(output, true);
+      }
+      if (isStalled) {
+        entry.progress.writeAdvanceTimes(output);
       }
     }
     if (entry.retained != null) {

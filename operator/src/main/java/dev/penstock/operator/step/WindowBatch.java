@@ -142,6 +142,9 @@ final class WindowBatch {
         entry.progress.advanceSource(entry.partitionId, false, entry.watermarkNanos, lastNanos);
       }
     }
+    if (timing.isSort()) {
+      entry.heldBytes = entry.windows.stream().mapToLong(WindowCloser::getHeldBytes).sum();
+    }
     entry.partitionId = input.origin().partitionId();
     entry.fixedWidthKey = input.keys() instanceof LongColumn;
     return entry;
@@ -159,10 +162,11 @@ final class WindowBatch {
     }
     boolean isSkewed = timeNanos >= timing.getEventTimeLimitNanos(nowNanos);
     WindowBoundaries rule = timing.boundaries();
+    boolean isLate = isSkewed;
     if (timing.kind() == WindowTiming.Kind.SESSION) {
-      addToSession(entry, row, isSkewed);
+      isLate = addToSession(entry, row, isSkewed);
     } else if (rule != null) {
-      addToWindows(entry, row, rule, isSkewed);
+      isLate = addToWindows(entry, row, rule, isSkewed);
     } else if (isSkewed) {
       failRow(row, "more than maxClockSkew after the ingest time");
     } else if (provenance == null
@@ -174,7 +178,7 @@ final class WindowBatch {
       holdRecord(entry, row, timeNanos);
     }
     long laggingInputNanos = provenance == null ? 0 : provenance.getLaggingInputNanos(row);
-    if (!isSkewed && laggingInputNanos != Provenance.NO_PROGRESS) {
+    if (!isLate && laggingInputNanos != Provenance.NO_PROGRESS) {
       advanceWatermark(
           entry,
           row,
@@ -182,6 +186,7 @@ final class WindowBatch {
               ? laggingInputNanos
               : 0);
     }
+    emitWindows(entry, closer.removeExcessWindows(entry), row);
   }
 
   /** Holds the row in a sort, or emits it if a newer record has left early. */
@@ -189,6 +194,7 @@ final class WindowBatch {
     OpenWindow held = createWindow(entry, row, timeNanos, timeNanos + 1, encodeFields(row));
     held.recordRevision = input.getRevision(row);
     held.arrivalNanos = nowNanos;
+    entry.heldBytes += WindowCloser.getHeldBytes(held);
     held.isPartialRecord = input.provenance() != null && input.provenance().isPartial(row);
     if (timeNanos < entry.drainedUntilNanos || entry.hasReleasedAfter(timeNanos)) {
       emitWindow(entry, held, row, true);
@@ -199,9 +205,9 @@ final class WindowBatch {
 
   /**
    * Adds the row to each of its windows that is open, and emits each that it corrects. For each of
-   * the others, it is emitted alone.
+   * the others, it is emitted alone. Returns whether the row is too late or too far ahead for all.
    */
-  private void addToWindows(KeyWindows entry, int row, WindowBoundaries rule, boolean isSkewed) {
+  private boolean addToWindows(KeyWindows entry, int row, WindowBoundaries rule, boolean isSkewed) {
     long timeNanos = times.getLong(row);
     int count = rule.stepCount();
     if (boundaries.length != 2 * count
@@ -256,13 +262,15 @@ final class WindowBatch {
         entry.insertWindow(window);
       }
     }
+    return isSkewed || boundaries[2 * count - 1] <= entry.watermarkNanos;
   }
 
   /**
    * Adds the row to the session that it touches, and merges two that it connects. A row before the
    * watermark can belong to an emitted session, so it is late unless an open one contains it.
+   * Returns whether it is late.
    */
-  private void addToSession(KeyWindows entry, int row, boolean isSkewed) {
+  private boolean addToSession(KeyWindows entry, int row, boolean isSkewed) {
     long timeNanos = times.getLong(row);
     // A record exactly one gap later still belongs to the session.
     long endNanos = timeNanos + timing.sizeNanos() + 1;
@@ -283,9 +291,7 @@ final class WindowBatch {
       session.endNanos = Math.max(session.endNanos, endNanos);
       if (touched.size() > 1 || session.endNanos == endNanos) {
         session.dueNanos = 0;
-        if (entry.progress != null) {
-          closer.markIfDue(session, entry.progress);
-        }
+        closer.markIfDue(session, entry);
       }
     }
     session.partial |= session.startNanos < entry.splitUntilNanos;
@@ -295,6 +301,7 @@ final class WindowBatch {
     } else {
       entry.insertWindow(session);
     }
+    return isLate;
   }
 
   private void mergeSessions(OpenWindow session, OpenWindow later, int row) {
@@ -343,9 +350,7 @@ final class WindowBatch {
     OpenWindow window = KeyWindowsCodec.decodeWindow(page);
     window.streamRevision = attempt.getState().streamRevision();
     window.dueNanos = 0;
-    if (entry.progress != null) {
-      closer.markIfDue(window, entry.progress);
-    }
+    closer.markIfDue(window, entry);
     return window;
   }
 
@@ -410,9 +415,7 @@ final class WindowBatch {
     window.isSession = timing.kind() == WindowTiming.Kind.SESSION;
     window.encodedFields = fields;
     window.setId(input, row, attempt);
-    if (entry.progress != null) {
-      closer.markIfDue(window, entry.progress);
-    }
+    closer.markIfDue(window, entry);
     return window;
   }
 
@@ -433,6 +436,9 @@ final class WindowBatch {
   }
 
   private void emitWindow(KeyWindows entry, OpenWindow window, int row, boolean isLate) {
+    if (timing.isSort()) {
+      entry.heldBytes -= WindowCloser.getHeldBytes(window);
+    }
     emitted.addWindow(
         window, entry, keys.copyKey(keys.getGroup(row)), input.originRows()[row], isLate);
   }

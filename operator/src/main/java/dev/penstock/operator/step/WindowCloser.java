@@ -21,8 +21,14 @@ import java.util.function.Supplier;
  * than {@code idleTimeout}, it is partial.
  */
 final class WindowCloser {
-  /** Beyond this many open windows, a key's oldest ones stop waiting and are partial. */
+  /** Beyond this many open windows, a key's oldest ones leave early, as partial. */
   private static final int MAX_WINDOW_COUNT = 4096;
+
+  /** Beyond this size, a sort drains a key's oldest records. One call must be able to emit all. */
+  private static final long MAX_HELD_BYTES = 8 << 20;
+
+  /** An upper bound on what a held record occupies beside its fields and its id suffix. */
+  private static final int HELD_RECORD_BYTES = 96;
 
   /** The sweep finds a key that has longer to wait. */
   private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -110,6 +116,12 @@ final class WindowCloser {
 
   /** Makes the windows due that {@code watermarkNanos} of the current record has passed. */
   void markDueWindows(KeyWindows entry, long watermarkNanos) {
+    // Release 0.4.0 can have stored a window that is not due before one that is.
+    if (!entry.windows.isEmpty()
+        && entry.windows.getFirst().dueNanos == 0
+        && entry.windows.getFirst().endNanos <= watermarkNanos) {
+      markIfDue(entry.windows.getFirst(), entry);
+    }
     // Windows of one logic end in the order in which they start.
     for (int i = entry.countWindowsUntil(watermarkNanos) - 1; i >= 0; i--) {
       OpenWindow window = entry.windows.get(i);
@@ -128,14 +140,25 @@ final class WindowCloser {
 
   /**
    * Makes a new window due if a source has passed it. One that is ahead of this partition may have
-   * done so only with its latest record.
+   * done so only with its latest record. If that source is gone, a later due window shows it.
    */
-  void markIfDue(OpenWindow window, KeyProgress progress) {
+  void markIfDue(OpenWindow window, KeyWindows entry) {
+    KeyProgress progress = entry.progress;
+    if (progress == null) {
+      return;
+    }
     long passedNanos = Long.MAX_VALUE;
     for (KeyProgress.Source source : progress.sources) {
       if (window.endNanos <= source.watermarkNanos) {
         passedNanos = Math.min(passedNanos, source.lastNanos);
       }
+    }
+    int nextIndex = entry.countWindowsUntil(window.startNanos);
+    if (passedNanos == Long.MAX_VALUE
+        && nextIndex < entry.windows.size()
+        && entry.windows.get(nextIndex).dueNanos != 0
+        && entry.windows.get(nextIndex).endNanos >= window.endNanos) {
+      passedNanos = entry.windows.get(nextIndex).dueNanos;
     }
     if (passedNanos != Long.MAX_VALUE) {
       window.dueNanos = getDueNanos(window, Math.max(nowNanos, passedNanos));
@@ -155,16 +178,67 @@ final class WindowCloser {
         i++;
         continue;
       }
-      boolean isComplete = getCompletionNanos(entry, window) <= untilNanos;
-      if (!isComplete && entry.windows.size() <= MAX_WINDOW_COUNT) {
+      long completionNanos = getCompletionNanos(entry, window);
+      if (completionNanos > untilNanos) {
         break;
       }
-      window.partial |= !isComplete || upstreamHolds.blocksWindow(entry, window);
+      window.partial |=
+          upstreamHolds.blocksWindow(entry, window)
+              || lacksActiveSource(entry, window, completionNanos);
       removed.add(entry.windows.remove(i));
       // A sort accepts another record with the time of one that it has released.
       entry.watermarkNanos =
           Math.max(
               entry.watermarkNanos, step.timing().isSort() ? window.startNanos : window.endNanos);
+    }
+    return setLaggingInputs(entry, removed);
+  }
+
+  /** Returns whether a source that still sends the key has not passed {@code window}. */
+  private boolean lacksActiveSource(KeyWindows entry, OpenWindow window, long completionNanos) {
+    if (entry.progress == null || window.endNanos <= entry.watermarkNanos) {
+      return false;
+    }
+    for (KeyProgress.Source source : entry.progress.sources) {
+      if (source.watermarkNanos < window.endNanos
+          && getIdleFromNanos(source.lastNanos) > completionNanos
+          && !hasEnded(source)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns what {@code record} adds to {@link KeyWindows#heldBytes}. */
+  static long getHeldBytes(OpenWindow record) {
+    return (long) HELD_RECORD_BYTES + record.idSuffix.length + record.getFieldBytes();
+  }
+
+  /**
+   * Removes and returns the oldest windows or records beyond the key's limit. They prove nothing,
+   * so the watermark stays, and the windows of their times are partial here and downstream.
+   */
+  List<OpenWindow> removeExcessWindows(KeyWindows entry) {
+    boolean isSort = step.timing().isSort();
+    long excess =
+        isSort ? entry.heldBytes - MAX_HELD_BYTES : entry.windows.size() - MAX_WINDOW_COUNT;
+    if (excess <= 0) {
+      return List.of();
+    }
+    List<OpenWindow> removed = new ArrayList<>(1);
+    for (int i = 0; excess > 0 && i < entry.windows.size(); ) {
+      if (isEmittable(entry.windows.get(i))) {
+        removed.add(entry.windows.remove(i));
+        excess -= isSort ? getHeldBytes(removed.getLast()) : 1;
+      } else {
+        i++;
+      }
+    }
+    if (isSort) {
+      entry.markDrained(removed);
+      entry.markIncomplete(entry.drainedUntilNanos + 1);
+    } else {
+      entry.markSplit(removed, step.timing());
     }
     return setLaggingInputs(entry, removed);
   }
@@ -324,8 +398,10 @@ final class WindowCloser {
             source.isRekeyed
                 ? state.lineage().getDisconnectionNanos(Math.abs(source.partitionId))
                 : Long.MAX_VALUE;
-        completionNanos =
-            Math.max(completionNanos, Math.min(endNanos, source.lastNanos + idleNanos));
+        // A sort would fail the later records of that source, and maxHoldTime ends its wait.
+        long activeNanos =
+            step.timing().isSort() ? source.lastNanos : source.getActiveNanos(idleNanos);
+        completionNanos = Math.max(completionNanos, Math.min(endNanos, activeNanos + idleNanos));
       }
     }
     // An aggregate without a value may belong to an ingestor that has yet to send the key.

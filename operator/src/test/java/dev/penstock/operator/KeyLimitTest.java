@@ -1,0 +1,74 @@
+package dev.penstock.operator;
+
+import static dev.penstock.operator.JunctionFixture.SECOND;
+import static dev.penstock.operator.JunctionFixture.createReading;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The limit on what one key holds makes no record late. */
+final class KeyLimitTest {
+  private static final String SORT = "{steps: [{sort: {time: 'time', lateness: '100h'}}]}";
+
+  @Test
+  void sortsTensOfThousandsOfRecordsOfOneKey() {
+    JunctionFixture sort = new JunctionFixture(SORT);
+    assertThat(processRange(sort, 1, 30_000, "")).isEmpty();
+    assertThat(processRange(sort, 0, 1, "")).isEmpty();
+
+    assertThat(sort.drain(4096, "value")).hasSize(30_000).first().isEqualTo("1-29999 default 0");
+    assertThat(sort.failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 0", "40000, 240", "6000, 4096"})
+  void reordersARecordWithinLatenessAtTheSizeLimitOfASort(int recordCount, int statusLength) {
+    JunctionFixture sort = new JunctionFixture(SORT);
+    List<String> lines = processRange(sort, 1, recordCount, "x".repeat(statusLength));
+    assertThat(lines).isNotEmpty();
+    sort.promoteFollower();
+    lines.addAll(processRange(sort, 0, 1, ""));
+
+    JunctionFixture window =
+        new JunctionFixture("{steps: [{window: {time: 'time', size: '60s'}}]}");
+    assertThat(window.processOutputs(sort, "partial"))
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith(" true"));
+    lines.addAll(processRange(sort, 900_000, 900_001, ""));
+    assertThat(sort.failures).isEmpty();
+    assertThat(sort.reorderedCount).isEqualTo(1);
+    assertThat(lines).hasSize(recordCount);
+  }
+
+  @Test
+  void keepsTheWatermarkAtTheWindowLimit() {
+    JunctionFixture window = new JunctionFixture("{steps: [{window: {time: 'time', size: '1s'}}]}");
+    window.otherIngestorsNanos = window.ingestTimeNanos - SECOND;
+    assertThat(processRange(window, 0, 4098, "")).hasSize(2);
+
+    window.partitionId = 2;
+    assertThat(window.processRows(List.of(createReading("m", 1, 1)), "partial"))
+        .containsExactly("2-4098/w~9 default true");
+  }
+
+  /** Processes one reading for each second from {@code start} to before {@code end}. */
+  private static List<String> processRange(
+      JunctionFixture fixture, long start, long end, String status) {
+    List<String> lines = new ArrayList<>();
+    long batchSize = status.isEmpty() ? 10_000 : 500;
+    for (long first = start; first < end; first += batchSize) {
+      lines.addAll(
+          fixture.processRows(
+              LongStream.range(first, Math.min(end, first + batchSize))
+                  .mapToObj(second -> List.<Object>of("m", second * SECOND, second, 0.0, status))
+                  .toList(),
+              "value"));
+    }
+    return lines;
+  }
+}
