@@ -98,6 +98,10 @@ public record FlowNode(
   }
 
   public FlowNode withNodeKey(long newNodeKey) {
+    return withIdentity(newNodeKey, stateId);
+  }
+
+  public FlowNode withIdentity(long newNodeKey, long newStateId) {
     return new FlowNode(
         signature,
         newNodeKey,
@@ -109,7 +113,7 @@ public record FlowNode(
         routeNames,
         inputs,
         ownsLog,
-        stateId,
+        newStateId,
         destination,
         keyFields,
         logCount);

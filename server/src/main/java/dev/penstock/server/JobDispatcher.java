@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 /** Passes the leader's jobs to the services that run them on threads of low priority. */
 final class JobDispatcher implements Consumer<Job> {
   private static final int NICE_VALUE = 5;
-  private static final int REPLAY_THREAD_COUNT = 4;
 
   private final GuardService guards;
   private final ReplayService replays;
@@ -21,9 +20,7 @@ final class JobDispatcher implements Consumer<Job> {
   JobDispatcher(ClusterServices services, String serverName, EventLoop loop) {
     replays =
         new ReplayService(
-            services,
-            serverName,
-            Executors.newFixedThreadPool(REPLAY_THREAD_COUNT, createThreads("replay")));
+            services, serverName, Executors.newCachedThreadPool(createThreads("replay")));
     guards =
         new GuardService(services, loop, Executors.newSingleThreadExecutor(createThreads("guard")));
   }

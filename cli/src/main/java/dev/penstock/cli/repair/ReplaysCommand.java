@@ -101,8 +101,9 @@ public final class ReplaysCommand extends ApiCommand {
     if (!replay.path("state").asString().equals("done")) {
       throw new IOException(
           replay.path("error").asString("The replay was cancelled")
-              + "\nTo continue: penstock replay --resume "
-              + id);
+              + (replay.path("refused").asBoolean(false)
+                  ? "\nNothing was delivered or installed."
+                  : "\nTo continue: penstock replay --resume " + id));
     }
     if (replay.has("installedRevision") && !isJson) {
       terminal.printLine(

@@ -192,9 +192,8 @@ public final class AgentClient implements ControlClient {
   @Override
   public CompletableFuture<Void> runCommandOnce(
       String requestId, String author, AdminCommand command) {
-    byte[] identity = (author + "\n" + requestId).getBytes(StandardCharsets.UTF_8);
     return sendCall(
-            new Call.RunCommand(Hashes.computeFingerprint(identity), author, command),
+            new Call.RunCommand(computeCommandId(requestId, author), author, command),
             Result.Done.class,
             done -> done)
         .thenRun(() -> {});
@@ -310,5 +309,9 @@ public final class AgentClient implements ControlClient {
         };
     loop.execute(() -> dispatcher.startCall(createCall.get(), callback));
     return future;
+  }
+
+  static long computeCommandId(String requestId, String author) {
+    return Hashes.computeFingerprint((author + "\n" + requestId).getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -33,8 +33,11 @@ record AgentJobClient(AgentClient client) implements JobClient {
   }
 
   @Override
-  public CompletableFuture<ReplayJob> setReplayRunning(String replayId, boolean isRunning) {
-    return sendReplayCall(new Call.SetReplayRunning(replayId, isRunning));
+  public CompletableFuture<ReplayJob> setReplayRunning(
+      String requestId, String author, String replayId, boolean isRunning) {
+    return sendReplayCall(
+        new Call.SetReplayRunning(
+            replayId, isRunning, AgentClient.computeCommandId(requestId, author), author));
   }
 
   @Override

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param gateTimes kept for recent revisions only, and for a bounded number of gates
  * @param maxPauseNanos the longest time that one of its gates was closed after draining
  * @param redirectsAlias whether it gave a sink another host or scheme and redirected the backlog
+ * @param repairs those under this revision, oldest first; null if they are unknown, as for a change
+ *     of release 0.4.0 or an earlier one
  */
 public record ChangeView(
     String id,
@@ -30,7 +32,42 @@ public record ChangeView(
     List<Report.GatePassed> gateTimes,
     long maxPauseNanos,
     boolean redirectsAlias,
-    @Nullable Guard guard) {
+    @Nullable Guard guard,
+    @Nullable List<RepairEvent> repairs) {
+  /** Creates a change that no repair has followed. */
+  public ChangeView(
+      String id,
+      State state,
+      long revision,
+      String author,
+      String message,
+      @Nullable PlanSummary plan,
+      @Nullable Refusal refusal,
+      long submittedNanos,
+      long committedNanos,
+      long activeNanos,
+      List<Report.GatePassed> gateTimes,
+      long maxPauseNanos,
+      boolean redirectsAlias,
+      @Nullable Guard guard) {
+    this(
+        id,
+        state,
+        revision,
+        author,
+        message,
+        plan,
+        refusal,
+        submittedNanos,
+        committedNanos,
+        activeNanos,
+        gateTimes,
+        maxPauseNanos,
+        redirectsAlias,
+        guard,
+        List.of());
+  }
+
   /** The states, in the order in which a change passes them. */
   public enum State {
     PLANNED,
@@ -68,10 +105,20 @@ public record ChangeView(
         newGateTimes,
         newMaxPauseNanos,
         redirectsAlias,
-        guard);
+        guard,
+        repairs);
   }
 
   public ChangeView withGuard(Guard newGuard) {
+    return withOutcomes(newGuard, repairs);
+  }
+
+  public ChangeView withRepairs(@Nullable List<RepairEvent> newRepairs) {
+    return withOutcomes(guard, newRepairs);
+  }
+
+  private ChangeView withOutcomes(
+      @Nullable Guard newGuard, @Nullable List<RepairEvent> newRepairs) {
     return new ChangeView(
         id,
         state,
@@ -86,6 +133,7 @@ public record ChangeView(
         gateTimes,
         maxPauseNanos,
         redirectsAlias,
-        newGuard);
+        newGuard,
+        newRepairs);
   }
 }

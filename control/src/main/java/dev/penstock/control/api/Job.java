@@ -22,5 +22,5 @@ public sealed interface Job {
       implements Job {}
 
   /** Asks the server to run one part of a replay, unless it already does. */
-  record RunReplay(String replayId, int partIndex) implements Job {}
+  record RunReplay(String replayId, int partIndex, long generation) implements Job {}
 }

@@ -14,8 +14,12 @@ public interface JobClient {
   /** Starts a planned replay, or returns the one that has its id. */
   CompletableFuture<ReplayJob> startReplay(ReplayJob planned);
 
-  /** Cancels a replay, or continues one that has failed or is cancelled. */
-  CompletableFuture<ReplayJob> setReplayRunning(String replayId, boolean isRunning);
+  /**
+   * Cancels a replay, or continues one that has failed or is cancelled. The calls with one {@code
+   * requestId} and {@code author} take effect at most once.
+   */
+  CompletableFuture<ReplayJob> setReplayRunning(
+      String requestId, String author, String replayId, boolean isRunning);
 
   CompletableFuture<ReplayJob> getReplay(String replayId);
 

@@ -7,6 +7,9 @@ import java.util.List;
  *
  * @param isExact false if the logs or the warm-up lack records that the result needs
  * @param hasState whether it passes a stateful junction
+ * @param generation rises with each resumption, which revokes the runners of the earlier ones
+ * @param pausedNodeIds the junctions that stay paused after its installation, because an operator
+ *     or a crash has paused them
  */
 public record ReplayJob(
     String id,
@@ -18,7 +21,45 @@ public record ReplayJob(
     boolean isExact,
     boolean hasState,
     List<String> notes,
-    List<ReplayPart> parts) {
+    List<ReplayPart> parts,
+    long generation,
+    List<String> pausedNodeIds,
+    List<WarmUpLogic> warmUpLogic) {
+  /**
+   * The warm-up evaluates the ingestor's records in {@code [fromRevision, beforeRevision)} under
+   * the steps of {@code logicRevision}.
+   */
+  public record WarmUpLogic(
+      String ingestorId, long fromRevision, long beforeRevision, long logicRevision) {}
+
+  /** Creates a replay that has never been resumed, and whose warm-up has the current steps. */
+  public ReplayJob(
+      String id,
+      String author,
+      ReplayRequest request,
+      State state,
+      long startedNanos,
+      long finishedNanos,
+      boolean isExact,
+      boolean hasState,
+      List<String> notes,
+      List<ReplayPart> parts) {
+    this(
+        id,
+        author,
+        request,
+        state,
+        startedNanos,
+        finishedNanos,
+        isExact,
+        hasState,
+        notes,
+        parts,
+        0,
+        List.of(),
+        List.of());
+  }
+
   /** A replay that has failed or is cancelled can run again. */
   public enum State {
     PLANNED,
@@ -42,9 +83,31 @@ public record ReplayJob(
     return "replay-" + Long.toHexString(startedNanos);
   }
 
-  /** Returns the author of the installation's commands, which no token's name equals. */
-  public String getInstallationAuthor() {
-    return author + " (replay " + id + ")";
+  /** Returns whether the runner of {@code job} may still deliver and report. */
+  public boolean isRunning(Job.RunReplay job) {
+    return state == State.RUNNING && job.generation() == generation;
+  }
+
+  /** Returns whether every part has passed its verification, so that each may deliver. */
+  public boolean isVerified() {
+    return parts.stream()
+        .allMatch(part ->
+            part.verification() == ReplayPart.Verification.PASSED
+                || part.phase() == ReplayPart.Phase.DONE);
+  }
+
+  /** Returns whether the verification has ended it before any effect, which is final. */
+  public boolean isRefused() {
+    return parts.stream().anyMatch(part -> part.verification() == ReplayPart.Verification.REFUSED);
+  }
+
+  /** Returns whether it has installed its state, or delivered everything. */
+  public boolean isApplied() {
+    return state == State.DONE || parts.stream().anyMatch(part -> part.installedRevision() != 0);
+  }
+
+  public boolean hasNoGaps() {
+    return isExact && !isRefused() && parts.stream().allMatch(part -> part.notes().isEmpty());
   }
 
   public ReplayJob withState(State newState, long nowNanos) {
@@ -58,7 +121,10 @@ public record ReplayJob(
         isExact,
         hasState,
         notes,
-        parts);
+        parts,
+        newState == State.RUNNING && state != State.PLANNED ? generation + 1 : generation,
+        pausedNodeIds,
+        warmUpLogic);
   }
 
   public ReplayJob withParts(long revision, List<ReplayPart> newParts) {
@@ -72,6 +138,26 @@ public record ReplayJob(
         isExact,
         hasState,
         notes,
-        newParts);
+        newParts,
+        generation,
+        pausedNodeIds,
+        warmUpLogic);
+  }
+
+  public ReplayJob withPausedNodeIds(List<String> nodeIds) {
+    return new ReplayJob(
+        id,
+        author,
+        request,
+        state,
+        startedNanos,
+        finishedNanos,
+        isExact,
+        hasState,
+        notes,
+        parts,
+        generation,
+        nodeIds,
+        warmUpLogic);
   }
 }

@@ -21,7 +21,38 @@ public record ReplayPart(
     Counts counts,
     List<String> notes,
     long installedRevision,
-    @Nullable String error) {
+    @Nullable String error,
+    Verification verification) {
+  /** Creates a part whose verification is pending. */
+  public ReplayPart(
+      String server,
+      Phase phase,
+      String next,
+      long deliveredCount,
+      Counts counts,
+      List<String> notes,
+      long installedRevision,
+      @Nullable String error) {
+    this(
+        server,
+        phase,
+        next,
+        deliveredCount,
+        counts,
+        notes,
+        installedRevision,
+        error,
+        Verification.PENDING);
+  }
+
+  /** The result of the pass through state that precedes every effect of a replay. */
+  public enum Verification {
+    PENDING,
+    /** It is exact, or has {@code allowPartial}. */
+    PASSED,
+    REFUSED
+  }
+
   /**
    * A restart can return to {@code WARMING_UP}, but not from {@code INSTALLING}. The end of an
    * installation does.
@@ -65,11 +96,45 @@ public record ReplayPart(
 
   public ReplayPart withServer(String newServer) {
     return new ReplayPart(
-        newServer, phase, next, deliveredCount, counts, notes, installedRevision, error);
+        newServer,
+        phase,
+        next,
+        deliveredCount,
+        counts,
+        notes,
+        installedRevision,
+        error,
+        verification);
   }
 
   public ReplayPart withError(@Nullable String newError) {
     return new ReplayPart(
-        server, phase, next, deliveredCount, counts, notes, installedRevision, newError);
+        server,
+        phase,
+        next,
+        deliveredCount,
+        counts,
+        notes,
+        installedRevision,
+        newError,
+        verification);
+  }
+
+  public ReplayPart withPhase(Phase newPhase) {
+    return new ReplayPart(
+        server,
+        newPhase,
+        next,
+        deliveredCount,
+        counts,
+        notes,
+        installedRevision,
+        error,
+        verification);
+  }
+
+  public ReplayPart withVerification(Verification result) {
+    return new ReplayPart(
+        server, phase, next, deliveredCount, counts, notes, installedRevision, error, result);
   }
 }

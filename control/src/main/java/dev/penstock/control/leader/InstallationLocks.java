@@ -3,13 +3,9 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ReplayJob;
-import dev.penstock.control.state.ChangeRecord;
 import dev.penstock.control.state.ControlState;
-import dev.penstock.graph.GraphNode;
-import java.util.ArrayDeque;
-import java.util.HashSet;
+import dev.penstock.control.state.Installations;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +15,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class InstallationLocks {
   private final ControlState state;
+  private final Installations installations;
 
   InstallationLocks(ControlState state) {
     this.state = state;
+    installations = new Installations(state);
   }
 
   /** Returns why a change with {@code nodeIds} in scope must not commit now, or null. */
   @Nullable String findConflict(ChangeRequest request, List<String> nodeIds) {
-    for (ReplayJob replay : listHolders()) {
+    for (ReplayJob replay : state.getReplays().copyAll()) {
+      if (request.id().equals(replay.getInstallationId())
+          && (!replay.isInstalling() || replay.isAbandoned())) {
+        return "Replay %s no longer holds its junctions".formatted(replay.id());
+      }
+    }
+    for (ReplayJob replay : installations.listHolders()) {
       if (!request.id().equals(replay.getInstallationId())) {
-        Set<String> lockedIds = listJunctionIds(replay);
+        Set<String> lockedIds = installations.listJunctionIds(replay);
         lockedIds.add(replay.request().nodeId());
         lockedIds.retainAll(nodeIds);
         if (!lockedIds.isEmpty()) {
-          return describeLock(replay, lockedIds);
+          return Installations.describeLock(replay, lockedIds);
         }
       }
     }
@@ -45,50 +49,10 @@ final class InstallationLocks {
         || (command instanceof AdminCommand.PauseEmitter pause && pause.paused())) {
       return null;
     }
-    return listHolders().stream()
-        .filter(replay -> !author.equals(replay.getInstallationAuthor()))
-        .filter(replay -> listJunctionIds(replay).contains(repair.nodeId()))
+    return installations.listHolders().stream()
+        .filter(replay -> installations.listJunctionIds(replay).contains(repair.nodeId()))
         .findFirst()
-        .map(replay -> describeLock(replay, Set.of(repair.nodeId())))
+        .map(replay -> Installations.describeLock(replay, Set.of(repair.nodeId())))
         .orElse(null);
-  }
-
-  /** A replay whose reset was refused has changed nothing. */
-  private List<ReplayJob> listHolders() {
-    return state.getReplays().listInstalling().stream()
-        .filter(replay -> {
-          ChangeRecord reset = state.getHistory().find(replay.getInstallationId());
-          return reset == null || reset.view().refusal() == null;
-        })
-        .toList();
-  }
-
-  /**
-   * Returns the junctions with keyed state or {@code correctFor} upstream of the replay's emitter.
-   */
-  private Set<String> listJunctionIds(ReplayJob replay) {
-    Set<String> junctionIds = new HashSet<>();
-    Set<String> visitedIds = new HashSet<>();
-    Queue<String> queue = new ArrayDeque<>(List.of(replay.request().nodeId()));
-    while (!queue.isEmpty()) {
-      GraphNode node = state.getGraph().findNode(queue.remove());
-      if (node != null && visitedIds.add(node.nodeId())) {
-        node.inputs().forEach(input -> queue.add(input.nodeId()));
-        if (node.getLogic().hasKeyedState() || node.getLogic().correctsWindows()) {
-          junctionIds.add(node.nodeId());
-        }
-      }
-    }
-    return junctionIds;
-  }
-
-  private static String describeLock(ReplayJob replay, Set<String> nodeIds) {
-    return "Replay %s is installing state, and has locked %s; %s"
-        .formatted(
-            replay.id(),
-            nodeIds,
-            replay.state() == ReplayJob.State.RUNNING
-                ? "try again when it is done"
-                : "it has failed, so resume it, or cancel it to leave the state incomplete");
   }
 }

@@ -7,6 +7,7 @@ import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.protocol.Call;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.Command;
+import dev.penstock.control.state.Installations;
 import dev.penstock.control.state.ReplayTable;
 import dev.penstock.control.state.ServerRecord;
 import java.util.LinkedHashMap;
@@ -55,6 +56,10 @@ final class ReplayScheduler {
     if (replays.findReplay(planned.id()) == null
         && replays.listRunning().size() >= MAX_RUNNING_COUNT) {
       callback.accept(createConflict("Too many running replays: limit=" + MAX_RUNNING_COUNT));
+    } else if (replays.findReplay(planned.id()) == null
+        && new Installations(context.state).findInstallationConflict(planned, true)
+            instanceof String conflict) {
+      callback.accept(createConflict(conflict));
     } else {
       proposeCommand(
           new Command.AddReplay(planned, context.getEpochNanos()),
@@ -66,23 +71,21 @@ final class ReplayScheduler {
 
   void switchReplay(Call.SetReplayRunning call, Consumer<Result> callback) {
     ReplayJob replay = replays.findReplay(call.replayId());
-    if (replay == null || replay.state() == ReplayJob.State.DONE) {
+    if (replay == null || context.state.getAccess().hasCommand(call.commandId())) {
       callback.accept(getReplays(call.replayId()));
-    } else if (call.isRunning() && replay.isAbandoned()) {
-      callback.accept(
-          createConflict(
-              "The installation was cancelled, so start a new replay: id=" + replay.id()));
-    } else if (!call.isRunning()
-        && replay.isInstalling()
-        && replay.state() == ReplayJob.State.RUNNING) {
-      callback.accept(
-          createConflict(
-              "The replay is installing its state, and cannot be cancelled: id=" + replay.id()));
+    } else if (new Installations(context.state).findSwitchConflict(replay, call.isRunning())
+        instanceof String conflict) {
+      callback.accept(createConflict(conflict));
     } else {
       proposeCommand(
-          new Command.SwitchReplay(replay.id(), call.isRunning(), context.getEpochNanos()),
+          new Command.SwitchReplay(
+              replay.id(),
+              call.isRunning(),
+              context.getEpochNanos(),
+              call.commandId(),
+              call.author()),
           replay.id(),
-          result -> call.isRunning() == (result.state() == ReplayJob.State.RUNNING),
+          _ -> context.state.getAccess().hasCommand(call.commandId()),
           callback);
     }
   }
@@ -126,7 +129,7 @@ final class ReplayScheduler {
     for (ReplayJob replay : replays.listRunning()) {
       for (int index = 0; index < replay.parts().size(); index++) {
         ReplayPart part = replay.parts().get(index);
-        Job.RunReplay job = new Job.RunReplay(replay.id(), index);
+        Job.RunReplay job = new Job.RunReplay(replay.id(), index, replay.generation());
         String server = serversByJob.getOrDefault(job, part.server());
         ServerRecord registration = context.state.findServer(server);
         if (registration == null || !registration.up()) {

@@ -89,7 +89,8 @@ public sealed interface Call {
 
   record StartReplay(ReplayJob planned) implements Call {}
 
-  record SetReplayRunning(String replayId, boolean isRunning) implements Call {}
+  record SetReplayRunning(String replayId, boolean isRunning, long commandId, String author)
+      implements Call {}
 
   /** Asks for one replay, or for all if {@code replayId} is null. */
   record GetReplays(@Nullable String replayId) implements Call {}

@@ -1,16 +1,19 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Applies the commands that pause an emitter or a junction, or repair its backlog. A redirect and a
@@ -67,6 +70,50 @@ final class BacklogEditor {
       case AdminCommand.DiscardBacklog discard ->
           new BacklogDiscarder(state, this).runCommand(emitters, discard);
     };
+  }
+
+  /** Stores the discard or reprocess of a junction's backlog, which later replays must know. */
+  void recordEvent(AdminCommand.EmitterCommand command, long epochNanos) {
+    long beforeRevision =
+        switch (command) {
+          case AdminCommand.DiscardBacklog discard ->
+              discard.positions().isEmpty() ? discard.beforeRevision() : Long.MAX_VALUE;
+          case AdminCommand.ReprocessBacklog reprocess -> reprocess.beforeRevision();
+          case AdminCommand.PauseEmitter _, AdminCommand.RedirectBacklog _ -> 0;
+        };
+    if (beforeRevision == 0) {
+      return;
+    }
+    long revision = state.history.getRevision();
+    OptionalLong firstRevision =
+        findTargets(state, command).stream()
+            .filter(node -> node.definition().kind() == NodeKind.JUNCTION)
+            .flatMap(node ->
+                Stream.concat(
+                    getFlows(state, node).stream(),
+                    node.definition().ownsLog()
+                        ? Stream.empty()
+                        : state.flows.findReaders(node.getKey()).stream()))
+            .flatMap(flow -> flow.segments().stream())
+            .filter(
+                segment -> beforeRevision == Long.MAX_VALUE || isSelected(segment, beforeRevision))
+            .mapToLong(FlowRecord.Segment::openRevision)
+            .min();
+    if (firstRevision.isPresent()) {
+      state.history.addRepair(
+          revision,
+          new RepairEvent(
+              command instanceof AdminCommand.DiscardBacklog
+                  ? RepairEvent.Kind.DISCARD
+                  : RepairEvent.Kind.REPROCESS,
+              command.nodeId(),
+              firstRevision.getAsLong(),
+              0,
+              Math.min(beforeRevision, revision + 1),
+              epochNanos,
+              false,
+              false));
+    }
   }
 
   /** Resuming a node that is not paused restarts its tasks, which retries a suspended flow. */

@@ -2,6 +2,7 @@ package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.Guard;
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
@@ -39,6 +40,7 @@ public final class ChangeHistory {
   private static final long MAX_REFUSED_SIZE = 16L << 20;
   private static final int MAX_TIMED_REVISION_COUNT = 256;
   private static final int MAX_GATE_COUNT = 1024;
+  private static final int MAX_REPAIR_COUNT = 4096;
 
   final ExpiredChangeIds expiredIds = new ExpiredChangeIds();
   private final UpdateRecorder recorder;
@@ -271,6 +273,24 @@ public final class ChangeHistory {
     ChangeView view = change.view().withGuard(guard);
     committed.put(revision, new ChangeRecord(change.contentHash(), view, change.endedIdPeriods()));
     indexGuard(view);
+  }
+
+  /** The repairs of a revision that has too many become unknown. */
+  void addRepair(long revision, RepairEvent event) {
+    recorder.recordUpdate(() -> new TableUpdate.AddRepair(revision, event));
+    committed.computeIfPresent(
+        revision,
+        (_, change) -> {
+          List<RepairEvent> repairs = change.view().repairs();
+          ChangeView view =
+              change
+                  .view()
+                  .withRepairs(
+                      repairs == null || repairs.size() >= MAX_REPAIR_COUNT
+                          ? null
+                          : Stream.concat(repairs.stream(), Stream.of(event)).toList());
+          return new ChangeRecord(change.contentHash(), view, change.endedIdPeriods());
+        });
   }
 
   private void indexGuard(ChangeView change) {

@@ -106,8 +106,10 @@ public sealed interface Command {
   /** Starts a replay, unless its id is taken. */
   record AddReplay(ReplayJob planned, long epochNanos) implements Command {}
 
-  /** Cancels or continues a replay. */
-  record SwitchReplay(String replayId, boolean isRunning, long epochNanos) implements Command {}
+  /** Cancels or continues a replay, unless {@code commandId} has been applied. */
+  record SwitchReplay(
+      String replayId, boolean isRunning, long epochNanos, long commandId, String author)
+      implements Command {}
 
   /** Stores the progress of one part of a running replay. */
   record AdvanceReplay(Job.RunReplay job, ReplayPart part, long epochNanos) implements Command {}

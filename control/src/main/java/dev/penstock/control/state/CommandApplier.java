@@ -58,9 +58,8 @@ public final class CommandApplier {
       case Command.UpdateGuard(long revision, var guard) ->
           Guards.updateGuard(state.history, revision, guard);
       case Command.AddReplay addition -> state.replays.addReplay(addition);
-      case Command.SwitchReplay change ->
-          state.replays.switchReplay(change, state.history.getRevision());
-      case Command.AdvanceReplay progress -> state.replays.advanceReplay(progress);
+      case Command.SwitchReplay change -> applier.createReplayEditor().switchReplay(change);
+      case Command.AdvanceReplay progress -> applier.createReplayEditor().advanceReplay(progress);
       case Command.RecordLoss loss -> applier.recordLoss(loss);
       case Command.RefuseChange refusal -> applier.refuseChange(refusal.change());
       case Command.RecordProgress progress -> applier.recordProgress(progress);
@@ -203,8 +202,14 @@ public final class CommandApplier {
       }
       case AdminCommand.RecordAction(String action) -> action;
       case AdminCommand.RecordRefusal(String detail) -> detail;
-      case AdminCommand.EmitterCommand repair ->
-          new BacklogEditor(state, delta, assignments, revisions, commandId).runCommand(repair);
+      case AdminCommand.EmitterCommand repair -> {
+        if (repair instanceof AdminCommand.PauseEmitter pause && pause.paused()) {
+          createReplayEditor().recordPause(pause.nodeId());
+        }
+        BacklogEditor backlogs = new BacklogEditor(state, delta, assignments, revisions, commandId);
+        backlogs.recordEvent(repair, epochNanos);
+        yield backlogs.runCommand(repair);
+      }
       case AdminCommand.ForceActivation(long revision) -> {
         revisions.forceActivation(revision, epochNanos, administration.keepsReceipts());
         yield "force activation of revision " + revision;
@@ -220,6 +225,10 @@ public final class CommandApplier {
       }
       case AdminCommand.TokenCommand edit -> TokenCommands.runCommand(state.access, delta, edit);
     };
+  }
+
+  private ReplayEditor createReplayEditor() {
+    return new ReplayEditor(state, new BacklogEditor(state, delta, assignments, revisions, 0));
   }
 
   private void putServer(ServerRecord server) {

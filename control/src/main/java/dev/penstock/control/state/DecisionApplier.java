@@ -85,6 +85,8 @@ public final class DecisionApplier {
           state.history.markActive(revision, epochNanos);
       case TableUpdate.SetGuard(long revision, var guard) ->
           state.history.setGuard(revision, guard);
+      case TableUpdate.AddRepair(long revision, var event) ->
+          state.history.addRepair(revision, event);
       case TableUpdate.SetReplay(String id, var replay) -> state.replays.setReplay(id, replay);
       case TableUpdate.SetReplayPart(var job, var part) -> state.replays.setPart(job, part);
       case TableUpdate.AddGateTime(var gate) -> state.history.addGateTime(gate);

@@ -92,17 +92,15 @@ public final class ReplayTable {
     }
   }
 
-  void advanceReplay(Command.AdvanceReplay command) {
-    ReplayJob before = replaysById.get(command.job().replayId());
-    if (before == null || before.state() != ReplayJob.State.RUNNING) {
-      return;
+  /** Returns the running replay of {@code job} after its report of {@code part}. */
+  ReplayJob advanceReplay(Job.RunReplay job, ReplayPart part, long epochNanos) {
+    ReplayJob replay = setPart(job, part);
+    if (part.error() != null) {
+      setReplay(replay.id(), replay.withState(ReplayJob.State.FAILED, epochNanos));
+    } else if (replay.parts().stream().allMatch(other -> other.phase() == ReplayPart.Phase.DONE)) {
+      setReplay(replay.id(), replay.withState(ReplayJob.State.DONE, epochNanos));
     }
-    ReplayJob replay = setPart(command.job(), command.part());
-    if (command.part().error() != null) {
-      setReplay(replay.id(), replay.withState(ReplayJob.State.FAILED, command.epochNanos()));
-    } else if (replay.parts().stream().allMatch(part -> part.phase() == ReplayPart.Phase.DONE)) {
-      setReplay(replay.id(), replay.withState(ReplayJob.State.DONE, command.epochNanos()));
-    }
+    return Objects.requireNonNull(replaysById.get(replay.id()));
   }
 
   void setReplay(String replayId, @Nullable ReplayJob replay) {

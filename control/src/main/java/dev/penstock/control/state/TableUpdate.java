@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.Job;
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.Token;
@@ -121,6 +122,8 @@ public sealed interface TableUpdate {
   record SetRemovedSource(RemovedSource source, boolean present) implements TableUpdate {}
 
   record SetGuard(long revision, Guard guard) implements TableUpdate {}
+
+  record AddRepair(long revision, RepairEvent event) implements TableUpdate {}
 
   record SetReplay(String replayId, @Nullable ReplayJob replay) implements TableUpdate {}
 

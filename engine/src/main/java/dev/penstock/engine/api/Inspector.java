@@ -20,6 +20,9 @@ public interface Inspector {
   /** How long a sink has to acknowledge replayed records. */
   Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
 
+  /** How long after its {@code leaseStartNanos} a delivery may start a request to the sink. */
+  Duration DELIVERY_LEASE = Duration.ofSeconds(3);
+
   /**
    * Returns the tasks and serving logs on {@code server}: of one node, or all if nodeId is null.
    */
@@ -308,18 +311,46 @@ public interface Inspector {
   /**
    * Replayed records for one version of an emitter.
    *
-   * @param records at least one result of {@code BatchCodec.encodeRecords}, each with at least one
-   *     row
+   * @param records results of {@code BatchCodec.encodeRecords}, each with at least one row. Without
+   *     any, the request only extends the running deliveries that have {@code leaseId}
+   * @param leaseStartNanos the {@code monotonicNanos} of an earlier result, after which the sender
+   *     has confirmed that it may deliver
    */
   record DeliveryRequest(
       long taskId,
       String destination,
       String logicJson,
       List<byte[]> records,
-      @Nullable KeyFields keyFields) {}
+      @Nullable KeyFields keyFields,
+      long leaseId,
+      long leaseStartNanos) {
+    public static final long NO_LEASE = Long.MIN_VALUE;
 
-  /** The records that the sink rejected as invalid, and why the delivery failed, if it did. */
-  record DeliveryResult(List<RecordFailure> rejected, @Nullable String error) {}
+    public DeliveryRequest(
+        long taskId,
+        String destination,
+        String logicJson,
+        List<byte[]> records,
+        @Nullable KeyFields keyFields) {
+      this(taskId, destination, logicJson, records, keyFields, 0, NO_LEASE);
+    }
+
+    public DeliveryRequest withLease(long id, long startNanos) {
+      return new DeliveryRequest(
+          taskId, destination, logicJson, records, keyFields, id, startNanos);
+    }
+
+    public DeliveryRequest toRenewal(long id, long startNanos) {
+      return new DeliveryRequest(taskId, destination, "", List.of(), null, id, startNanos);
+    }
+  }
+
+  /**
+   * The records that the sink rejected as invalid, why the delivery failed, if it did, and the time
+   * of the server.
+   */
+  record DeliveryResult(
+      List<RecordFailure> rejected, @Nullable String error, long monotonicNanos) {}
 
   /**
    * The records that an emitter's sink had accepted and rejected before the first of {@code

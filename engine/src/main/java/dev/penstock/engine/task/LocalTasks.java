@@ -40,6 +40,7 @@ import tools.jackson.databind.JsonNode;
 public final class LocalTasks {
   private final TaskContext context;
   private final Connectors connectors;
+  private final Set<ReplayDelivery> replayDeliveries = new LinkedHashSet<>();
   private final PreparedSinks preparedSinks;
   private final LocalLogs logs;
   private final TaskHandovers handovers;
@@ -243,6 +244,7 @@ public final class LocalTasks {
     Task task = tasks.get(request.taskId());
     ReplayDelivery.start(
         context.loop(),
+        replayDeliveries,
         connectors,
         task == null ? null : task.getItem(),
         ingestorKey -> findIngestorFlows(FlowNode.getNodeKey(request.taskId()), ingestorKey),

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,51 +25,62 @@ import tools.jackson.databind.json.JsonMapper;
  * them. Used only on the event loop.
  */
 final class ReplayDelivery {
+  private final EventLoop loop;
+  private final Set<ReplayDelivery> running;
   private final SinkConnection connection;
   private final Consumer<Inspector.DeliveryResult> callback;
   private final List<RecordFailure> rejected = new ArrayList<>();
-  private final EventLoop.Timer timeout;
+  private final long leaseId;
+  private final long startNanos;
+  private volatile long leaseStartNanos;
+  private EventLoop.Timer timer;
   private int pendingCount;
-  private boolean isFinished;
 
   private ReplayDelivery(
       EventLoop loop,
+      Set<ReplayDelivery> running,
       SinkConnection connection,
-      int pendingCount,
+      Inspector.DeliveryRequest request,
       Consumer<Inspector.DeliveryResult> callback) {
+    this.loop = loop;
+    this.running = running;
     this.connection = connection;
     this.callback = callback;
-    this.pendingCount = pendingCount;
-    timeout =
-        loop.schedule(
-            Inspector.DELIVERY_TIMEOUT.toNanos(),
-            () ->
-                finish(
-                    Objects.requireNonNullElse(
-                        connection.getError(),
-                        "no acknowledgement within "
-                            + Inspector.DELIVERY_TIMEOUT.toSeconds()
-                            + " s")));
+    pendingCount = request.records().size();
+    leaseId = request.leaseId();
+    leaseStartNanos = request.leaseStartNanos();
+    startNanos = loop.getMonotonicNanos();
+    timer = loop.schedule(0, this::checkDeadlines);
   }
 
-  /** Sends {@code request} to the sink of {@code task}, which is null if it does not run here. */
+  /**
+   * Sends {@code request} to the sink of {@code task}, which is null if it does not run here.
+   * {@code running} holds the unfinished deliveries.
+   */
   static void start(
       EventLoop loop,
+      Set<ReplayDelivery> running,
       Connectors connectors,
       SliceItem.@Nullable Task task,
       LongFunction<Collection<SliceItem.Flow>> flowsByIngestorKey,
       Inspector.DeliveryRequest request,
       Consumer<Inspector.DeliveryResult> callback) {
+    if (request.records().isEmpty()) {
+      running.forEach(delivery -> delivery.renewLease(request));
+      callback.accept(new Inspector.DeliveryResult(List.of(), null, loop.getMonotonicNanos()));
+      return;
+    }
     String sinkJson = task == null ? null : task.sinkJsonByDestination().get(request.destination());
     if (task == null || sinkJson == null || task.repair().paused()) {
       callback.accept(
-          new Inspector.DeliveryResult(List.of(), "the emitter has been moved, edited or paused"));
+          new Inspector.DeliveryResult(
+              List.of(), "the emitter has been moved, edited or paused", loop.getMonotonicNanos()));
       return;
     }
     SinkConnection connection =
         connectors.openExclusiveSink(task.nodeId(), JsonMapper.shared().readTree(sinkJson));
-    ReplayDelivery delivery =
-        new ReplayDelivery(loop, connection, request.records().size(), callback);
+    ReplayDelivery delivery = new ReplayDelivery(loop, running, connection, request, callback);
+    running.add(delivery);
     JsonNode logic = JsonMapper.shared().readTree(request.logicJson());
     for (byte[] records : request.records()) {
       Records decoded = BatchCodec.decodeRecords(records);
@@ -85,26 +97,60 @@ final class ReplayDelivery {
                   logic,
                   request.keyFields(),
                   /* isCorrection= */ true,
-                  SinkConnection.Permit.UNCONDITIONAL,
+                  () -> delivery.getRemainingNanos(delivery.leaseStartNanos) > 0,
                   failures -> loop.execute(() -> delivery.onDelivered(failures)))
               .asReplay(originals));
     }
     connection.flush();
   }
 
+  /** Thread-safe. A start in the future is a time of another clock. */
+  private long getRemainingNanos(long leaseNanos) {
+    long ageNanos = loop.getMonotonicNanos() - leaseNanos;
+    return leaseNanos == Inspector.DeliveryRequest.NO_LEASE || ageNanos < 0
+        ? 0
+        : Inspector.DELIVERY_LEASE.toNanos() - ageNanos;
+  }
+
+  /** An expired lease stays so, because its connection has stopped sending. */
+  private void renewLease(Inspector.DeliveryRequest renewal) {
+    long remainingNanos = getRemainingNanos(leaseStartNanos);
+    if (renewal.leaseId() == leaseId
+        && remainingNanos > 0
+        && getRemainingNanos(renewal.leaseStartNanos()) > remainingNanos) {
+      leaseStartNanos = renewal.leaseStartNanos();
+    }
+  }
+
+  private void checkDeadlines() {
+    long timeoutNanos =
+        startNanos + Inspector.DELIVERY_TIMEOUT.toNanos() - loop.getMonotonicNanos();
+    long remainingNanos = Math.min(timeoutNanos, getRemainingNanos(leaseStartNanos));
+    if (remainingNanos > 0) {
+      timer = loop.schedule(remainingNanos, this::checkDeadlines);
+    } else if (timeoutNanos > 0) {
+      finish("the lease of the replay has expired");
+    } else {
+      finish(
+          Objects.requireNonNullElse(
+              connection.getError(),
+              "no acknowledgement within " + Inspector.DELIVERY_TIMEOUT.toSeconds() + " s"));
+    }
+  }
+
   private void onDelivered(List<RecordFailure> failures) {
-    if (!isFinished) {
+    if (running.contains(this)) {
       rejected.addAll(failures);
       if (--pendingCount == 0) {
-        timeout.cancel();
+        timer.cancel();
         finish(null);
       }
     }
   }
 
   private void finish(@Nullable String error) {
-    isFinished = true;
+    running.remove(this);
     connection.close();
-    callback.accept(new Inspector.DeliveryResult(rejected, error));
+    callback.accept(new Inspector.DeliveryResult(rejected, error, loop.getMonotonicNanos()));
   }
 }

@@ -98,7 +98,7 @@ final class ReplayEndpoints {
     call.sendJson(
         awaitResult(
             pool.submit(() -> {
-              Replay replay = new Replay(context, new Redelivery(services), next);
+              Replay replay = new Replay(context, new Redelivery(context), next);
               if (!dryRun) {
                 nodeCalls.auditAction(call, body, describeReplay(request));
                 if (next == null) {
@@ -175,15 +175,16 @@ final class ReplayEndpoints {
   private void switchReplay(Call call, boolean isRunning) throws IOException {
     RequestObject body = call.readOptionalBody(MAX_BODY_BYTES);
     ReplayJob replay = getReplay(call);
-    String nodeId = NodeCalls.checkNodeId(call, replay.request().nodeId());
-    nodeCalls.auditAction(
-        call,
-        body,
-        "%s replay %s of %s".formatted(isRunning ? "resume" : "cancel", replay.id(), nodeId));
+    var _ = NodeCalls.checkNodeId(call, replay.request().nodeId());
+    String requestId = new CommandRequest(services.control(), call, body).getIdentity();
     call.sendJson(
         renderReplay(
             call,
-            awaitResult(services.control().getJobs().setReplayRunning(replay.id(), isRunning))));
+            awaitResult(
+                services
+                    .control()
+                    .getJobs()
+                    .setReplayRunning(requestId, call.token().name(), replay.id(), isRunning))));
   }
 
   private ReplayJob getReplay(Call call) {

@@ -89,11 +89,14 @@ final class CorrectionIds implements AutoCloseable {
   /** By a correction's own id, the id and the version that it gets instead. */
   private final StateTable replacements = store.openTable("replacements");
 
-  /** By window, the numbers of its delivered and of its corrected parts. */
-  private final StateTable partCounts = store.openTable("parts");
+  /** Null unless this pass verifies plain windows. */
+  private final @Nullable WindowParts parts;
 
-  /** The delivered parts of corrected windows that no correction has replaced. */
-  private long surplusPartCount;
+  /** Whether a correction of a window that the live graph has yet to emit is a gap. */
+  private boolean reportsOpenWindows;
+
+  /** Whether the corrected evaluation emits its open windows, only to compare them. */
+  private boolean comparesOpenWindows;
 
   /** How much ingest time can lie between the two emissions of one interval. */
   private final long horizonNanos;
@@ -111,7 +114,6 @@ final class CorrectionIds implements AutoCloseable {
   /**
    * Reads the history.
    *
-   * @param countsVersions whether it only fills {@code versions}, for a later pass
    * @param memoryCheck throws if the replay uses too much memory
    */
   CorrectionIds(
@@ -121,10 +123,12 @@ final class CorrectionIds implements AutoCloseable {
       long endRevision,
       long startedNanos,
       VersionCounts versions,
-      boolean countsVersions,
+      StatefulReplay.Pass pass,
       Runnable memoryCheck) {
     this.versions = versions;
-    this.countsVersions = countsVersions;
+    countsVersions = pass == StatefulReplay.Pass.COUNT_VERSIONS;
+    boolean verifies = pass == StatefulReplay.Pass.VERIFY;
+    reportsOpenWindows = verifies && !context.request.installState();
     renumbersVersions = context.deliversVersions();
     this.context = context;
     this.startedNanos = startedNanos;
@@ -132,7 +136,10 @@ final class CorrectionIds implements AutoCloseable {
     horizonNanos =
         WarmUpPlanner.computeHorizonNanos(
             context, context.listStatefulNodes(), Set.of("window", "sort", "resample")::contains);
-    delivered = new DeliveredIntervals(context, history, ranges, endRevision, this::addDelivered);
+    parts = verifies && !renumbersVersions ? new WindowParts(context, horizonNanos) : null;
+    delivered =
+        new DeliveredIntervals(
+            context, history, ranges, endRevision, !verifies, this::addDelivered);
   }
 
   /** Call it before each entry of the corrected evaluation, with its ingest time. */
@@ -144,7 +151,10 @@ final class CorrectionIds implements AutoCloseable {
   }
 
   long getMemoryBytes() {
-    return store.getMemoryBytes() + versions.getMemoryBytes() + delivered.getMemoryBytes();
+    return store.getMemoryBytes()
+        + versions.getMemoryBytes()
+        + delivered.getMemoryBytes()
+        + (parts == null ? 0 : parts.getMemoryBytes());
   }
 
   /** Runs one step of the evaluation of the remaining entries. Returns false at their end. */
@@ -154,6 +164,7 @@ final class CorrectionIds implements AutoCloseable {
   }
 
   private void addDelivered(FlowNode node, long splitRevision, Intervals intervals) {
+    addParts(node, splitRevision, intervals, true, emitsOpenWindows);
     for (int row = 0; row < intervals.records().getRowCount(); row++) {
       byte[] interval = encodeInterval(node, splitRevision, intervals, row);
       if (renumbersVersions) {
@@ -162,9 +173,6 @@ final class CorrectionIds implements AutoCloseable {
       if (!countsVersions) {
         Id id = Id.fromRow(intervals.records(), row);
         byte[] key = appendVersion(interval, intervals.getVersion(row));
-        if (intervals.isWindow() && !renumbersVersions) {
-          countParts(key, 1, 0);
-        }
         List<Id> ids = readIds(freeIds, key);
         ids.add(id);
         long timeNanos =
@@ -178,6 +186,7 @@ final class CorrectionIds implements AutoCloseable {
 
   /** Selects the ids and versions of intervals of the corrected evaluation. */
   void addCorrected(FlowNode node, long splitRevision, Intervals intervals) {
+    addParts(node, splitRevision, intervals, false, comparesOpenWindows);
     for (int row = 0; row < intervals.records().getRowCount(); row++) {
       byte[] interval = encodeInterval(node, splitRevision, intervals, row);
       long ownVersion = intervals.getVersion(row);
@@ -187,9 +196,6 @@ final class CorrectionIds implements AutoCloseable {
       }
       Id own = Id.fromRow(intervals.records(), row);
       long version = renumbersVersions ? versions.selectVersion(interval, ownVersion) : ownVersion;
-      if (intervals.isWindow() && !renumbersVersions) {
-        countParts(appendVersion(interval, version), 0, 1);
-      }
       Id selected =
           version == VersionCounts.SUPERSEDED
               ? own
@@ -205,37 +211,33 @@ final class CorrectionIds implements AutoCloseable {
     evictEntries(intervals.records().getRowCount());
   }
 
-  private void countParts(byte[] window, long addedDeliveredCount, long addedCorrectedCount) {
-    int address = partCounts.findAddress(window);
-    long deliveredCount = 0;
-    long correctedCount = 0;
-    if (address != StateTable.ABSENT) {
-      ByteReader input = new ByteReader(partCounts.readValue(address), 0);
-      deliveredCount = input.readVarint();
-      correctedCount = input.readVarint();
+  private void addParts(
+      FlowNode node, long splitRevision, Intervals intervals, boolean isDelivered, boolean isOpen) {
+    if (parts != null && intervals.isWindow()) {
+      parts.addParts(
+          node,
+          splitRevision,
+          intervals,
+          isDelivered,
+          isOpen,
+          Math.max(nowNanos, delivered.getTimeNanos()));
+      parts.evictEntries(intervals.records().getRowCount(), nowNanos);
     }
-    surplusPartCount -= computeSurplus(deliveredCount, correctedCount);
-    deliveredCount += addedDeliveredCount;
-    correctedCount += addedCorrectedCount;
-    surplusPartCount += computeSurplus(deliveredCount, correctedCount);
-    ByteWriter value = new ByteWriter(8);
-    value.writeVarint(deliveredCount);
-    value.writeVarint(correctedCount);
-    partCounts.putEntry(address, window, Math.max(nowNanos, delivered.getTimeNanos()), value);
   }
 
-  private static long computeSurplus(long deliveredCount, long correctedCount) {
-    return correctedCount == 0 ? 0 : Math.max(0, deliveredCount - correctedCount);
+  /** Makes the later calls of {@link #addCorrected} stand for windows that are still open. */
+  void startOpenWindows() {
+    comparesOpenWindows = true;
+    reportsOpenWindows = false;
   }
 
-  /** Makes the replay inexact if a delivered part remains beside the correction of its window. */
-  void reportSurplusParts() {
-    while (readAhead()) {
-      memoryCheck.run();
-    }
-    if (surplusPartCount > 0) {
-      context.gaps.add(
-          "idleTimeout has divided windows of the live graph into more parts than their corrections have. The other parts stay at the sink, where their records count twice; delete them there");
+  /** Reports a gap if a delivered part would remain beside the correction of its window. */
+  void verifyParts() {
+    if (parts != null) {
+      while (readAhead()) {
+        memoryCheck.run();
+      }
+      parts.reportGaps();
     }
   }
 
@@ -263,7 +265,7 @@ final class CorrectionIds implements AutoCloseable {
     }
     List<Id> ids = readIds(freeIds, interval);
     Id selected = ids.remove(Math.max(0, ids.indexOf(own)));
-    if (freeIds.getTimeNanos(freeIds.findAddress(interval)) == STILL_OPEN) {
+    if (reportsOpenWindows && freeIds.getTimeNanos(freeIds.findAddress(interval)) == STILL_OPEN) {
       context.reportHeldRows(node);
     }
     writeIds(freeIds, interval, ids, nowNanos);
@@ -397,7 +399,7 @@ final class CorrectionIds implements AutoCloseable {
   }
 
   private void evictEntries(int rowCount) {
-    for (StateTable table : List.of(freeIds, reservedIds, replacements, partCounts)) {
+    for (StateTable table : List.of(freeIds, reservedIds, replacements)) {
       table.evictEntries(rowCount, nowNanos - horizonNanos);
     }
     store.drainDelta();
@@ -406,6 +408,9 @@ final class CorrectionIds implements AutoCloseable {
   @Override
   public void close() {
     delivered.close();
+    if (parts != null) {
+      parts.close();
+    }
     store.close();
   }
 }

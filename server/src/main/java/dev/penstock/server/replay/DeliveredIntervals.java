@@ -46,13 +46,15 @@ final class DeliveredIntervals implements AutoCloseable {
   private long timeNanos;
 
   /**
-   * {@code ranges} are those of the replay. Their partitions are read up to {@code endRevision}.
+   * {@code ranges} are those of the replay. Their partitions are read up to {@code endRevision},
+   * and beyond the ranges only with {@code readsToHead}.
    */
   DeliveredIntervals(
       ReplayContext context,
       StateHistory history,
       List<Range> ranges,
       long endRevision,
+      boolean readsToHead,
       ScratchJunctions.IntervalListener listener) {
     this.history = history;
     this.ranges = ranges;
@@ -63,7 +65,9 @@ final class DeliveredIntervals implements AutoCloseable {
     scratch =
         new ScratchJunctions(context, compiledVersions, history, this::getIds, _ -> {}, listener);
     merger.addRanges(context, ranges);
-    merger.extendRanges();
+    if (readsToHead) {
+      merger.extendRanges();
+    }
     List<Origin> origins = readFirstOrigins(merger);
     laterVersions = new ArrayDeque<>(readVersions(context, origins));
     addDisconnectedIngestors(

@@ -2,8 +2,10 @@ package dev.penstock.server.replay;
 
 import com.google.common.collect.Comparators;
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeLogic;
 import dev.penstock.graph.StreamChange;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,11 +55,28 @@ final class ExactnessCheck {
     mergingKeys = ScratchJunctions.findMergingKeys(context.flows.flows());
   }
 
-  static void checkPaths(ReplayContext context, StateHistory history) {
+  /**
+   * Decides all that does not depend on the values of records, which {@link
+   * StatefulReplay.Pass#VERIFY} examines. Returns the records that the warm-up must evaluate under
+   * former steps.
+   *
+   * @param startNanos the ingest time at which the requested range starts
+   */
+  static List<ReplayJob.WarmUpLogic> checkReplay(
+      ReplayContext context,
+      StateHistory history,
+      List<ReplayCursor.Range> ranges,
+      long startNanos) {
     ExactnessCheck check = new ExactnessCheck(context);
     check.findTransfers(history);
     check.findSplits(history);
     context.flows.flows().forEach(check::checkFlow);
+    List<ReplayJob.WarmUpLogic> warmUpLogic =
+        new HistoryCheck(context, history, startNanos).checkHistory();
+    if (context.emitsIntervals()) {
+      DeliveredIntervals.checkHistory(context, ranges);
+    }
+    return warmUpLogic;
   }
 
   /** An unknown step needs everything. Raised versions have new ids, so no order matters. */
@@ -99,7 +118,7 @@ final class ExactnessCheck {
       for (String type : node.getLogic().stepTypes()) {
         stored = checkStep(node, type, stored);
       }
-      checkInstallation(node);
+      checkInstallation(flow, node);
       if (node.holdsRows()) {
         holders.add(node);
       }
@@ -180,7 +199,7 @@ final class ExactnessCheck {
   }
 
   /** The live step emits these outputs again, or their successors, from its own state. */
-  private void checkInstallation(FlowNode node) {
+  private void checkInstallation(FlowGraph flow, FlowNode node) {
     if (ReplayContext.hasCorrections(node) && !context.raisesVersions()) {
       context.reportGap(
           "%s has correctFor, so a later live correction is wrong or ignored unless the replay installs its state. %s"
@@ -192,6 +211,15 @@ final class ExactnessCheck {
     } else if (node.hasStep("resample") && !context.request.installState()) {
       context.reportGap(
           "The live state of the resample in %s can lack the newest read of a key, and then emits its intervals again. Set installState (--install-state)"
+              .formatted(node.nodeId()));
+    } else if (context.request.installState()
+        && !context.raisesVersions()
+        && node.getLogic().holdingStep() instanceof NodeLogic.HoldingStep step
+        && (step.isSort()
+            || step.keepsOnChange()
+            || flow.nodes().stream().noneMatch(other -> other.getLogic().hasKeyedState()))) {
+      context.reportGap(
+          "The installation does not release the rows that %s holds, so those of the former state would leave uncorrected"
               .formatted(node.nodeId()));
     }
   }

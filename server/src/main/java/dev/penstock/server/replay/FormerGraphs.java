@@ -174,9 +174,6 @@ final class FormerGraphs {
         if (!currentNodes.containsKey(currentId) && context.findIngestor(currentId) == null) {
           obstacle = "their ingestor " + currentId + " has been deleted";
         }
-      } else if (node.getLogic().hasWindow() && !currentNodes.containsKey(currentId)) {
-        obstacle =
-            "their records passed the window of " + currentId + ", which is no longer upstream";
       }
     }
     Set<String> ingestorIds =
@@ -254,16 +251,21 @@ final class FormerGraphs {
       if (!upstream.containsKey(nodeId)) {
         ObjectNode definition =
             GraphJson.MAPPER.readTree(Objects.requireNonNull(definitions.get(nodeId))).asObject();
-        if (definition.has("schema")) {
-          definition.retain("kind", "key", "schema");
-        }
-        upstream.put(nodeId, definition.remove(IGNORED_PROPERTIES).toString());
+        upstream.put(nodeId, retainLogic(definition).toString());
         for (JsonNode input : definition.path("inputs")) {
           pendingIds.add(GraphNode.Edge.parseReference(input.asString(), nodeId).nodeId());
         }
       }
     }
     return upstream;
+  }
+
+  /** Removes the properties of {@code definition} that have no effect on an output. */
+  static ObjectNode retainLogic(ObjectNode definition) {
+    if (definition.has("schema")) {
+      definition.retain("kind", "key", "schema");
+    }
+    return definition.remove(IGNORED_PROPERTIES);
   }
 
   private boolean isTarget(String nodeId) {

@@ -93,14 +93,14 @@ final class IdleKeyCheck {
         .sum();
   }
 
-  /** Makes the replay inexact if a key has been idle at any time up to {@code nowNanos}. */
+  /** Reports a gap if a key has been idle at any time up to {@code nowNanos}. */
   void reportIdleKeys(long nowNanos) {
     for (Arrivals arrivals : arrivalsByNodeKey.values()) {
       if (arrivals.hasIdleKey
           || arrivals.lastNanosByKeyHash.values().stream()
               .anyMatch(lastNanos -> nowNanos - lastNanos >= arrivals.idleNanos)) {
-        context.gaps.add(
-            "A key has reached the idleTimeout of %s, so a later window can be divided into other parts than in the live graph. Check the windows of idle keys at the sink for a record that is counted twice"
+        context.reportGap(
+            "A key has reached the idleTimeout of %s, so a later window can be divided into other parts than in the live graph, and count a record twice"
                 .formatted(arrivals.nodeId));
       }
     }

@@ -131,10 +131,6 @@ public final class OriginalOutputs {
                     .orElse(List.of())
                     .isEmpty())
             .toList();
-    Map<Long, FlowNode> holdersByKey =
-        context.listNodes().stream()
-            .filter(node -> node.holdsRows() && !context.raisesVersions())
-            .collect(Collectors.toMap(FlowNode::nodeKey, node -> node));
     for (NodePlacement reader : readers.listPaths(emitters)) {
       if (!waitForCursors(reader)) {
         context.reportGap(
@@ -142,17 +138,23 @@ public final class OriginalOutputs {
                 .formatted(reader.nodeId()));
         return;
       }
-      FlowNode holder = holdersByKey.get(reader.nodeKey());
-      if (holder != null && !waitForHeldRows(holder)) {
-        context.reportHeldRows(holder);
-      }
     }
   }
 
-  /** Returns whether the junction has emitted its windows or sorted records that can be wrong. */
-  private boolean waitForHeldRows(FlowNode holder) {
-    long endRevision = context.findHeldEndRevision(holder);
-    return waitForZero(HOLDER_STALL_TIMEOUT, () -> countHeldRows(holder.nodeId(), endRevision));
+  /**
+   * Reports a gap unless the live junctions emit their windows or sorted records that can be wrong.
+   */
+  void waitForHeldRows() {
+    for (FlowNode holder : context.listNodes()) {
+      if (holder.holdsRows()) {
+        long endRevision = context.findHeldEndRevision(holder);
+        if (!waitForZero(HOLDER_STALL_TIMEOUT, () -> countHeldRows(holder.nodeId(), endRevision))) {
+          context.reportHeldRows(holder);
+        }
+        // The next junction must have received them before it is examined.
+        waitForDelivery();
+      }
+    }
   }
 
   private long countHeldRows(String nodeId, long endRevision) {

@@ -40,6 +40,7 @@ public final class Redelivery {
   private final ClusterServices services;
   private final Duration retryTimeout;
   private final String preferredServer;
+  private final DeliveryLease lease;
   private final List<ReplayPart.FailureSample> failureSamples = new ArrayList<>();
 
   /**
@@ -56,15 +57,33 @@ public final class Redelivery {
   private long outputCount;
   private long failureCount;
 
+  /** Delivers dead letters, which no command revokes. */
   public Redelivery(ClusterServices services) {
-    this(services, Duration.ZERO, "");
+    this(services, Duration.ZERO, "", new DeliveryLease(services.inspector(), 0, () -> {}));
+  }
+
+  /** Delivers one step of a replay, until a change has its emitter in scope. */
+  public Redelivery(ReplayContext context) {
+    this(
+        context.services,
+        Duration.ZERO,
+        "",
+        new DeliveryLease(
+            context.services.inspector(),
+            context.request.revision(),
+            () -> ReplayContext.requireUnchanged(context.request, context.readCurrentFlows())));
   }
 
   /**
    * Repeats a delivery for {@code retryTimeout}, and uses the emitter's instance on {@code
    * preferredServer} if there is one.
    */
-  Redelivery(ClusterServices services, Duration retryTimeout, String preferredServer) {
+  Redelivery(
+      ClusterServices services,
+      Duration retryTimeout,
+      String preferredServer,
+      DeliveryLease lease) {
+    this.lease = lease;
     this.services = services;
     this.retryTimeout = retryTimeout;
     this.preferredServer = preferredServer;
@@ -185,17 +204,14 @@ public final class Redelivery {
             NodePlacement.Instance::primary);
     int index = Math.max(0, primaries.indexOf(preferredServer));
     Inspector.DeliveryResult result =
-        awaitResult(
-            services
-                .inspector()
-                .deliverRecords(
-                    primaries.get(index),
-                    new Inspector.DeliveryRequest(
-                        emitter.nodeKey() + index,
-                        Objects.requireNonNull(emitter.destination()),
-                        emitter.logicJson(),
-                        records,
-                        emitter.keyFields())));
+        lease.deliverRecords(
+            primaries.get(index),
+            new Inspector.DeliveryRequest(
+                emitter.nodeKey() + index,
+                Objects.requireNonNull(emitter.destination()),
+                emitter.logicJson(),
+                records,
+                emitter.keyFields()));
     if (result.error() != null) {
       throw new HttpProblem(
           503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,9 @@ public final class ReplayContext {
   /** What the replay has had to skip. */
   final Set<String> gaps = new LinkedHashSet<>();
 
+  /** Whether {@link #reportGap} has thrown. */
+  boolean isRefused;
+
   private final Duration retryTimeout;
   private final boolean raisesVersions;
   private final Map<Long, ReplayIds> idsByIngestor = new HashMap<>();
@@ -66,6 +70,7 @@ public final class ReplayContext {
     statedRequest = request;
     this.request =
         listNodes().stream().anyMatch(node -> node.hasStep("resample") || hasCorrections(node))
+                || movesRowsBetweenWindows()
             ? request.withoutEnd()
             : request;
     this.retryTimeout = retryTimeout;
@@ -92,12 +97,7 @@ public final class ReplayContext {
    * rebuild.
    */
   public void requireReplayable() {
-    String conflict =
-        new AdminCommand.RepairLimits(request.revision(), List.of())
-            .findConflict(request.nodeId(), flows.getChangedRevision());
-    if (conflict != null) {
-      throw new HttpProblem(409, conflict);
-    }
+    requireUnchanged(request, flows);
     Redelivery.requireRunning(flows);
     if (!request.rebuildState() && !listStatefulNodes().isEmpty()) {
       throw new HttpProblem(
@@ -106,6 +106,18 @@ public final class ReplayContext {
               .formatted(listStatefulNodes().getFirst().nodeId()));
     }
     Redelivery.requireUnpaused(services.control(), listNodes().stream());
+  }
+
+  /**
+   * Throws a 409 if a change after the revision of {@code request} has had its emitter in scope.
+   */
+  static void requireUnchanged(ReplayRequest request, NodeFlows flows) {
+    String conflict =
+        new AdminCommand.RepairLimits(request.revision(), List.of())
+            .findConflict(request.nodeId(), flows.getChangedRevision());
+    if (conflict != null) {
+      throw new HttpProblem(409, conflict);
+    }
   }
 
   /** Returns one version of the emitter and of each node upstream. */
@@ -168,6 +180,33 @@ public final class ReplayContext {
       lastKeys.add(nodes.getLast().nodeKey());
     }
     return lastKeys.size() == 1;
+  }
+
+  /**
+   * Returns whether a bad change can have passed a row to a window later or earlier than the
+   * current steps do.
+   */
+  boolean movesRowsBetweenWindows() {
+    return flows.flows().stream()
+        .anyMatch(flow -> {
+          List<String> types =
+              flow.nodes().stream().flatMap(node -> node.getLogic().stepTypes().stream()).toList();
+          List<String> earlierTypes = types.subList(0, Math.max(0, types.lastIndexOf("window")));
+          return earlierTypes.contains("deduplicate") || earlierTypes.contains("resample");
+        });
+  }
+
+  /** Returns whether another ingestor reaches a stateful junction of {@code flow}. */
+  boolean sharesState(FlowGraph flow) {
+    Set<Long> keys =
+        flow.nodes().stream()
+            .filter(FlowEvaluator::isStateful)
+            .map(FlowNode::nodeKey)
+            .collect(Collectors.toSet());
+    return flows.flows().stream()
+        .filter(other -> other.getIngestor().nodeKey() != flow.getIngestor().nodeKey())
+        .flatMap(other -> other.nodes().stream())
+        .anyMatch(node -> keys.contains(node.nodeKey()));
   }
 
   boolean emitsIntervals() {
@@ -287,7 +326,7 @@ public final class ReplayContext {
   }
 
   void reportHeldRows(FlowNode holder) {
-    gaps.add(
+    reportGap(
         (holder.getLogic().hasWindow()
                 ? "%s has windows that are still open, and these are not corrected. Replay again once they have closed"
                 : "The sort of %s still holds records, and these are not corrected. Replay again once it has released them")
@@ -302,8 +341,10 @@ public final class ReplayContext {
             + cause);
   }
 
+  /** The only way for a replay to become inexact. It throws a 409 without {@code allowPartial}. */
   void reportGap(String detail) {
     if (!request.allowPartial()) {
+      isRefused = true;
       throw new HttpProblem(409, detail + ". To replay anyway, set allowPartial (--allow-partial)");
     }
     gaps.add(detail);

@@ -55,7 +55,8 @@ public final class ReplayDocuments {
     document
         .put("warmUpRecords", counts.warmUpCount())
         .put("remainingRecords", counts.remainingCount())
-        .put("exact", replay.isExact() && gaps.isEmpty());
+        .put("exact", replay.hasNoGaps())
+        .put("refused", replay.isRefused());
     Documents.putStrings(
         document,
         "notes",

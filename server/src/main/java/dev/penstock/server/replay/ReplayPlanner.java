@@ -31,12 +31,12 @@ public final class ReplayPlanner {
           "The replay continues beyond beforeRevision, because later intervals and corrections depend on the records of the range");
     }
     List<Range> ranges = new RangeFinder(context).findRanges();
+    List<ReplayJob.WarmUpLogic> warmUpLogic = List.of();
     boolean hasState = !context.listStatefulNodes().isEmpty();
     if (hasState && (!ranges.isEmpty() || request.installState() || context.hasWindow())) {
-      ranges = new WarmUpPlanner(context, notes).extendRanges(ranges);
-      if (context.emitsIntervals()) {
-        DeliveredIntervals.checkHistory(context, ranges);
-      }
+      WarmUpPlanner warmUp = new WarmUpPlanner(context, notes);
+      ranges = warmUp.extendRanges(ranges);
+      warmUpLogic = warmUp.getWarmUpLogic();
     }
     Map<Long, ReplayedPartition> partitions =
         ReplayedPartition.listPartitions(context.flows).stream()
@@ -75,7 +75,10 @@ public final class ReplayPlanner {
         context.gaps.isEmpty(),
         hasState,
         notes,
-        parts);
+        parts,
+        0,
+        List.of(),
+        warmUpLogic);
   }
 
   /**

@@ -8,11 +8,15 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayPart.Phase;
+import dev.penstock.control.api.ReplayPart.Verification;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.replay.StatefulReplay.Pass;
 import dev.penstock.server.response.BlockingRuntime;
+import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +33,8 @@ final class ReplayRunner {
 
   /** Progress waits this long for a control majority. */
   private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Stops a step that does not finish one entry. */
   private static final long STEP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -54,9 +60,9 @@ final class ReplayRunner {
   private final ReplayPart start;
   private final Redelivery redelivery;
   private final long maxStateBytes;
-  private ReplayPart reported;
-  private long reportNanos = runtime.getMonotonicNanos();
-  private boolean mayBePaused;
+  private final VersionCounts versions = new VersionCounts();
+  private volatile ReplayPart reported;
+  private volatile long reportNanos = runtime.getMonotonicNanos();
 
   private ReplayRunner(
       ClusterServices services, String serverName, Job.RunReplay job, long maxStateBytes) {
@@ -66,8 +72,12 @@ final class ReplayRunner {
     replay = sendReport(services, job, null);
     start = replay.parts().get(job.partIndex());
     reported = start;
-    mayBePaused = start.phase() == Phase.INSTALLING;
-    redelivery = new Redelivery(services, RETRY_TIMEOUT, serverName);
+    redelivery =
+        new Redelivery(
+            services,
+            RETRY_TIMEOUT,
+            serverName,
+            new DeliveryLease(services.inspector(), job.hashCode(), this::confirmLease));
   }
 
   /** Returns when the part has ended, or when this server must no longer run it. */
@@ -81,14 +91,23 @@ final class ReplayRunner {
   }
 
   private void runAndReport() {
-    try {
+    try (versions) {
       new WorkMeter(_ -> runtime.getMonotonicNanos() - reportNanos > STEP_TIMEOUT_NANOS)
           .runMetered(() -> {
+            if (replay.hasState()) {
+              verifyReplay();
+            }
             if (replay.request().installState() && start.installedRevision() == 0) {
               installState(createContext());
             }
             ReplayContext context = createContext();
-            new OriginalOutputs(context, () -> reportProgress(reported)).waitForDelivery();
+            FormerLeases.waitForExpiry(context, replay);
+            OriginalOutputs originals =
+                new OriginalOutputs(context, () -> reportProgress(reported));
+            originals.waitForDelivery();
+            if (replay.request().installState() && !context.raisesVersions()) {
+              originals.waitForHeldRows();
+            }
             if (replay.hasState()) {
               replayWithState(context);
             } else {
@@ -105,9 +124,78 @@ final class ReplayRunner {
           job,
           reported.withError(
               Objects.requireNonNullElse(e.getMessage(), e.toString())
-                  + (mayBePaused
+                  + (reported.phase() == Phase.INSTALLING
                       ? ". The junctions stay paused, because their state is incomplete; resume the replay to finish it"
                       : "")));
+    }
+  }
+
+  /** Throws if this runner has been revoked, or a change has had the emitter in scope. */
+  private void confirmLease() {
+    var _ = callLeader(services, job, null);
+    ReplayContext.requireUnchanged(getRequest(), readFlows());
+  }
+
+  private NodeFlows readFlows() {
+    return awaitResult(
+        services.control().getNodeFlows(replay.request().nodeId(), NodeKind.EMITTER));
+  }
+
+  private ReplayRequest getRequest() {
+    return replay
+        .request()
+        .withRevision(Math.max(replay.request().revision(), reported.installedRevision()));
+  }
+
+  /** Returns once every part has passed the checks that depend on the records. It has no effect. */
+  private void verifyReplay() {
+    if (start.phase() == Phase.INSTALLING || start.installedRevision() != 0) {
+      return;
+    }
+    if (start.verification() == Verification.PENDING) {
+      ReplayContext context = createContext();
+      OriginalOutputs originals = new OriginalOutputs(context, () -> reportProgress(reported));
+      originals.waitForDelivery();
+      try {
+        if (!replay.request().installState()) {
+          originals.waitForHeldRows();
+        }
+        if (context.emitsIntervals()
+            || context.listNodes().stream().anyMatch(FlowNode::holdsRows)) {
+          runSilentPass(context, Pass.VERIFY);
+        }
+      } catch (HttpProblem problem) {
+        if (context.isRefused) {
+          reported = reported.withVerification(Verification.REFUSED);
+        }
+        throw problem;
+      }
+      reportProgress(
+          new ReplayPart(
+              start.server(),
+              reported.phase(),
+              start.next(),
+              start.deliveredCount(),
+              start.counts(),
+              List.copyOf(context.gaps),
+              0,
+              null,
+              Verification.PASSED));
+    }
+    while (!callLeader(services, job, null).isVerified()) {
+      Futures.awaitDelay(POLL_INTERVAL);
+      reportNanos = runtime.getMonotonicNanos();
+    }
+  }
+
+  private void runSilentPass(ReplayContext context, Pass pass) {
+    try (StatefulReplay steps = createSteps(context, pass)) {
+      while (steps.runStep()) {
+        reportProgress(reported);
+      }
+      if (pass == Pass.VERIFY) {
+        steps.finishVerification();
+      }
     }
   }
 
@@ -116,18 +204,8 @@ final class ReplayRunner {
     return ReplayContext.callWithRetries(
         RETRY_TIMEOUT,
         () -> {
-          NodeFlows flows =
-              awaitResult(
-                  services.control().getNodeFlows(replay.request().nodeId(), NodeKind.EMITTER));
           ReplayContext context =
-              new ReplayContext(
-                  services,
-                  flows,
-                  replay
-                      .request()
-                      .withRevision(
-                          Math.max(replay.request().revision(), reported.installedRevision())),
-                  RETRY_TIMEOUT);
+              new ReplayContext(services, readFlows(), getRequest(), RETRY_TIMEOUT);
           if (reported.phase() != Phase.INSTALLING) {
             context.requireReplayable();
           }
@@ -156,30 +234,22 @@ final class ReplayRunner {
   }
 
   private void replayWithState(ReplayContext context) {
-    try (VersionCounts versions = new VersionCounts()) {
-      if (context.deliversVersions() && !context.raisesVersions()) {
-        try (StatefulReplay counting = createSteps(context, versions, Pass.COUNT_VERSIONS)) {
-          while (counting.runStep()) {
-            reportProgress(reported);
-          }
-        }
+    if (context.deliversVersions() && !context.raisesVersions()) {
+      runSilentPass(context, Pass.COUNT_VERSIONS);
+    }
+    try (StatefulReplay steps = createSteps(context, Pass.DELIVER)) {
+      while (steps.runStep()) {
+        Phase phase = steps.getRecordCount() == 0 ? Phase.WARMING_UP : Phase.REPLAYING;
+        reportProgress(context, steps, phase, steps.flushOutputs(), reported.installedRevision());
       }
-      try (StatefulReplay steps = createSteps(context, versions, Pass.DELIVER)) {
-        while (steps.runStep()) {
-          Phase phase = steps.getRecordCount() == 0 ? Phase.WARMING_UP : Phase.REPLAYING;
-          reportProgress(context, steps, phase, steps.flushOutputs(), reported.installedRevision());
-        }
-        steps.finishHolders();
-        steps.reportSurplusParts();
-        reportProgress(
-            context, steps, Phase.DONE, steps.flushOutputs(), reported.installedRevision());
-      }
+      steps.finishHolders();
+      reportProgress(
+          context, steps, Phase.DONE, steps.flushOutputs(), reported.installedRevision());
     }
   }
 
-  private StatefulReplay createSteps(ReplayContext context, VersionCounts versions, Pass pass) {
-    return new StatefulReplay(
-        context, redelivery, reported, replay.startedNanos(), maxStateBytes, versions, pass);
+  private StatefulReplay createSteps(ReplayContext context, Pass pass) {
+    return new StatefulReplay(context, redelivery, reported, replay, maxStateBytes, versions, pass);
   }
 
   /**
@@ -187,8 +257,7 @@ final class ReplayRunner {
    * and those would replace their corrections.
    */
   private void installState(ReplayContext context) {
-    try (VersionCounts versions = new VersionCounts();
-        StatefulReplay steps = createSteps(context, versions, Pass.BUILD_STATE)) {
+    try (StatefulReplay steps = createSteps(context, Pass.BUILD_STATE)) {
       buildState(context, steps);
       // A successor does not catch up first, because it could pass the barriers of its
       // predecessor's change.
@@ -204,10 +273,10 @@ final class ReplayRunner {
         }
       }
       StateInstaller installer = new StateInstaller(context, replay);
-      mayBePaused = true;
       ChangeView change = installer.resetState();
       if (change.refusal() != null) {
-        mayBePaused = false;
+        // The report of the failure ends the hold.
+        reported = reported.withPhase(Phase.WARMING_UP);
         throw new HttpProblem(
             409,
             "The state was not installed, so start the replay again: " + change.refusal().detail());
@@ -217,7 +286,6 @@ final class ReplayRunner {
         reportNanos = runtime.getMonotonicNanos();
       }
       installer.copyState(steps.getScratch(), change.revision());
-      mayBePaused = false;
       reportProgress(context, steps, Phase.WARMING_UP, 0, change.revision());
     }
   }
@@ -244,7 +312,8 @@ final class ReplayRunner {
                 start.counts().addCounts(redelivery.getCounts()), phase == Phase.DONE),
             List.copyOf(context.gaps),
             installedRevision,
-            null));
+            null,
+            Verification.PASSED));
   }
 
   private void reportProgress(ReplayPart progress) {
@@ -259,11 +328,17 @@ final class ReplayRunner {
   private static ReplayJob sendReport(
       ClusterServices services, Job.RunReplay job, @Nullable ReplayPart progress) {
     try {
-      return ReplayContext.callWithRetries(
-          REPORT_TIMEOUT,
-          () -> awaitResult(services.control().getJobs().reportReplay(job, progress)));
+      return callLeader(services, job, progress);
     } catch (HttpProblem problem) {
       throw new RevokedException(problem);
     }
+  }
+
+  /** Throws a 409 if the runner of {@code job} has been revoked. */
+  private static ReplayJob callLeader(
+      ClusterServices services, Job.RunReplay job, @Nullable ReplayPart progress) {
+    return ReplayContext.callWithRetries(
+        REPORT_TIMEOUT,
+        () -> awaitResult(services.control().getJobs().reportReplay(job, progress)));
   }
 }

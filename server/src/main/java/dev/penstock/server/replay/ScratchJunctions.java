@@ -16,6 +16,7 @@ import dev.penstock.operator.state.StateStore;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,8 @@ final class ScratchJunctions implements AutoCloseable {
   private final Map<Long, StateStore> stores = new HashMap<>();
   private final Map<Long, ScratchStream> streams = new HashMap<>();
   private final Map<List<Long>, FlowEvaluator> evaluatorsByIngestorAndRevision = new HashMap<>();
+  private final IdentityHashMap<FlowGraph, FlowEvaluator> evaluatorsByFormerFlow =
+      new IdentityHashMap<>();
 
   /** By the key of a junction that holds rows, the evaluator that has last had records for it. */
   private final Map<Long, FlowEvaluator> latestEvaluators = new HashMap<>();
@@ -126,6 +129,26 @@ final class ScratchJunctions implements AutoCloseable {
         .evaluateInput(flow.getIngestor(), records, consumer);
   }
 
+  /** Adds {@code records} to the state of {@code flow} as its former version {@code former} did. */
+  void evaluateFormerRecords(
+      FlowGraph flow, FlowGraph former, Records records, long suffixRevision) {
+    // A boundary releases the held rows through the current flow.
+    selectEvaluator(flow, FlowNode.getNodeKey(records.origin().partitionId()), suffixRevision);
+    evaluatorsByFormerFlow
+        .computeIfAbsent(
+            former, _ -> createEvaluator(context.services.createJunctionCache(), former.nodes()))
+        .evaluateInput(former.getIngestor(), records, consumer);
+  }
+
+  private FlowEvaluator createEvaluator(
+      Function<FlowNode, Junction> compiled, List<FlowNode> nodes) {
+    return new FlowEvaluator(compiled, nodes, stores, node -> mergingKeys.contains(node.nodeKey()))
+        .withStreams(streams, lineage)
+        .withIntervalListener((node, intervals) ->
+            listener.addIntervals(
+                node, splitRevisions.getOrDefault(node.nodeKey(), 0L), intervals));
+  }
+
   /** Continues with other node versions, and drops the state that they lack. */
   void replaceFlows(Collection<FlowGraph> flows, long revision) {
     evaluatorsByIngestorAndRevision.clear();
@@ -152,15 +175,8 @@ final class ScratchJunctions implements AutoCloseable {
         evaluatorsByIngestorAndRevision.computeIfAbsent(
             List.of(ingestorKey, suffixRevision),
             _ ->
-                new FlowEvaluator(
-                        junctions,
-                        ids.apply(flow).findSuffixes(ingestorKey, suffixRevision),
-                        stores,
-                        node -> mergingKeys.contains(node.nodeKey()))
-                    .withStreams(streams, lineage)
-                    .withIntervalListener((node, intervals) ->
-                        listener.addIntervals(
-                            node, splitRevisions.getOrDefault(node.nodeKey(), 0L), intervals)));
+                createEvaluator(
+                    junctions, ids.apply(flow).findSuffixes(ingestorKey, suffixRevision)));
     for (FlowNode node : flow.nodes()) {
       if (FlowEvaluator.isStateful(node)) {
         latestEvaluators.put(node.nodeKey(), evaluator);
@@ -204,13 +220,13 @@ final class ScratchJunctions implements AutoCloseable {
 
   private void discardState(StateHistory.Boundary boundary) {
     FlowNode node = boundary.node();
+    if (releasesRows(boundary.stream())) {
+      releaseRows(node, boundary.revision(), boundary.timeNanos());
+    }
     if (boundary.startedNames().containsAll(junctions.apply(node).getStateLayouts().keySet())) {
       Optional.ofNullable(stores.remove(node.nodeKey())).ifPresent(StateStore::close);
     }
     StateStore store = getStore(node);
-    if (releasesRows(boundary.stream())) {
-      releaseRows(node, boundary.revision(), boundary.timeNanos());
-    }
     if (!boundary.startedNames().isEmpty()) {
       store.retainTables(
           junctions.apply(node).getStateTableNames(node.stateId()).stream()

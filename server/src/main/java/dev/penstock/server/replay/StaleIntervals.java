@@ -46,7 +46,12 @@ final class StaleIntervals implements AutoCloseable {
         WarmUpPlanner.computeHorizonNanos(context, context.listStatefulNodes(), "window"::equals);
     delivered =
         new DeliveredIntervals(
-            context, history, ranges, endRevision, (node, _, rows) -> addDelivered(node, rows));
+            context,
+            history,
+            ranges,
+            endRevision,
+            false,
+            (node, _, rows) -> addDelivered(node, rows));
   }
 
   /** Call it before each entry of the corrected evaluation, with its ingest time. */
@@ -76,8 +81,8 @@ final class StaleIntervals implements AutoCloseable {
     passEntries(Long.MAX_VALUE);
     delivered.emitOpenWindows();
     if (staleCount > 0) {
-      context.gaps.add(
-          "The sink has intervals that only an earlier revision produced, and a later row for one may not have a higher version. Delete their rows, or replay again once the live graph has emitted them");
+      context.reportGap(
+          "The sink has intervals that only an earlier revision produced, and a later row for one may not have a higher version. Replay again once the live graph has emitted them, or delete their rows after a partial replay");
     }
   }
 

@@ -9,18 +9,15 @@ import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.engine.program.ScratchStream;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
-import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.StreamChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -54,9 +51,6 @@ final class StateHistory {
       ScratchStream laterStream)
       implements PartitionMerger.Alignment {}
 
-  /** An ingestor whose records are in the state, and that the replay does not read. */
-  record Departure(String ingestorId, long revision, long timeNanos) {}
-
   private final ReplayContext context;
   private final ReplayRequest request;
 
@@ -72,18 +66,14 @@ final class StateHistory {
   private final List<Boundary> boundaries = new ArrayList<>();
   private final Map<String, Long> firstRevisionsByIngestor = new HashMap<>();
 
-  /** The names that denote an ingestor of the replay at the revision being read. */
-  private final Set<String> ingestorNames = new HashSet<>();
-
-  private @Nullable Departure latestDeparture;
-  private final Set<Long> editRevisions = new TreeSet<>();
+  private Set<String> firstBarrierIds = Set.of();
+  private long oldestRevision;
 
   /** Reads the changes up to the replay's revision. */
   StateHistory(ReplayContext context) {
     this.context = context;
     request = context.request;
     context.listNodes().forEach(node -> nodesById.put(node.nodeId(), node));
-    context.flows.flows().forEach(flow -> ingestorNames.add(flow.getIngestor().nodeId()));
     context
         .listStatefulNodes()
         .forEach(node ->
@@ -97,6 +87,15 @@ final class StateHistory {
       List<ChangeView> page = context.readHistory(revision, PAGE_SIZE);
       page.forEach(this::readChange);
       revision = page.isEmpty() ? 0 : page.getLast().revision() - 1;
+    }
+    if (!olderNames.isEmpty()) {
+      oldestRevision = 0;
+    }
+    if (request.fromRevision() > 0) {
+      context
+          .readHistory(request.fromRevision(), 1)
+          .forEach(
+              change -> firstBarrierIds = listIngestorIds(Objects.requireNonNull(change.plan())));
     }
   }
 
@@ -119,25 +118,29 @@ final class StateHistory {
         : firstRevisionsByIngestor.getOrDefault(flow.getIngestor().nodeId(), Long.MAX_VALUE);
   }
 
-  /**
-   * Returns the revisions that have edited steps, routes or inputs before state that they kept,
-   * ascending.
-   */
-  Set<Long> getEditRevisions() {
-    return editRevisions;
+  /** Returns the revision at which the oldest state starts; 0 if that has left the history. */
+  long getOldestRevision() {
+    return oldestRevision;
   }
 
-  @Nullable Departure getLatestDeparture() {
-    return latestDeparture;
+  /** Returns the ingestors that have the barrier of the request's {@code fromRevision}. */
+  Set<String> getFirstBarrierIds() {
+    return firstBarrierIds;
+  }
+
+  private static Set<String> listIngestorIds(PlanSummary plan) {
+    return plan.gates().stream()
+        .flatMap(gate -> gate.ingestors().stream())
+        .collect(Collectors.toSet());
   }
 
   private void readChange(ChangeView change) {
     PlanSummary plan = Objects.requireNonNull(change.plan());
     Map<String, PlanSummary.Gate> gates = Maps.uniqueIndex(plan.gates(), PlanSummary.Gate::node);
-    Set<String> ingestorIds =
-        plan.gates().stream()
-            .flatMap(gate -> gate.ingestors().stream())
-            .collect(Collectors.toSet());
+    Set<String> ingestorIds = listIngestorIds(plan);
+    if (!olderNames.isEmpty()) {
+      oldestRevision = change.revision();
+    }
     List<Boundary> added = new ArrayList<>();
     Map<String, FlowNode> nodesByFormerId = new HashMap<>();
     nodesById.forEach((nodeId, node) -> {
@@ -163,15 +166,6 @@ final class StateHistory {
       if (gate != null) {
         gate.ingestors()
             .forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));
-        if (latestDeparture == null && olderNames.containsKey(node.nodeKey())) {
-          latestDeparture = findDeparture(change, plan, gate);
-        }
-        if (olderNames.containsKey(node.nodeKey())
-            && node.getLogic().hasKeyedState()
-            && !StateInstaller.isInstallation(change)
-            && plan.diff().stream().anyMatch(this::editsJunction)) {
-          editRevisions.add(change.revision());
-        }
       }
       ScratchStream later = Objects.requireNonNull(streams.get(node.nodeKey()));
       boolean isInstalled = StateInstaller.listInstalledIds(change).contains(nodeId);
@@ -214,32 +208,6 @@ final class StateHistory {
             boundary.stream == null ? Integer.MAX_VALUE : plan.streams().indexOf(boundary.stream)));
     boundaries.addAll(0, added);
     nodesById = nodesByFormerId;
-    plan.diff().stream()
-        .filter(diff -> diff.action() != PlanSummary.Action.EDIT)
-        .forEach(diff -> ingestorNames.remove(diff.node()));
-  }
-
-  private @Nullable Departure findDeparture(
-      ChangeView change, PlanSummary plan, PlanSummary.Gate gate) {
-    return gate.ingestors().stream()
-        .filter(ingestorId ->
-            !ingestorNames.contains(ingestorId)
-                || plan.diff().stream()
-                    .anyMatch(diff ->
-                        diff.node().equals(ingestorId)
-                            && diff.action() == PlanSummary.Action.REPLACE))
-        .findFirst()
-        .map(ingestorId ->
-            new Departure(
-                ingestorId,
-                change.revision(),
-                Math.max(change.committedNanos(), change.activeNanos())))
-        .orElse(null);
-  }
-
-  private boolean editsJunction(PlanSummary.NodeDiff diff) {
-    FlowNode node = nodesById.get(diff.node());
-    return node != null && node.kind() == NodeKind.JUNCTION;
   }
 
   private static boolean startsState(
@@ -258,15 +226,14 @@ final class StateHistory {
             diff.node().equals(formerId)
                 && ((diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId))
                     || diff.beforeJson() == null
-                    || !declaresState(diff.beforeJson(), stateName)));
+                    || !declaresState(GraphJson.MAPPER.readTree(diff.beforeJson()), stateName)));
   }
 
   /** {@code stateName} is a step's type, and for some types a dot and a name. */
-  private static boolean declaresState(String definitionJson, String stateName) {
+  static boolean declaresState(JsonNode definition, String stateName) {
     String[] parts = stateName.split("\\.", 2);
     String name = parts.length == 2 ? parts[1] : "";
-    return GraphJson.MAPPER
-        .readTree(definitionJson)
+    return definition
         .path("steps")
         .valueStream()
         .map(step -> step.path(parts[0]))

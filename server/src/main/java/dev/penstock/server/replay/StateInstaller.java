@@ -27,9 +27,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Replaces the live keyed state on a replay's paths by the rebuilt one. It pauses the junctions,
- * commits a change that resets their state, evaluates up to that change's barriers, copies the
- * result into the new tables, and resumes. Each step can be repeated. Blocks.
+ * Replaces the live keyed state on a replay's paths by the rebuilt one. While the leader holds the
+ * junctions, it commits a change that resets their state, and copies the state as of that change's
+ * barriers into the new tables. Each step can be repeated. Blocks.
  */
 final class StateInstaller {
   private static final String CHANGE_ID_PREFIX = "replay-";
@@ -105,12 +105,8 @@ final class StateInstaller {
         .toList();
   }
 
-  /**
-   * Pauses the junctions, and returns the change that resets their state once it is active. If that
-   * is refused, it resumes them.
-   */
+  /** Returns the change that resets the state, once it is active or refused. */
   ChangeView resetState() {
-    setPaused(true);
     Map<String, String> definitions =
         callControl(() -> control.getGraph(context.request.revision())).definitionJsonByNodeId();
     List<Operation> operations =
@@ -132,23 +128,16 @@ final class StateInstaller {
             context.request.scopes(),
             true,
             false);
-    ChangeView change =
-        context.callWithRetries(() -> {
-          ChangeView view = awaitResult(control.submitChange(request));
-          if (view.refusal() == null && view.activeNanos() == 0) {
-            throw new HttpProblem(503, "The change is not active: id=" + request.id());
-          }
-          return view;
-        });
-    if (change.refusal() != null) {
-      setPaused(false);
-    }
-    return change;
+    return context.callWithRetries(() -> {
+      ChangeView view = awaitResult(control.submitChange(request));
+      if (view.refusal() == null && view.activeNanos() == 0) {
+        throw new HttpProblem(503, "The change is not active: id=" + request.id());
+      }
+      return view;
+    });
   }
 
-  /**
-   * Copies the state into the tables that {@code revision} has started, and resumes the junctions.
-   */
+  /** Copies the state into the tables that {@code revision} has started. */
   void copyState(ScratchJunctions scratch, long revision) {
     for (FlowNode node : junctions) {
       NodeFlows flows = callControl(() -> control.getNodeFlows(node.nodeId()));
@@ -165,7 +154,6 @@ final class StateInstaller {
                       segment.node().logCount(), flows.node().keyFields().getFirst()),
                   revision));
     }
-    setPaused(false);
   }
 
   private void copyStore(
@@ -209,17 +197,6 @@ final class StateInstaller {
                               .toArray(CompletableFuture<?>[]::new))
                       .thenApply(_ -> placement)));
       position = page.nextPosition();
-    }
-  }
-
-  private void setPaused(boolean isPaused) {
-    for (FlowNode node : junctions) {
-      callControl(() ->
-          control
-              .runCommand(
-                  replay.getInstallationAuthor(),
-                  new AdminCommand.PauseEmitter(node.nodeId(), isPaused))
-              .thenApply(_ -> node));
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.penstock.server.replay;
 
 import com.google.common.math.LongMath;
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.data.Origin;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class StatefulReplay implements AutoCloseable {
   /** What one pass over the records is for. */
   enum Pass {
+    /** Precedes every effect, and reports the gaps that depend on the records. */
+    VERIFY,
     /** Fills the {@link VersionCounts} for a later pass. */
     COUNT_VERSIONS,
     BUILD_STATE,
@@ -44,18 +49,27 @@ final class StatefulReplay implements AutoCloseable {
   private final Redelivery redelivery;
   private final DeliveryPacer pacer;
   private final ScratchJunctions scratch;
-  private final IdleKeyCheck idleKeys;
+  private final @Nullable IdleKeyCheck idleKeys;
+  private final FormerFlows formerFlows;
   private final List<FlowNode> nodes;
   private final FlowNode emitter;
   private final List<FlowNode> holders;
   private final long holdingNanos;
   private final PartitionMerger merger = new PartitionMerger();
   private final long maxStateBytes;
-  private final boolean countsVersions;
+  private final Pass pass;
   private final long startedNanos;
 
   /** Whether a window with requested records can have the id of a later record. */
   private final boolean mergesPartitions;
+
+  /**
+   * The ingestors that share state with the range, and whose records can have earlier revisions.
+   */
+  private final Set<String> dependentIngestorIds;
+
+  /** Whether a record from before the range can leave a sort after one of it, and reach state. */
+  private final boolean sortsBeforeState;
 
   /** Null unless a corrected window or interval takes the id of the delivered one. */
   private final @Nullable CorrectionIds correctionIds;
@@ -94,19 +108,27 @@ final class StatefulReplay implements AutoCloseable {
       ReplayContext context,
       Redelivery redelivery,
       ReplayPart part,
-      long startedNanos,
+      ReplayJob replay,
       long maxStateBytes,
       VersionCounts versions,
       Pass pass) {
-    countsVersions = pass == Pass.COUNT_VERSIONS;
-    this.startedNanos = startedNanos;
+    this.pass = pass;
+    startedNanos = replay.startedNanos();
     this.maxStateBytes = maxStateBytes;
     this.context = context;
     this.redelivery = redelivery;
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
-    idleKeys = new IdleKeyCheck(context);
+    idleKeys = pass == Pass.VERIFY ? new IdleKeyCheck(context) : null;
+    formerFlows = new FormerFlows(context, replay.warmUpLogic());
     StateHistory history = new StateHistory(context);
+    dependentIngestorIds =
+        context.flows.flows().stream()
+            .filter(context::sharesState)
+            .map(flow -> flow.getIngestor().nodeId())
+            .filter(ingestorId ->
+                request.fromNanos() == 0 && !history.getFirstBarrierIds().contains(ingestorId))
+            .collect(Collectors.toSet());
     scratch =
         new ScratchJunctions(
             context,
@@ -119,6 +141,10 @@ final class StatefulReplay implements AutoCloseable {
     nodes = context.listNodes();
     emitter = context.flows.flows().getFirst().nodes().getLast();
     holders = nodes.stream().filter(FlowNode::holdsRows).toList();
+    sortsBeforeState =
+        nodes.stream()
+            .dropWhile(node -> !node.getLogic().hasSort())
+            .anyMatch(node -> node.getLogic().hasKeyedState());
     holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
     holdingNanos = WarmUpPlanner.computeHorizonNanos(context, holders);
     boundaries = new ArrayDeque<>(history.getBoundaries());
@@ -138,12 +164,12 @@ final class StatefulReplay implements AutoCloseable {
                 endRevision,
                 startedNanos,
                 versions,
-                countsVersions,
+                pass,
                 this::checkMemory)
             : null;
     raisedVersions = context.raisesVersions() ? new RaisedVersions(endRevision) : null;
     staleIntervals =
-        raisedVersions != null && pass == Pass.DELIVER
+        raisedVersions != null && pass == Pass.VERIFY
             ? new StaleIntervals(context, history, ranges, endRevision, this::checkMemory)
             : null;
   }
@@ -160,26 +186,49 @@ final class StatefulReplay implements AutoCloseable {
     return false;
   }
 
-  /**
-   * Emits the rows whose keys have been idle up to the start of the replay, and reports the
-   * junctions that still hold rows of the range.
-   */
+  /** Emits the rows whose keys have been idle up to the start of the replay. */
   void finishHolders() {
-    if (merger.hasEntry(origin -> origin.revision() < endRevision)) {
-      idleKeys.reportIdleKeys(latestNanos);
+    if (hasUnreadEntries()) {
       return;
     }
     stepCount++;
     hasReachedRange = true;
     advanceTime(startedNanos);
-    idleKeys.reportIdleKeys(latestNanos);
-    long pendingUntilNanos = 0;
     for (FlowNode node : holders) {
-      if (raisedVersions != null) {
-        // The reset has emitted the open windows of the former state.
-        scratch.releaseRows(node, endRevision, latestNanos);
+      // The reset of an installation emits the open windows of the former state.
+      if (raisedVersions != null || (pass == Pass.VERIFY && request.installState())) {
+        scratch.releaseRows(node, Math.min(endRevision, request.revision() + 1), latestNanos);
       }
       scratch.emitIdleRows(node, latestNanos);
+    }
+  }
+
+  /** Ends a pass {@link Pass#VERIFY}, and reports its gaps. */
+  void finishVerification() {
+    finishHolders();
+    Objects.requireNonNull(idleKeys).reportIdleKeys(latestNanos);
+    if (!hasUnreadEntries()) {
+      reportHeldRows();
+    }
+    if (staleIntervals != null) {
+      staleIntervals.reportIntervals();
+    }
+    if (correctionIds != null) {
+      if (context.movesRowsBetweenWindows()) {
+        correctionIds.startOpenWindows();
+        holders.forEach(node -> scratch.releaseRows(node, request.revision(), latestNanos));
+      }
+      correctionIds.verifyParts();
+    }
+  }
+
+  private boolean hasUnreadEntries() {
+    return merger.hasEntry(origin -> origin.revision() < endRevision);
+  }
+
+  private void reportHeldRows() {
+    long pendingUntilNanos = 0;
+    for (FlowNode node : holders) {
       if (holdsRequestedRows(node)) {
         context.reportHeldRows(node);
       } else if (latestNanos < pendingUntilNanos
@@ -187,7 +236,7 @@ final class StatefulReplay implements AutoCloseable {
           && ScratchJunctions.countHeldRows(scratch.getStore(node).getTableUsages(), Long.MAX_VALUE)
               > 0) {
         // A kept window arrives under a later revision, so any held row can derive from the range.
-        context.gaps.add(
+        context.reportGap(
             "%s can still hold outputs of windows that were kept open through the range, and these are not corrected. Replay again after %s"
                 .formatted(node.nodeId(), Instant.ofEpochSecond(0, pendingUntilNanos)));
       }
@@ -197,9 +246,6 @@ final class StatefulReplay implements AutoCloseable {
             Math.max(pendingUntilNanos, LongMath.saturatedAdd(keptNanos, holdingNanos));
       }
     }
-    if (staleIntervals != null) {
-      staleIntervals.reportIntervals();
-    }
   }
 
   private boolean holdsRequestedRows(FlowNode node) {
@@ -207,13 +253,6 @@ final class StatefulReplay implements AutoCloseable {
         && ScratchJunctions.countHeldRows(
                 scratch.getStore(node).getTableUsages(), context.findHeldEndRevision(node))
             > 0;
-  }
-
-  /** Call it after {@link #finishHolders}. */
-  void reportSurplusParts() {
-    if (correctionIds != null && context.hasWindow() && !context.deliversVersions()) {
-      correctionIds.reportSurplusParts();
-    }
   }
 
   /**
@@ -266,7 +305,7 @@ final class StatefulReplay implements AutoCloseable {
 
   /** Runs one step of counting the versions that no entry of the replay emits. */
   private boolean finishCounting() {
-    if (!countsVersions || correctionIds == null) {
+    if (pass != Pass.COUNT_VERSIONS || correctionIds == null) {
       return false;
     }
     if (!hasFinishedHolders) {
@@ -278,7 +317,7 @@ final class StatefulReplay implements AutoCloseable {
 
   private void checkMemory() {
     if (scratch.getMemoryBytes()
-            + idleKeys.getMemoryBytes()
+            + (idleKeys == null ? 0 : idleKeys.getMemoryBytes())
             + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
             + (staleIntervals == null ? 0 : staleIntervals.getMemoryBytes())
         > maxStateBytes) {
@@ -383,7 +422,12 @@ final class StatefulReplay implements AutoCloseable {
     Origin origin = entry.getOrigin();
     advanceTime(origin.ingestTimeNanos());
     hasReachedRange |= request.hasStarted(origin);
-    boolean isRequested = request.hasStarted(origin) && !request.hasEnded(origin);
+    String ingestorId = input.partition.getIngestorId();
+    boolean hasStarted =
+        request.hasStarted(origin)
+            || (hasReachedRange && dependentIngestorIds.contains(ingestorId));
+    boolean isRequested = hasStarted && !request.hasEnded(origin);
+    FlowGraph former = hasStarted ? null : formerFlows.findFlow(ingestorId, origin.revision());
     if (isRequested) {
       input.startNumber = Math.min(input.startNumber, origin.firstRecordNumber());
       lastRequestedNanos = Math.max(lastRequestedNanos, origin.ingestTimeNanos());
@@ -395,8 +439,12 @@ final class StatefulReplay implements AutoCloseable {
               : input.endNumber;
       warmUpCount += entry.getRecordCount();
     }
-    FlowNode ingestor = input.partition.flow().getIngestor();
-    for (Records records : input.reader.takeRecords()) {
+    List<Records> batches = input.reader.takeRecords();
+    if (former != null && former.nodes().isEmpty()) {
+      return;
+    }
+    FlowNode ingestor = Objects.requireNonNullElse(former, input.partition.flow()).getIngestor();
+    for (Records records : batches) {
       input.hadRecords = true;
       Records projected =
           context.projectRecords(
@@ -411,17 +459,26 @@ final class StatefulReplay implements AutoCloseable {
                       ingestor.nodeId(), records.getId(0), error, records.getRowCount());
                 }
               });
-      if (projected != null) {
+      if (projected == null) {
+        continue;
+      }
+      if (idleKeys != null) {
         idleKeys.addRecords(ingestor.nodeKey(), projected, latestNanos);
-        scratch.evaluateRecords(
-            input.partition.flow(), projected, Math.max(origin.revision(), request.fromRevision()));
+      }
+      long suffixRevision = Math.max(origin.revision(), request.fromRevision());
+      if (former == null) {
+        scratch.evaluateRecords(input.partition.flow(), projected, suffixRevision);
+      } else {
+        scratch.evaluateFormerRecords(input.partition.flow(), former, projected, suffixRevision);
       }
     }
   }
 
   private void addOutputs(Map<Long, Junction.Output> outputs) {
-    outputs.forEach(
-        (nodeKey, output) -> idleKeys.addRecords(nodeKey, output.records(), latestNanos));
+    if (idleKeys != null) {
+      outputs.forEach(
+          (nodeKey, output) -> idleKeys.addRecords(nodeKey, output.records(), latestNanos));
+    }
     if (!hasReachedRange || stepCount <= skippedStepCount) {
       return;
     }
@@ -472,7 +529,9 @@ final class StatefulReplay implements AutoCloseable {
       lastInput = merger.findInput(records.getPartitionId(row));
     }
     long number = records.getRecordNumber(row);
-    if (lastInput == null || (number >= lastInput.startNumber && number < lastInput.endNumber)) {
+    if (lastInput == null
+        || ((number >= lastInput.startNumber || sortsBeforeState)
+            && number < lastInput.endNumber)) {
       return true;
     }
     return (number < lastInput.endNumber || (mergesPartitions && !unreleasedKeys.isEmpty()))

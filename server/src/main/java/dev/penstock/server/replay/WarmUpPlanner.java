@@ -1,6 +1,7 @@
 package dev.penstock.server.replay;
 
 import com.google.common.math.LongMath;
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.Durations;
 import dev.penstock.core.data.Origin;
@@ -33,12 +34,12 @@ final class WarmUpPlanner {
   private final StateHistory history;
   private final List<String> notes;
   private long startNanos = Long.MAX_VALUE;
-  private long startRevision = Long.MAX_VALUE;
 
   /** The state lacks records from before this ingest time; 0 if it lacks none. */
   private long completeFromNanos;
 
   private String cause = "";
+  private List<ReplayJob.WarmUpLogic> warmUpLogic = List.of();
 
   WarmUpPlanner(ReplayContext context, List<String> notes) {
     this.context = context;
@@ -109,7 +110,6 @@ final class WarmUpPlanner {
 
   /** Returns a range for each partition, parents before their children. */
   List<Range> extendRanges(List<Range> requested) {
-    ExactnessCheck.checkPaths(context, history);
     for (Range range : requested) {
       LogReader.Entry first =
           context
@@ -118,7 +118,6 @@ final class WarmUpPlanner {
               .findFirstEntry(range.offset(), range.endOffset());
       if (first != null) {
         startNanos = Math.min(startNanos, first.getOrigin().ingestTimeNanos());
-        startRevision = Math.min(startRevision, first.getOrigin().revision());
       }
     }
     if (context.hasWindow()) {
@@ -127,22 +126,18 @@ final class WarmUpPlanner {
     startNanos = Math.min(startNanos, BlockingRuntime.getCurrent().getEpochNanos());
     List<Range> ranges =
         ReplayedPartition.listPartitions(context.flows).stream().map(this::createRange).toList();
-    StateHistory.Departure departure = history.getLatestDeparture();
-    if (departure != null) {
-      recordShortage(
-          departure.timeNanos(),
-          "revision %d removed, renamed or disconnected the ingestor %s, whose records it does not read"
-              .formatted(departure.revision(), departure.ingestorId()));
-    }
+    warmUpLogic = ExactnessCheck.checkReplay(context, history, ranges, startNanos);
     checkLength();
-    List<Long> editRevisions =
-        history.getEditRevisions().stream().filter(revision -> revision < startRevision).toList();
-    if (!editRevisions.isEmpty()) {
+    if (!warmUpLogic.isEmpty()) {
       notes.add(
-          "Revision %d edited a junction before the range. The warm-up runs the current steps on earlier records too, so the state can differ from the one that the live junction had"
-              .formatted(editRevisions.getLast()));
+          "The warm-up evaluates records before the range under the steps that the state got them with, and not the current ones");
     }
     return ranges;
+  }
+
+  /** Call it after {@link #extendRanges}. */
+  List<ReplayJob.WarmUpLogic> getWarmUpLogic() {
+    return warmUpLogic;
   }
 
   /** An idle timeout can emit a window of the range before the range's first record. */
@@ -154,9 +149,6 @@ final class WarmUpPlanner {
             .reduce(request.fromNanos(), Math::max);
     if (rangeStartNanos > 0) {
       startNanos = Math.min(startNanos, rangeStartNanos);
-    }
-    if (request.fromNanos() == 0) {
-      startRevision = Math.min(startRevision, request.fromRevision());
     }
   }
 
@@ -241,7 +233,7 @@ final class WarmUpPlanner {
         : barrier.revision() > revision;
   }
 
-  private static long countPreceding(LogReader.@Nullable Entry entry, Inspector.EntryPage bounds) {
+  static long countPreceding(LogReader.@Nullable Entry entry, Inspector.EntryPage bounds) {
     return entry == null ? bounds.head().getRecordCount() : entry.getPrecedingRecordCount();
   }
 

@@ -55,4 +55,13 @@ public final class Futures {
   public static void awaitDelay(Duration delay) {
     awaitResult(BlockingRuntime.getCurrent().startTimer(delay));
   }
+
+  /** Returns whether {@code future} has completed within {@code timeout}, with any result. */
+  public static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    return future.isDone()
+        || awaitResult(
+            BlockingRuntime.getCurrent()
+                .startTimer(timeout)
+                .applyToEither(future.handle((_, _) -> true), _ -> future.isDone()));
+  }
 }

@@ -2,12 +2,10 @@ package dev.penstock.testing.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,12 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Replays through stateful junctions on one cluster of real processes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class RebuiltStateTest extends RepairFixture {
+class RebuiltStateTest extends ReplayFixture {
   private static final String PASS = "{filter: value >= 0}, ";
   private static final String DROP_ODD = "{filter: value % 2 == 0}, ";
   private static final String TIME = "{set: {time: timestamp(value)}}, ";
@@ -45,10 +41,6 @@ class RebuiltStateTest extends RepairFixture {
       """;
   private static final String COUNT =
       "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {count: state.count}}";
-
-  RebuiltStateTest() {
-    super(3);
-  }
 
   @Test
   void repairsAFilterBeforeDeduplicateAndStillDropsDuplicates() throws IOException {
@@ -220,7 +212,7 @@ class RebuiltStateTest extends RepairFixture {
   /** The live sort holds the altered records, and only the temporary one holds the dropped ones. */
   @ParameterizedTest
   @CsvSource({"heldAltered, value >= 0, 10", "heldDropped, value < 0, 1"})
-  void isInexactUntilASortHasReleasedTheRange(String name, String badFilter, int badFactor)
+  void isRefusedUntilASortHasReleasedTheRange(String name, String badFilter, int badFactor)
       throws IOException {
     String graph =
         """
@@ -238,9 +230,7 @@ class RebuiltStateTest extends RepairFixture {
     pipeline.sendValues(7, 20);
     pipeline.applyText(graph.formatted("value >= 0", 1));
 
-    JsonNode early = replayFrom(pipeline, name, badRevision);
-    assertThat(early.path("exact").asBoolean()).isFalse();
-    assertThat(early.path("notes").toString()).contains(name + ".sorted still holds records");
+    assertRefused(pipeline, name, badRevision, name + ".sorted still holds records");
 
     pipeline.sendValues(7000, 7006);
     assertThat(replayFrom(pipeline, name, badRevision).path("exact").asBoolean()).isTrue();
@@ -275,7 +265,7 @@ class RebuiltStateTest extends RepairFixture {
 
   /** The first windows close after the revert, and open the second ones under its revision. */
   @Test
-  void isInexactWhileALaterWindowHoldsAKeptWindow() throws IOException {
+  void isRefusedWhileALaterWindowHoldsAKeptWindow() throws IOException {
     String graph =
         """
         pipelines:
@@ -293,10 +283,7 @@ class RebuiltStateTest extends RepairFixture {
     pipeline.applyText(graph.formatted("value >= 0", TIME, url));
     pipeline.sendValues(14, 20);
 
-    JsonNode replay = replayFrom(pipeline, "forwarded", badRevision);
-
-    assertThat(replay.path("exact").asBoolean()).isFalse();
-    assertThat(replay.path("notes").toString()).contains("forwarded.second can still hold");
+    replayInexactly(pipeline, "forwarded", badRevision, "forwarded.second can still hold");
   }
 
   @Test
@@ -317,7 +304,7 @@ class RebuiltStateTest extends RepairFixture {
   }
 
   @Test
-  void isInexactIfAKeyWasIdleInASortBeforeAWindow() throws IOException {
+  void isRefusedIfAKeyWasIdleInASortBeforeAWindow() throws IOException {
     String graph =
         """
         pipelines:
@@ -334,15 +321,12 @@ class RebuiltStateTest extends RepairFixture {
     pipeline.sendValues(0, 6);
     waitUntil(() -> assertThat(getLatestById("divided")).hasSize(7));
 
-    JsonNode replay = replayFrom(pipeline, "divided", revision);
-
-    assertThat(replay.path("exact").asBoolean()).isFalse();
-    assertThat(replay.path("notes").toString()).contains("idleTimeout of divided.first");
+    replayInexactly(pipeline, "divided", revision, "idleTimeout of divided.first");
   }
 
   /** The key is idle only under the bad filter, so the live graph has two parts. */
   @Test
-  void isInexactIfADeliveredPartRemainsBesideItsCorrection() throws IOException {
+  void isRefusedIfADeliveredPartRemainsBesideItsCorrection() throws IOException {
     String steps =
         "{filter: %s}, {set: {time: timestamp(0)}}, {window: {time: time, size: 1h, idleTimeout: 10s}}";
     Pipeline pipeline = createPipeline("surplus");
@@ -354,10 +338,7 @@ class RebuiltStateTest extends RepairFixture {
     pipeline.applyGraph(steps.formatted("value >= 0"), "surplus");
     waitUntil(() -> assertThat(getLatestById("surplus")).hasSize(2));
 
-    JsonNode replay = replayFrom(pipeline, "surplus", badRevision);
-
-    assertThat(replay.path("exact").asBoolean()).isFalse();
-    assertThat(replay.path("notes").toString()).contains("more parts than their corrections");
+    replayInexactly(pipeline, "surplus", badRevision, "more parts than their corrections");
   }
 
   /** The window's junction is paused until the bad change behind it is active. */
@@ -408,21 +389,6 @@ class RebuiltStateTest extends RepairFixture {
         "--yes");
 
     assertThat(listIncreases("across")).containsExactly(1L, 4L, 4L, 7L);
-  }
-
-  /** Returns the revision of a change that resets the junction of the pipeline {@code name}. */
-  private String resetStep(String name, String steps) throws IOException {
-    ObjectNode change =
-        parseJson(
-            "{'id':'%s','operations':[{'op':'put','node':'%1$s.step','resetState':true}]}"
-                .formatted(name));
-    change
-        .withObject("/operations/0")
-        .set(
-            "definition",
-            YAMLMapper.shared()
-                .readTree("{kind: junction, inputs: [source], steps: [" + steps + "]}"));
-    return api.post("/v1/changes", change).path("revision").asString();
   }
 
   /** The bad change drops or adds the first record of some windows. */
@@ -685,7 +651,7 @@ class RebuiltStateTest extends RepairFixture {
   }
 
   @Test
-  void isNotExactWhileTheSinkHasIntervalsThatOnlyTheBadChangeProduced() throws IOException {
+  void isRefusedWhileTheSinkHasIntervalsThatOnlyTheBadChangeProduced() throws IOException {
     Pipeline pipeline = createPipeline("ahead");
     pipeline.applyGraph(RESAMPLE, "ahead");
     sendReads(pipeline, 0, 0, 1, 2);
@@ -704,7 +670,7 @@ class RebuiltStateTest extends RepairFixture {
       "--yes"
     };
 
-    assertThat(pipeline.runJson(command).path("exact").asBoolean(true)).isFalse();
+    assertRefused(pipeline, "ahead", revision, "only an earlier revision", "--install-state");
 
     sendReads(pipeline, 2, 6, 7, 8, 9);
     assertThat(pipeline.runJson(command).path("exact").asBoolean(false)).isTrue();
@@ -712,7 +678,7 @@ class RebuiltStateTest extends RepairFixture {
   }
 
   @Test
-  void isNotExactIfTheBadChangeEmittedIntervalsBeforeTheFirstRead() throws IOException {
+  void isRefusedIfTheBadChangeEmittedIntervalsBeforeTheFirstRead() throws IOException {
     Pipeline pipeline = createPipeline("behind");
     pipeline.applyGraph(RESAMPLE, "behind");
     sendReads(pipeline, 0, 10, 11);
@@ -722,19 +688,7 @@ class RebuiltStateTest extends RepairFixture {
     sendReads(pipeline, 1, 12, 13);
     pipeline.applyGraph(RESAMPLE, "behind");
 
-    assertThat(
-            pipeline
-                .runJson(
-                    "replay",
-                    "behind.out",
-                    "--from-revision",
-                    revision,
-                    "--rebuild-state",
-                    "--install-state",
-                    "--yes")
-                .path("exact")
-                .asBoolean(true))
-        .isFalse();
+    assertRefused(pipeline, "behind", revision, "only an earlier revision", "--install-state");
   }
 
   @Test
@@ -832,20 +786,13 @@ class RebuiltStateTest extends RepairFixture {
   /**
    * Asserts that the replay is refused for {@code cause}, and then runs it with --allow-partial.
    */
-  private static JsonNode replayInexactly(
-      Pipeline pipeline, String name, String revision, String cause) {
-    String[] command = {
-      "replay", name + ".out", "--from-revision", revision, "--rebuild-state", "--yes"
-    };
-    assertThat(pipeline.runCommand(command).err()).contains(cause, "--allow-partial");
-    JsonNode replay = pipeline.runJson(ObjectArrays.concat(command, "--allow-partial"));
+  private JsonNode replayInexactly(Pipeline pipeline, String name, String revision, String cause)
+      throws IOException {
+    assertRefused(pipeline, name, revision, cause);
+    JsonNode replay = replayFrom(pipeline, name, revision, "--allow-partial");
     assertThat(replay.path("exact").asBoolean()).isFalse();
+    assertThat(replay.path("notes").toString()).contains(cause);
     return replay;
-  }
-
-  private static JsonNode replayFrom(Pipeline pipeline, String name, String revision) {
-    return pipeline.runJson(
-        "replay", name + ".out", "--from-revision", revision, "--rebuild-state", "--yes");
   }
 
   /** Runs last, because it leaves a server down. */
@@ -889,11 +836,5 @@ class RebuiltStateTest extends RepairFixture {
         .allSatisfy(record ->
             assertThat(record.path("count").asLong())
                 .isEqualTo(record.path("value").asLong() / 7 + 1));
-  }
-
-  private Map<String, JsonNode> getLatestById(String path) {
-    Map<String, JsonNode> records = new HashMap<>();
-    sink.getRecords(path).forEach(record -> records.put(record.path("_id").asString(), record));
-    return records;
   }
 }

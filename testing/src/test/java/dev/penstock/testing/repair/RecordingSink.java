@@ -59,6 +59,11 @@ public final class RecordingSink implements AutoCloseable {
     return getLines(path).stream().map(JsonMapper.shared()::readTree).toList();
   }
 
+  /** Returns every delivery of a record, in order of arrival. */
+  List<JsonNode> getDeliveries(String path) {
+    return getQueue(path).stream().map(JsonMapper.shared()::readTree).toList();
+  }
+
   /** Like {@link #getRecords}, for any format with one record in each line. */
   List<String> getLines(String path) {
     return getQueue(path).stream().distinct().toList();

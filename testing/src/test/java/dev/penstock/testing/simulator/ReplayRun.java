@@ -173,7 +173,7 @@ final class ReplayRun {
     }
   }
 
-  /** Returns whether the replay claims to be exact. */
+  /** Returns false if the replay is refused before its first delivery. */
   private boolean runReplay(int stageIndex, long fromRevision, long beforeRevision) {
     String replayId = "replay-" + ++replayCount;
     long recordsPerSecond =
@@ -204,9 +204,10 @@ final class ReplayRun {
               new ReplayContext(member.services(), flows, request, Duration.ZERO));
         });
     logAction(planned.request());
+    int correctionCount = cluster.history.correctionIndexes.cardinality();
     ReplayJob replay = cluster.await(member -> member.control().getJobs().startReplay(planned));
     for (long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
-        replay.state() != ReplayJob.State.DONE; ) {
+        replay.state() != ReplayJob.State.DONE && !replay.isRefused(); ) {
       if (simulation.getNowNanos() > deadlineNanos
           || (replay.state() == ReplayJob.State.FAILED && faults.getLog().isEmpty())) {
         throw new AssertionError("The replay has not finished: " + replay);
@@ -216,17 +217,26 @@ final class ReplayRun {
         isHealed = true;
         faults.heal();
       }
+      String requestId = Long.toString(simulation.getNowNanos());
       if (!graph.job.installsState && random.nextInt(10) == 0) {
         cluster.runOn(
             cluster.pickDataServer(),
             member -> {
-              var _ = member.control().getJobs().setReplayRunning(replayId, false);
+              var _ =
+                  member
+                      .control()
+                      .getJobs()
+                      .setReplayRunning(requestId, "operator", replayId, false);
             });
       }
       if (replay.state() == ReplayJob.State.FAILED || replay.state() == ReplayJob.State.CANCELLED) {
         logAction("resume after " + replay.parts().stream().map(ReplayPart::error).toList());
         replay =
-            cluster.await(member -> member.control().getJobs().setReplayRunning(replayId, true));
+            cluster.await(member ->
+                member
+                    .control()
+                    .getJobs()
+                    .setReplayRunning("resume " + requestId, "operator", replayId, true));
       } else {
         replay = cluster.await(member -> member.control().getJobs().getReplay(replayId));
       }
@@ -235,7 +245,17 @@ final class ReplayRun {
     for (ReplayPart part : replay.parts()) {
       RunChecker.requireEqual("Failures of " + replayId, List.of(), part.counts().samples());
     }
-    return replay.isExact() && replay.parts().stream().allMatch(part -> part.notes().isEmpty());
+    RunChecker.requireEqual(
+        "Without allowPartial, only a refused replay is inexact",
+        !replay.isRefused(),
+        replay.hasNoGaps());
+    if (replay.isRefused()) {
+      RunChecker.requireEqual(
+          "Deliveries of a refused replay",
+          correctionCount,
+          cluster.history.correctionIndexes.cardinality());
+    }
+    return !replay.isRefused();
   }
 
   /** Repeats {@code call} on a thread of a random server while it fails with status 503. */

@@ -1,0 +1,128 @@
+package dev.penstock.server.replay;
+
+import com.google.common.hash.Hashing;
+import dev.penstock.graph.GraphNode;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The definitions of some nodes and everything upstream at one revision. All ids, also those in
+ * {@code inputs}, are full and current ones.
+ */
+record PathDefinitions(Map<String, JsonNode> nodes) {
+  private static final Set<String> STATEFUL_TYPES =
+      Set.of("state", "deduplicate", "resample", "window", "sort", "silence");
+
+  /** Returns the definitions of those of {@code nodeIds} that exist, and of all nodes upstream. */
+  PathDefinitions selectUpstream(Collection<String> nodeIds) {
+    Map<String, JsonNode> upstream = new TreeMap<>();
+    for (ArrayDeque<String> pendingIds = new ArrayDeque<>(nodeIds); !pendingIds.isEmpty(); ) {
+      String nodeId = pendingIds.remove();
+      JsonNode definition = nodes.get(nodeId);
+      if (definition != null && upstream.put(nodeId, definition) == null) {
+        listInputs(nodeId, definition).forEach(input -> pendingIds.add(input.nodeId()));
+      }
+    }
+    return new PathDefinitions(upstream);
+  }
+
+  static List<GraphNode.Edge> listInputs(String nodeId, JsonNode definition) {
+    return definition
+        .path("inputs")
+        .valueStream()
+        .map(input -> GraphNode.Edge.parseReference(input.asString(), nodeId))
+        .toList();
+  }
+
+  Set<String> listIngestorIds() {
+    Set<String> ingestorIds = new TreeSet<>(nodes.keySet());
+    ingestorIds.removeIf(nodeId -> !isIngestor(Objects.requireNonNull(nodes.get(nodeId))));
+    return ingestorIds;
+  }
+
+  static boolean isIngestor(JsonNode definition) {
+    return definition.path("kind").asString("").equals("ingestor");
+  }
+
+  /** Returns false for a node that does not exist. */
+  boolean hasStep(String nodeId, String type) {
+    return listSteps(nodeId).stream().anyMatch(step -> step.has(type));
+  }
+
+  boolean isStateful(String nodeId) {
+    return countStepsToState(nodeId) > 0;
+  }
+
+  /**
+   * Returns a hash of everything that decides what the records of {@code ingestorId} do to the
+   * state of {@code nodeId}, or null if they do not reach it. Names and unkeyed relays do not alter
+   * it.
+   */
+  @Nullable String hashStateLogic(String nodeId, String ingestorId) {
+    return isStateful(nodeId)
+        ? hashSteps(nodeId, countStepsToState(nodeId), ingestorId, new HashMap<>()).orElse(null)
+        : null;
+  }
+
+  private Optional<String> hashSteps(
+      String nodeId, int stepCount, String ingestorId, Map<String, Optional<String>> outputHashes) {
+    JsonNode definition = Objects.requireNonNull(nodes.get(nodeId));
+    List<String> inputHashes =
+        listInputs(nodeId, definition).stream()
+            .flatMap(input -> hashInput(input, ingestorId, outputHashes).stream())
+            .toList();
+    if (inputHashes.isEmpty() && !nodeId.equals(ingestorId)) {
+      return Optional.empty();
+    }
+    String hash = inputHashes.size() == 1 ? inputHashes.getFirst() : extendHash("", inputHashes);
+    if (definition.has("key")) {
+      hash = extendHash(hash, definition.get("key"));
+    }
+    for (JsonNode step : listSteps(nodeId).subList(0, stepCount)) {
+      hash = extendHash(hash, step);
+    }
+    return Optional.of(hash);
+  }
+
+  private Optional<String> hashInput(
+      GraphNode.Edge input, String ingestorId, Map<String, Optional<String>> outputHashes) {
+    String nodeId = input.nodeId();
+    if (!outputHashes.containsKey(nodeId)) {
+      outputHashes.put(
+          nodeId, hashSteps(nodeId, listSteps(nodeId).size(), ingestorId, outputHashes));
+    }
+    JsonNode routes = Objects.requireNonNull(nodes.get(nodeId)).path("routes");
+    return Objects.requireNonNull(outputHashes.get(nodeId))
+        .map(
+            hash -> routes.isMissingNode() ? hash : extendHash(hash, routes + ":" + input.route()));
+  }
+
+  private static String extendHash(String hash, Object part) {
+    return Hashing.sha256().hashString(hash + part, StandardCharsets.UTF_8).toString();
+  }
+
+  private int countStepsToState(String nodeId) {
+    List<JsonNode> steps = listSteps(nodeId);
+    int count = steps.size();
+    while (count > 0 && STATEFUL_TYPES.stream().noneMatch(steps.get(count - 1)::has)) {
+      count--;
+    }
+    return count;
+  }
+
+  private List<JsonNode> listSteps(String nodeId) {
+    JsonNode definition = nodes.get(nodeId);
+    return definition == null ? List.of() : definition.path("steps").valueStream().toList();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.penstock.testing.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Replays through state to the emitter {@code out} of a pipeline. */
+abstract class ReplayFixture extends RepairFixture {
+  ReplayFixture() {
+    super(3);
+  }
+
+  static JsonNode replayFrom(Pipeline pipeline, String name, String revision, String... options) {
+    return pipeline.runJson(createCommand(name, revision, options));
+  }
+
+  /**
+   * Asserts that the replay is refused for {@code cause}, and has delivered and installed nothing.
+   */
+  final void assertRefused(
+      Pipeline pipeline, String name, String revision, String cause, String... options)
+      throws IOException {
+    JsonNode graphRevision = api.get("/v1/graph").path("revision");
+
+    Pipeline.Result result = pipeline.runCommand(createCommand(name, revision, options));
+
+    assertThat(result.exitCode()).as(result.toString()).isNotZero();
+    assertThat(result.err()).contains(cause, "--allow-partial").doesNotContain("--resume");
+    assertThat(api.get("/v1/graph").path("revision")).isEqualTo(graphRevision);
+    assertThat(api.get("/v1/replays?node=" + name + ".out").path("replays"))
+        .filteredOn(replay -> !replay.path("state").asString().equals("done"))
+        .allSatisfy(replay -> {
+          assertThat(replay.path("refused").asBoolean()).isTrue();
+          assertThat(replay.path("outputs").asLong()).isZero();
+        });
+  }
+
+  private static String[] createCommand(String name, String revision, String... options) {
+    return ObjectArrays.concat(
+        new String[] {
+          "replay", name + ".out", "--from-revision", revision, "--rebuild-state", "--yes"
+        },
+        options,
+        String.class);
+  }
+
+  /** Returns the revision of a change that resets the junction of the pipeline {@code name}. */
+  final String resetStep(String name, String steps) throws IOException {
+    ObjectNode change =
+        parseJson(
+            "{'id':'%s','operations':[{'op':'put','node':'%1$s.step','resetState':true}]}"
+                .formatted(name));
+    change
+        .withObject("/operations/0")
+        .set(
+            "definition",
+            YAMLMapper.shared()
+                .readTree("{kind: junction, inputs: [source], steps: [" + steps + "]}"));
+    return api.post("/v1/changes", change).path("revision").asString();
+  }
+
+  final Map<String, JsonNode> getLatestById(String path) {
+    Map<String, JsonNode> records = new HashMap<>();
+    sink.getDeliveries(path).forEach(record -> records.put(record.path("_id").asString(), record));
+    return records;
+  }
+}
