@@ -109,7 +109,9 @@ final class StreamUpdate {
         node.startsStream() ? factory.createRoot(inputs.values()) : null);
   }
 
-  /** A stream mixes its ingestors' records, so a node appends what any of them needs. */
+  /**
+   * A stream's ingestors have equal suffixes, unless release 0.4.0 or an earlier one stored them.
+   */
   private FlowSuffixes joinSuffixes(GraphNode node, String streamId) {
     Map<String, Set<String>> suffixesByInput = new TreeMap<>();
     Set<String> emitterSuffixes = new TreeSet<>();

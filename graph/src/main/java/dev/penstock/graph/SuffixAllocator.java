@@ -14,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * the same record must not end alike.
  */
 final class SuffixAllocator<P> {
+  /** A path that is about to be added to {@code allocator}. */
+  record Request<P>(SuffixAllocator<P> allocator, P path, Set<String> upstreamEndings) {
+    @Nullable P findConflict(String suffix) {
+      return allocator.findConflict(path, suffix, upstreamEndings);
+    }
+  }
+
   private final BiPredicate<P, P> overlaps;
   private final Map<String, List<P>> pathsByEnding = new TreeMap<>();
 
@@ -29,12 +36,24 @@ final class SuffixAllocator<P> {
    * @param upstreamEndings the last suffixes of the ids that enter the path
    */
   String allocateSuffix(P path, String preferred, String name, Set<String> upstreamEndings) {
+    return allocateSharedSuffix(
+        List.of(new Request<>(this, path, upstreamEndings)), preferred, name);
+  }
+
+  /** As {@link #allocateSuffix}, for paths of different allocators that must get one suffix. */
+  static <P> String allocateSharedSuffix(List<Request<P>> requests, String preferred, String name) {
     String suffix = preferred;
-    for (int number = 1; findConflict(path, suffix, upstreamEndings) != null; number++) {
+    for (int number = 1; hasConflict(requests, suffix); number++) {
       suffix = "/" + name + (number == 1 ? "" : "." + number);
     }
-    addPath(path, suffix, upstreamEndings);
+    for (Request<P> request : requests) {
+      request.allocator.addPath(request.path, suffix, request.upstreamEndings);
+    }
     return suffix;
+  }
+
+  private static <P> boolean hasConflict(List<Request<P>> requests, String suffix) {
+    return requests.stream().anyMatch(request -> request.findConflict(suffix) != null);
   }
 
   void addPath(P path, String suffix, Set<String> upstreamEndings) {

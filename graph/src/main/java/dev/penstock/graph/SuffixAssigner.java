@@ -2,29 +2,53 @@ package dev.penstock.graph;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Multimaps;
 import dev.penstock.core.connector.SinkAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the id suffixes of the flows in a change's scope. An input or an emitter keeps its suffix
- * unless that would repeat an id. Used once.
+ * unless that would repeat an id. A task appends one suffix to all records of a stream, so the
+ * ingestors of an {@linkplain IngestorGroups group} get the same. Used once.
  */
 final class SuffixAssigner {
+  private record Input(Flow flow, Flow.Link link, @Nullable String oldSuffix) {}
+
+  private record InputGroup(String reference, long groupKey) {}
+
   private final Graph oldGraph;
   private final Graph graph;
-  private final Renames renames;
+  private final FormerSuffixes former;
   private final List<NodeProblem> problems;
   private final OverlapAnalysis overlaps = new OverlapAnalysis();
-  private final Map<Flow, FlowSuffixes> assigned = new HashMap<>();
+  private final Map<Flow, FlowSuffixes> assigned = new LinkedHashMap<>();
+
+  /** The assigned flows that are outside the scope unless they get another suffix. */
+  private final Set<Flow> uneditedFlows = new HashSet<>();
+
+  /** The keys of the ingestors in scope at each node that is yet to be assigned, upstream first. */
+  private final TreeMap<GraphNode, Set<Long>> pendingKeysByNode =
+      new TreeMap<>(Comparator.comparingInt(GraphNode::depth).thenComparing(GraphNode::nodeId));
+
+  private final List<List<Flow>> emitterGroups = new ArrayList<>();
+  private final Set<Flow> resuffixedEmitters = new HashSet<>();
+  private final Map<Graph.DeliveryKey, SuffixAllocator<Flow>> allocatorsByDelivery =
+      new HashMap<>();
+  private final Map<Long, IngestorGroups> outputGroupsByNodeKey = new HashMap<>();
   private final Interner<FlowSuffixes> interner = Interners.newStrongInterner();
   private final Map<Flow, Set<String>> endingsByFlow = new HashMap<>();
   private final Map<String, String> scopesByDestination = new HashMap<>();
@@ -33,120 +57,245 @@ final class SuffixAssigner {
   SuffixAssigner(Graph oldGraph, Graph graph, Renames renames, List<NodeProblem> problems) {
     this.oldGraph = oldGraph;
     this.graph = graph;
-    this.renames = renames;
+    former = new FormerSuffixes(oldGraph, renames);
     this.problems = problems;
   }
 
-  /** Returns the nodes that must store other suffixes. {@code changes} start upstream. */
+  /** Returns the nodes that must store other suffixes. */
   List<GraphNode> assignSuffixes(List<FlowChange> changes) {
-    Set<Graph.DeliveryKey> deliveries = new TreeSet<>();
+    Set<Long> outdatedKeys = new TreeSet<>();
     for (FlowChange change : changes) {
-      Flow flow = graph.findFlow(change.nodeKey(), change.ingestorKey());
-      if (flow != null) {
-        assigned.put(
-            flow, interner.intern(new FlowSuffixes(assignInputs(flow), getPreferredSuffix(flow))));
-        if (flow.getNode().destination() != null) {
-          deliveries.add(new Graph.DeliveryKey(getScope(flow), change.ingestorKey()));
+      GraphNode node = graph.findNodeByKey(change.nodeKey());
+      if (node != null) {
+        scheduleFlow(node, change.ingestorKey());
+        if (change.newNode() == null
+            && node.idSuffixes() != null
+            && node.idSuffixes().byIngestor().containsKey(change.ingestorKey())) {
+          outdatedKeys.add(node.nodeKey());
         }
       }
     }
-    deliveries.forEach(this::assignEmitters);
-    Set<Long> outdatedKeys = new TreeSet<>();
-    changes.stream().filter(this::isOutdated).forEach(change -> outdatedKeys.add(change.nodeKey()));
-    return outdatedKeys.stream()
-        .map(key -> storeSuffixes(Objects.requireNonNull(graph.findNodeByKey(key))))
+    while (!pendingKeysByNode.isEmpty()) {
+      Map.Entry<GraphNode, Set<Long>> next = pendingKeysByNode.pollFirstEntry();
+      assignNode(next.getKey(), next.getValue());
+    }
+    // The emitters that were at the sink come first, and of those the ones outside the scope.
+    emitterGroups.stream()
+        .sorted(
+            Comparator.<List<Flow>, Boolean>comparing(
+                    group -> group.stream().allMatch(flow -> findContinuedFlow(flow) == null))
+                .thenComparing(group -> findDeclaredSuffix(group.getFirst()) == null)
+                .thenComparing(group -> group.stream().noneMatch(uneditedFlows::contains))
+                .thenComparing(group -> group.getFirst().getNode().nodeId()))
+        .toList()
+        .forEach(this::assignEmitter);
+    assigned.keySet().stream()
+        .filter(this::isOutdated)
+        .forEach(flow -> outdatedKeys.add(flow.getNode().nodeKey()));
+    return outdatedKeys.stream().map(key -> storeSuffixes(graph.getNodeByKey(key))).toList();
+  }
+
+  private void scheduleFlow(GraphNode node, long ingestorKey) {
+    pendingKeysByNode.computeIfAbsent(node, _ -> new TreeSet<>()).add(ingestorKey);
+  }
+
+  private void assignNode(GraphNode node, Set<Long> ingestorKeys) {
+    Map<Long, Flow> flowsByIngestor = graph.getFlows(node.nodeId());
+    List<Flow> edited =
+        ingestorKeys.stream().flatMap(key -> Stream.ofNullable(flowsByIngestor.get(key))).toList();
+    boolean isGrouped =
+        graph.streams.containsKey(node.nodeKey())
+            && (node.inputs().size() > 1
+                || former.mayHaveSuffixes(node.nodeId())
+                || edited.stream().anyMatch(this::sharesSink));
+    List<Flow> unedited = isGrouped ? findUneditedFlows(node, ingestorKeys) : List.of();
+    uneditedFlows.addAll(unedited);
+    // An ingestor that joins a stream gets the suffixes of those that are in it.
+    List<Flow> flows =
+        Stream.concat(
+                unedited.stream(),
+                edited.stream()
+                    .sorted(Comparator.comparing(flow -> isGrouped && !former.wasInStream(flow))))
+            .toList();
+    assignInputs(flows);
+    if (node.sink() != null) {
+      IngestorGroups groups = new IngestorGroups();
+      if (isGrouped) {
+        groups.addStreams(graph, graph.getStreamFlows(node.nodeId()).keySet());
+      }
+      Multimaps.index(flows, flow -> groups.findGroupKey(flow.getIngestorKey()))
+          .asMap()
+          .values()
+          .forEach(group -> addEmitterGroup(List.copyOf(group)));
+    }
+    for (Flow flow : unedited) {
+      if (isOutdated(flow)) {
+        graph
+            .getConsumerIds(node.nodeId())
+            .forEach(id -> scheduleFlow(graph.getNode(id), flow.getIngestorKey()));
+      }
+    }
+  }
+
+  /** Returns the node's other flows that share a stream with an edited one in either graph. */
+  private List<Flow> findUneditedFlows(GraphNode node, Set<Long> editedKeys) {
+    IngestorGroups groups = new IngestorGroups();
+    for (Graph version : List.of(oldGraph, graph)) {
+      groups.addStreams(version, version.getExecutedFlows(node.nodeKey()).inputs().keySet());
+    }
+    Set<Long> groupKeys = editedKeys.stream().map(groups::findGroupKey).collect(Collectors.toSet());
+    return graph.getFlows(node.nodeId()).values().stream()
+        .filter(flow ->
+            !editedKeys.contains(flow.getIngestorKey())
+                && groupKeys.contains(groups.findGroupKey(flow.getIngestorKey())))
         .toList();
   }
 
-  private Map<String, String> assignInputs(Flow flow) {
-    Flow old = findOldFlow(flow);
-    Map<String, String> keptByReference = new HashMap<>();
-    if (old != null) {
-      FlowSuffixes oldSuffixes = FlowSuffixes.of(old);
-      for (Flow.Link link : old.getLinks()) {
-        String oldId = link.source().getNode().nodeId();
-        String newId = renames.getNewId(oldId);
-        if (oldId.equals(getOldId(newId))) {
-          keptByReference.put(
-              new GraphNode.Edge(newId, link.route()).formatReference(),
-              oldSuffixes.getInputSuffix(link));
-        }
+  /** The inputs that {@code flows} have had come first. */
+  private void assignInputs(List<Flow> flows) {
+    Map<InputGroup, List<Input>> inputsByGroup = new LinkedHashMap<>();
+    for (Flow flow : flows) {
+      Map<String, String> oldSuffixes = former.findInputSuffixes(flow);
+      for (Flow.Link link : flow.getLinks()) {
+        String reference = formatReference(link);
+        long groupKey = getOutputGroups(link.source()).findGroupKey(flow.getIngestorKey());
+        inputsByGroup
+            .computeIfAbsent(new InputGroup(reference, groupKey), _ -> new ArrayList<>())
+            .add(new Input(flow, link, oldSuffixes.get(reference)));
       }
     }
-    List<Flow.Link> links = new ArrayList<>(flow.getLinks());
-    links.sort(Comparator.comparing(link -> !keptByReference.containsKey(formatReference(link))));
-    SuffixAllocator<Flow.Link> allocator = new SuffixAllocator<>(overlaps::overlaps);
-    Map<String, String> suffixes = new TreeMap<>();
-    for (int index = 0; index < links.size(); index++) {
-      Flow.Link link = links.get(index);
-      String name = formatReference(link);
-      String suffix = keptByReference.get(name);
-      if (suffix == null) {
-        suffix = overlaps.overlapsSibling(links, index) ? "/" + name : "";
+    Map<Flow, SuffixAllocator<Flow.Link>> allocators = new HashMap<>();
+    Map<Flow, Map<String, String>> suffixesByFlow = new HashMap<>();
+    List<List<Input>> groups = new ArrayList<>(inputsByGroup.values());
+    groups.sort(Comparator.comparing(inputs -> findOldSuffix(inputs).isEmpty()));
+    for (List<Input> inputs : groups) {
+      String suffix = allocateInputSuffix(inputs, allocators);
+      for (Input input : inputs) {
+        suffixesByFlow
+            .computeIfAbsent(input.flow, _ -> new TreeMap<>())
+            .put(FlowSuffixes.formatInput(input.link), suffix);
       }
-      if (links.size() > 1) {
-        suffix = allocator.allocateSuffix(link, suffix, name, getEndings(link.source()));
-      }
-      suffixes.put(FlowSuffixes.formatInput(link), suffix);
     }
-    return suffixes;
+    for (Flow flow : flows) {
+      assigned.put(
+          flow, interner.intern(new FlowSuffixes(suffixesByFlow.getOrDefault(flow, Map.of()), "")));
+    }
   }
 
-  private String getPreferredSuffix(Flow flow) {
-    String declared = findDeclaredSuffix(graph, flow);
-    Flow old = findOldFlow(flow);
-    if (declared != null) {
-      return declared;
-    }
-    return old == null
-            || flow.getNode().destination() == null
-            || findDeclaredSuffix(oldGraph, old) != null
-        ? ""
-        : old.getNode().getEmitterSuffix();
+  private String allocateInputSuffix(
+      List<Input> inputs, Map<Flow, SuffixAllocator<Flow.Link>> allocators) {
+    String name = formatReference(inputs.getFirst().link);
+    List<SuffixAllocator.Request<Flow.Link>> requests =
+        inputs.stream()
+            .filter(input -> input.flow.getLinks().size() > 1)
+            .map(input ->
+                new SuffixAllocator.Request<>(
+                    allocators.computeIfAbsent(
+                        input.flow, _ -> new SuffixAllocator<>(overlaps::overlaps)),
+                    input.link,
+                    getEndings(input.link.source())))
+            .toList();
+    String preferred =
+        findOldSuffix(inputs)
+            .orElseGet(() -> inputs.stream().anyMatch(this::overlapsSibling) ? "/" + name : "");
+    return SuffixAllocator.allocateSharedSuffix(requests, preferred, name);
   }
 
-  /**
-   * The emitters outside the scope come first, then those that were at the sink, then the others.
-   */
-  private void assignEmitters(Graph.DeliveryKey delivery) {
-    Set<String> emitterIds = graph.emittersByDelivery.get(delivery);
-    if (emitterIds.size() == 1) {
+  private boolean overlapsSibling(Input input) {
+    List<Flow.Link> links = input.flow.getLinks();
+    return overlaps.overlapsSibling(links, links.indexOf(input.link));
+  }
+
+  private static Optional<String> findOldSuffix(List<Input> inputs) {
+    return inputs.stream().flatMap(input -> Stream.ofNullable(input.oldSuffix)).findFirst();
+  }
+
+  private IngestorGroups getOutputGroups(Flow source) {
+    return outputGroupsByNodeKey.computeIfAbsent(
+        source.getNode().nodeKey(),
+        key ->
+            new IngestorGroups()
+                .addStreams(graph, graph.getExecutedFlows(key).getOutputs().keySet()));
+  }
+
+  /** Gives the flows of one emitter and group their preferred suffix. */
+  private void addEmitterGroup(List<Flow> group) {
+    String suffix = findDeclaredSuffix(group.getFirst());
+    if (suffix == null) {
+      suffix =
+          group.stream()
+              .filter(flow -> !former.hasDeclaredSuffix(flow))
+              .flatMap(flow -> Stream.ofNullable(former.findEmitterSuffix(flow)))
+              .findFirst()
+              .orElse("");
+    }
+    for (Flow flow : group) {
+      setEmitterSuffix(flow, suffix);
+      if (!suffix.equals(former.findEmitterSuffix(flow))) {
+        resuffixedEmitters.add(flow);
+      }
+    }
+    if (group.stream().anyMatch(this::sharesSink)) {
+      emitterGroups.add(group);
+    }
+  }
+
+  private void assignEmitter(List<Flow> group) {
+    Flow first = group.getFirst();
+    String nodeId = first.getNode().nodeId();
+    String preferred = getSuffixes(first).emitterSuffix();
+    List<SuffixAllocator.Request<Flow>> requests =
+        group.stream()
+            .map(flow ->
+                new SuffixAllocator.Request<>(
+                    allocatorsByDelivery.computeIfAbsent(getDelivery(flow), this::createAllocator),
+                    flow,
+                    getEndings(flow)))
+            .toList();
+    if (findDeclaredSuffix(first) == null) {
+      String suffix = SuffixAllocator.allocateSharedSuffix(requests, preferred, nodeId);
+      group.forEach(flow -> setEmitterSuffix(flow, suffix));
       return;
     }
-    List<Flow> emitters =
-        emitterIds.stream()
-            .map(id -> Objects.requireNonNull(graph.getFlows(id).get(delivery.ingestorKey())))
-            .sorted(
-                Comparator.<Flow, Boolean>comparing(assigned::containsKey)
-                    .thenComparing(flow -> findContinuedFlow(flow) == null)
-                    .thenComparing(flow -> findDeclaredSuffix(graph, flow) == null))
-            .toList();
-    SuffixAllocator<Flow> allocator = new SuffixAllocator<>(this::canRepeatIds);
-    for (Flow flow : emitters) {
-      FlowSuffixes suffixes = getSuffixes(flow);
-      String nodeId = flow.getNode().nodeId();
-      String suffix = suffixes.emitterSuffix();
-      if (assigned.containsKey(flow) && findDeclaredSuffix(graph, flow) == null) {
-        assigned.put(
-            flow,
-            suffixes.withEmitterSuffix(
-                allocator.allocateSuffix(flow, suffix, nodeId, getEndings(flow))));
-        continue;
-      }
-      Flow other =
-          assigned.containsKey(flow)
-              ? allocator.findConflict(flow, suffix, getEndings(flow))
-              : null;
+    for (SuffixAllocator.Request<Flow> request : requests) {
+      Flow other = request.findConflict(preferred);
       if (other != null) {
         problems.add(
             new NodeProblem(
                 nodeId,
                 "idSuffix",
                 "With idSuffix='%s', records of %s would get the ids that %s gives them at this sink; choose another suffix"
-                    .formatted(suffix, flow.getIngestorId(), other.getNode().nodeId())));
+                    .formatted(
+                        preferred, request.path().getIngestorId(), other.getNode().nodeId())));
       }
-      allocator.addPath(flow, suffix, getEndings(flow));
+      request.allocator().addPath(request.path(), preferred, request.upstreamEndings());
     }
+  }
+
+  /** Returns an allocator with the emitters whose suffixes the change cannot alter. */
+  private SuffixAllocator<Flow> createAllocator(Graph.DeliveryKey delivery) {
+    SuffixAllocator<Flow> allocator = new SuffixAllocator<>(this::canRepeatIds);
+    for (String nodeId : graph.emittersByDelivery.get(delivery)) {
+      Flow flow = Objects.requireNonNull(graph.getFlows(nodeId).get(delivery.ingestorKey()));
+      if (!assigned.containsKey(flow)) {
+        allocator.addPath(
+            flow, Objects.requireNonNull(former.findEmitterSuffix(flow)), getEndings(flow));
+      }
+    }
+    return allocator;
+  }
+
+  private void setEmitterSuffix(Flow flow, String suffix) {
+    assigned.put(flow, interner.intern(getSuffixes(flow).withEmitterSuffix(suffix)));
+  }
+
+  private boolean sharesSink(Flow flow) {
+    return flow.getNode().destination() != null
+        && graph.emittersByDelivery.get(getDelivery(flow)).size() > 1;
+  }
+
+  private Graph.DeliveryKey getDelivery(Flow emitter) {
+    return new Graph.DeliveryKey(getScope(emitter), emitter.getIngestorKey());
   }
 
   /**
@@ -160,34 +309,19 @@ final class SuffixAssigner {
     Flow otherOld = findContinuedFlow(other);
     return SinkAddress.parseDestination(getDestination(emitter))
             .isSameSink(SinkAddress.parseDestination(getDestination(other)))
-        || (findDeclaredSuffix(graph, emitter) == null
+        || (findDeclaredSuffix(emitter) == null
             && (old == null || otherOld == null || !overlaps.canReachBoth(old, otherOld)));
   }
 
   /** Returns the emitter's old flow if that has the same sink and the preferred suffix. */
   private @Nullable Flow findContinuedFlow(Flow emitter) {
-    Flow old = findOldFlow(emitter);
+    Flow old = former.findOldFlow(emitter);
     return old != null
             && old.getNode().destination() != null
             && getScope(old).equals(getScope(emitter))
-            && old.getNode().getEmitterSuffix().equals(getPreferredSuffix(emitter))
+            && !resuffixedEmitters.contains(emitter)
         ? old
         : null;
-  }
-
-  /** Goes by names, so that a node or an ingestor with a new identity keeps its suffixes. */
-  private @Nullable Flow findOldFlow(Flow flow) {
-    GraphNode ingestor = oldGraph.findNode(getOldId(flow.getIngestorId()));
-    return ingestor == null
-        ? null
-        : oldGraph.getFlows(getOldId(flow.getNode().nodeId())).get(ingestor.nodeKey());
-  }
-
-  /** Returns an empty string for a new node that takes the id of a renamed one. */
-  private String getOldId(String nodeId) {
-    return renames
-        .getOldIds()
-        .getOrDefault(nodeId, renames.getNewId(nodeId).equals(nodeId) ? nodeId : "");
   }
 
   /** Returns the last suffixes of the ids that have passed the inputs of {@code flow}. */
@@ -210,15 +344,8 @@ final class SuffixAssigner {
     return suffixes == null ? FlowSuffixes.of(flow) : suffixes;
   }
 
-  private boolean isOutdated(FlowChange change) {
-    Flow flow = graph.findFlow(change.nodeKey(), change.ingestorKey());
-    if (flow != null) {
-      return !getSuffixes(flow).equals(FlowSuffixes.of(flow));
-    }
-    GraphNode node = graph.findNodeByKey(change.nodeKey());
-    return node != null
-        && node.idSuffixes() != null
-        && node.idSuffixes().byIngestor().containsKey(change.ingestorKey());
+  private boolean isOutdated(Flow flow) {
+    return !getSuffixes(flow).equals(FlowSuffixes.of(flow));
   }
 
   private GraphNode storeSuffixes(GraphNode node) {
@@ -242,8 +369,8 @@ final class SuffixAssigner {
     return Objects.requireNonNull(emitter.getNode().destination());
   }
 
-  private static @Nullable String findDeclaredSuffix(Graph owner, Flow flow) {
-    return owner.getNode(flow.getNode().nodeId()).findDeclaredSuffix();
+  private @Nullable String findDeclaredSuffix(Flow flow) {
+    return graph.getNode(flow.getNode().nodeId()).findDeclaredSuffix();
   }
 
   static String formatReference(Flow.Link link) {

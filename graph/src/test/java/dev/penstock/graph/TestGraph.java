@@ -141,6 +141,11 @@ final class TestGraph {
     graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
   }
 
+  void replaceSuffixes(String nodeId, Map<Long, FlowSuffixes> byIngestor) {
+    GraphNode stored = getNode(nodeId).withIdSuffixes(new IdSuffixes(null, byIngestor));
+    graph = graph.apply(new GraphDelta(List.of(stored), List.of())).graph();
+  }
+
   Graph getGraph() {
     return graph;
   }
