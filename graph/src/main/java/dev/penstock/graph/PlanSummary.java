@@ -6,6 +6,10 @@ import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     other, or replaces an id that passes to another node.
  * @param streams the junctions whose own stream gets a barrier, upstream first
  * @param instances the nodes whose number of instances the change alters, or decides anew
+ * @param waits the flows that get no barrier, but can wait in one stream with those of {@code
+ *     gates}. The leader adds them, because they depend on backlogs, so the hash omits them
  */
 public record PlanSummary(
     String planHash,
@@ -29,13 +35,36 @@ public record PlanSummary(
     Map<String, String> renames,
     List<StreamChange> streams,
     List<KeyMove> keyMoves,
-    List<Instances> instances) {
+    List<Instances> instances,
+    List<Gate> waits) {
   /** Creates the summary of a change that affects no state. */
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
     this(
         planHash, diff, gates, pipelines, List.of(), List.of(), Map.of(), List.of(), List.of(),
-        List.of());
+        List.of(), List.of());
+  }
+
+  public PlanSummary withWaits(List<Gate> newWaits) {
+    return new PlanSummary(
+        planHash, diff, gates, pipelines, discards, windows, renames, streams, keyMoves, instances,
+        newWaits);
+  }
+
+  /**
+   * Returns the announced scope: {@code gates} and {@code waits}, with one element for each node.
+   */
+  public List<Gate> listScope() {
+    if (waits.isEmpty()) {
+      return gates;
+    }
+    Map<String, Set<String>> idsByNode = new TreeMap<>();
+    Stream.concat(gates.stream(), waits.stream())
+        .forEach(gate ->
+            idsByNode.computeIfAbsent(gate.node, _ -> new TreeSet<>()).addAll(gate.ingestors));
+    return idsByNode.entrySet().stream()
+        .map(entry -> new Gate(entry.getKey(), List.copyOf(entry.getValue())))
+        .toList();
   }
 
   /** Returns the id after the change of each node that it renames, by its id before. */

@@ -360,7 +360,8 @@ public final class Planner {
         Collections.unmodifiableMap(renames.getOldIds()),
         streams.listStreamChanges(),
         keyMoves,
-        instances);
+        instances,
+        List.of());
   }
 
   private static List<PlanSummary.NodeDiff> computeDiff(

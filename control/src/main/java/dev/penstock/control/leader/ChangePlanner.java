@@ -11,6 +11,7 @@ import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.SourceEdit;
+import dev.penstock.control.state.WaitScope;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphDelta;
@@ -62,6 +63,16 @@ final class ChangePlanner {
 
     Graph graph() {
       return result.graph();
+    }
+
+    Planned withWaits(List<PlanSummary.Gate> waits) {
+      return new Planned(
+          baseRevision,
+          baseGraph,
+          new PlanResult.Plan(delta(), summary().withWaits(waits), result.transition()),
+          edit,
+          sourceEdits,
+          endedIdPeriods);
     }
   }
 
@@ -256,7 +267,9 @@ final class ChangePlanner {
         return createConflict(conflict);
       }
     }
-    return problems.isEmpty() ? plan : createInvalid(problems);
+    return problems.isEmpty()
+        ? plan.withWaits(WaitScope.findWaits(context.state, plan.baseGraph(), plan.result()))
+        : createInvalid(problems);
   }
 
   /**

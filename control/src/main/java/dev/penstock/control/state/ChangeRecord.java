@@ -30,7 +30,7 @@ public record ChangeRecord(
       for (PlanSummary.NodeDiff diff : plan.diff()) {
         size += ELEMENT_SIZE + getLength(diff.beforeJson()) + getLength(diff.afterJson());
       }
-      for (PlanSummary.Gate gate : plan.gates()) {
+      for (PlanSummary.Gate gate : plan.listScope()) {
         size += ELEMENT_SIZE * (1L + gate.ingestors().size());
       }
       for (PlanSummary.Windows windows : plan.windows()) {

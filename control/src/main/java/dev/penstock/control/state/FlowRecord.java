@@ -2,6 +2,8 @@ package dev.penstock.control.state;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A flow and its unretired segments, oldest first. Only the last one can be open. */
@@ -111,6 +113,16 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
   /** Returns the ids that the ingestors of {@code segment} had when it opened. */
   public List<String> getIngestorIds(Segment segment) {
     return readsJunctionStream() ? segment.version().upstreamIngestorIds() : List.of(ingestorId);
+  }
+
+  /** Returns the ingestors of the closed segments, or of the open one, with {@code destination}. */
+  Set<String> collectIngestorIds(@Nullable String destination, boolean isClosed) {
+    return segments.stream()
+        .filter(segment ->
+            segment.isClosed() == isClosed
+                && Objects.equals(segment.version().destination(), destination))
+        .flatMap(segment -> getIngestorIds(segment).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the newest revision that has had this flow in scope. */

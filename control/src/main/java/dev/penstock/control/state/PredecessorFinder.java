@@ -2,8 +2,6 @@ package dev.penstock.control.state;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import dev.penstock.graph.GraphNode;
-import dev.penstock.graph.NodeIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,42 +51,35 @@ public final class PredecessorFinder {
   }
 
   /**
-   * The flows that have left one domain with a backlog, each with its first departure.
+   * The flows that have a backlog in one domain.
    *
-   * @param unreplaced those whose ingestor's id does not belong to a newer ingestor
-   * @param fromIngestors the first closed segment of each flow from an ingestor, also if it
-   *     continues
+   * @param fromIngestors the first closed segment of each flow from an ingestor
    * @param fromJunctions the same for the flows from the stream of a junction
    */
-  private record Departures(
-      Map<String, List<Predecessor>> byIngestorId,
-      List<Predecessor> all,
-      List<Predecessor> unreplaced,
+  private record Backlogs(
+      IngestorDepartures.Index departures,
       List<Predecessor> fromIngestors,
       List<Predecessor> fromJunctions) {}
-
-  /** The revision at which a flow of a deleted ingestor left its domain. */
-  private record IngestorDeparture(String ingestorId, long revision) {}
 
   private final ControlState state;
   private final FlowTable flows;
   private final Map<OrderGroup, List<Predecessor>> predecessorsByGroup = new HashMap<>();
   private final Map<OrderGroup, Table<String, SelectionChange, Predecessor>> changesByGroup =
       new HashMap<>();
-  private final Map<FlowId, Set<String>> pipelinesByFlow = new HashMap<>();
-  private final Map<String, Departures> departuresByDomain = new HashMap<>();
+  private final Map<String, Backlogs> backlogsByDomain = new HashMap<>();
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
-  private final Map<IngestorDeparture, Set<Long>> laterIngestorsByDeparture = new HashMap<>();
+  private final IngestorDepartures departures;
   private final StreamMoves streamMoves;
 
   public PredecessorFinder(ControlState state) {
     this.state = state;
     flows = state.flows;
+    departures = new IngestorDepartures(state);
     streamMoves = new StreamMoves(state);
   }
 
   /** Returns the groups of all ingestors that have a closed segment in the domain or an alias. */
-  private List<OrderGroup> listClosedGroups(String domain) {
+  List<OrderGroup> listClosedGroups(String domain) {
     return listAliases(new OrderGroup(domain, 0)).stream()
         .flatMap(alias -> flows.getClosedGroups(alias.domain()).stream())
         .toList();
@@ -210,28 +200,18 @@ public final class PredecessorFinder {
     if (sibling != null) {
       ids.add(sibling.getId());
     }
-    Departures departures =
-        departuresByDomain.computeIfAbsent(group.domain(), _ -> findDepartures(group));
-    if (previous != null
-        && departures.all.isEmpty()
-        && departures.fromJunctions.isEmpty()
-        && !flow.readsJunctionStream()) {
-      return ids;
-    }
+    Backlogs backlogs = backlogsByDomain.computeIfAbsent(group.domain(), _ -> findBacklogs(group));
     List<Predecessor> replaced = new ArrayList<>();
-    for (Predecessor other : departures.byIngestorId.getOrDefault(flow.ingestorId(), List.of())) {
-      if (other.flow.id().ingestorKey() != group.ingestorKey()) {
-        replaced.add(other);
-      }
-    }
     if (previous == null) {
       replaced.addAll(findOwnBacklogsAtAliases(flow, segment, group));
-      (replaced.isEmpty() ? departures.all : departures.unreplaced)
-          .stream().filter(other -> canReplace(flow, segment, other)).forEach(replaced::add);
     }
+    backlogs
+        .departures
+        .findReplaced(flow, previous, segment)
+        .forEach(other -> replaced.add(new Predecessor(other.flow(), other.segment())));
     Stream.concat(
-            departures.fromJunctions.stream(),
-            flow.readsJunctionStream() ? departures.fromIngestors.stream() : Stream.empty())
+            backlogs.fromJunctions.stream(),
+            flow.readsJunctionStream() ? backlogs.fromIngestors.stream() : Stream.empty())
         .filter(
             other -> streamMoves.canMoveKeys(other.flow, other.segment, flow, previous, segment))
         .forEach(replaced::add);
@@ -239,23 +219,6 @@ public final class PredecessorFinder {
         .filter(other -> other.segment.closeRevision() <= segment.openRevision())
         .forEach(other -> ids.add(other.getId()));
     return ids;
-  }
-
-  private boolean hasDeletedIngestor(Predecessor other) {
-    return other.flow.readsJunctionStream()
-        ? other.flow.getIngestorIds(other.segment).stream()
-            .anyMatch(id -> state.graph.findNode(id) == null)
-        : state.graph.findNodeByKey(other.flow.id().ingestorKey()) == null;
-  }
-
-  /** Returns whether the flow of {@code other} leaves its group at {@code revision}. */
-  private boolean endsAt(Predecessor other, long revision) {
-    int lastIndex = other.flow.countSegmentsBefore(revision) - 1;
-    FlowRecord.Segment last = other.flow.segments().get(Math.max(0, lastIndex));
-    return last.closeRevision() == revision
-        && !other.flow.isContinued(lastIndex)
-        && Objects.equals(
-            flows.findGroup(other.flow, last), flows.findGroup(other.flow, other.segment));
   }
 
   /**
@@ -309,46 +272,6 @@ public final class PredecessorFinder {
   }
 
   /**
-   * Returns whether a flow that starts with {@code segment} can take over another ingestor's keys.
-   */
-  private boolean canReplace(FlowRecord flow, FlowRecord.Segment segment, Predecessor other) {
-    long otherKey = other.flow.id().ingestorKey();
-    boolean isSameNode = other.flow.id().nodeKey() == flow.id().nodeKey();
-    boolean isSameChange = endsAt(other, segment.openRevision());
-    if (otherKey == flow.id().ingestorKey()) {
-      return false;
-    }
-    if (!hasDeletedIngestor(other)) {
-      return isSameChange && isSameNode;
-    }
-    return isSameChange
-        || isSameNode
-        || pipelinesByFlow
-            .computeIfAbsent(other.flow.id(), _ -> findPipelines(other))
-            .contains(NodeIds.getPipeline(flow.ingestorId()))
-        || laterIngestorsByDeparture
-            .computeIfAbsent(
-                new IngestorDeparture(other.flow.ingestorId(), other.segment.closeRevision()),
-                this::findLaterIngestors)
-            .contains(flow.id().ingestorKey());
-  }
-
-  /** Returns the ingestors whose flows have since started at a node that the deleted one fed. */
-  private Set<Long> findLaterIngestors(IngestorDeparture departure) {
-    return state.history.findFormerNodes(departure.ingestorId, departure.revision).stream()
-        .flatMap(nodeId -> Stream.ofNullable(state.graph.findNode(nodeId)))
-        .flatMap(node -> flows.getIdsByNode(node.nodeKey()).stream())
-        .filter(id -> flows.get(id).segments().getFirst().openRevision() >= departure.revision)
-        .map(FlowId::ingestorKey)
-        .collect(Collectors.toSet());
-  }
-
-  /** Returns the pipelines in which a deleted ingestor can have a successor. */
-  private Set<String> findPipelines(Predecessor deleted) {
-    return state.history.findPipelines(deleted.flow.ingestorId(), deleted.segment.closeRevision());
-  }
-
-  /**
    * Returns the emitter's id if the group orders each emitter separately, or else an empty text.
    */
   private String getSinkStream(OrderGroup group, FlowRecord.Segment segment) {
@@ -377,37 +300,28 @@ public final class PredecessorFinder {
     return changes;
   }
 
-  private Departures findDepartures(OrderGroup successor) {
-    Departures departures =
-        new Departures(
-            new HashMap<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>());
+  private Backlogs findBacklogs(OrderGroup successor) {
+    Backlogs backlogs =
+        new Backlogs(departures.createIndex(), new ArrayList<>(), new ArrayList<>());
     for (OrderGroup group : listClosedGroups(successor.domain())) {
       for (FlowId id : flows.getClosedIds(group)) {
         FlowRecord flow = flows.get(id);
         long firstRevision = flows.getClosedRevisions(id, group.findDestination()).getFirst();
-        (flow.readsJunctionStream() ? departures.fromJunctions : departures.fromIngestors)
-            .add(new Predecessor(flow, flow.getSegment(firstRevision)));
-        Predecessor predecessor = findFirstDeparture(flow, group);
-        if (predecessor != null) {
-          String ingestorId = predecessor.flow.ingestorId();
-          GraphNode current = state.graph.findNode(ingestorId);
-          departures
-              .byIngestorId
-              .computeIfAbsent(ingestorId, _ -> new ArrayList<>())
-              .add(predecessor);
-          departures.all.add(predecessor);
-
-          if (current == null || current.nodeKey() == group.ingestorKey()) {
-            departures.unreplaced.add(predecessor);
-          }
+        Predecessor first = new Predecessor(flow, flow.getSegment(firstRevision));
+        if (flow.readsJunctionStream()) {
+          backlogs.fromJunctions.add(first);
+          backlogs.departures.addStreamDepartures(flow, group.findDestination());
+          continue;
+        }
+        backlogs.fromIngestors.add(first);
+        Predecessor last = findFirstDeparture(flow, group);
+        if (last != null) {
+          backlogs.departures.addDeparture(
+              new IngestorDepartures.Departure(flow, last.segment, flow.ingestorId()));
         }
       }
     }
-    return departures;
+    return backlogs;
   }
 
   private List<Predecessor> listPredecessors(OrderGroup group) {

@@ -118,14 +118,10 @@ final class StreamMoves {
   }
 
   private BacklogIngestors findIngestors(FlowRecord flow, FlowRecord.Segment first) {
-    Set<String> formerIds = new HashSet<>();
-    Set<String> currentIds = new HashSet<>();
-    for (FlowRecord.Segment segment : flow.segments()) {
-      if (Objects.equals(segment.version().destination(), first.version().destination())) {
-        (segment.isClosed() ? formerIds : currentIds).addAll(flow.getIngestorIds(segment));
-      }
-    }
+    String destination = first.version().destination();
     return new BacklogIngestors(
-        state.history.followRenames(formerIds, first.closeRevision()), currentIds);
+        state.history.followRenames(
+            flow.collectIngestorIds(destination, true), first.closeRevision()),
+        flow.collectIngestorIds(destination, false));
   }
 }

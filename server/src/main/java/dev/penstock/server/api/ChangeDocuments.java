@@ -61,7 +61,7 @@ final class ChangeDocuments {
           entry.put("reason", node.reason());
         }
       }
-      plan.gates()
+      plan.listScope()
           .forEach(gate ->
               Documents.putStrings(
                   gates.addObject().put("node", gate.node()), "ingestors", gate.ingestors()));

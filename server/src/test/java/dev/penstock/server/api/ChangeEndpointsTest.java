@@ -93,6 +93,7 @@ class ChangeEndpointsTest {
             Map.of(),
             List.of(),
             List.of(),
+            List.of(),
             List.of());
     List<TableUsage> tables =
         List.of(
