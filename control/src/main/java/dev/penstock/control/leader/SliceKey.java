@@ -16,9 +16,9 @@ sealed interface SliceKey {
 
   record Flow(FlowId id) implements SliceKey {}
 
-  /** With {@code mirrored}, they are those of {@link PredecessorFinder#listMirroredSegments}. */
   /**
-   * {@code emitter} is the waiting one if the group has a stream for each emitter, or else null.
+   * With {@code mirrored}, they are those of {@link PredecessorFinder#listMirroredSegments}. {@code
+   * emitter} is the waiting one if the group has a stream for each emitter, or else null.
    */
   record Predecessors(OrderGroup group, @Nullable Emitter emitter, long revision, boolean mirrored)
       implements SliceKey {
