@@ -6,7 +6,7 @@ package dev.penstock.control.api;
  * @param nodeId the junction of a backlog, or the emitter of a replay through state
  * @param fromRevision with {@code fromNanos} and {@code beforeRevision}, bounds of those records
  * @param isExact whether a replay was exact up to this event
- * @param installsState whether a replay has {@code installState}
+ * @param installsState whether a replay replaces the live state
  */
 public record RepairEvent(
     Kind kind,

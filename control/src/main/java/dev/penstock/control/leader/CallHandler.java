@@ -277,7 +277,7 @@ final class CallHandler {
     if (state.getAccess().hasCommand(call.commandId())) {
       return new Result.Done();
     }
-    String conflict = new InstallationLocks(state).findConflict(call.author(), call.command());
+    String conflict = new InstallationLocks(state).findConflict(call.command());
     return conflict != null
         ? new Result.Failure(ControlException.Code.CONFLICT, conflict)
         : AdminValidator.findFailure(state, call.command());

@@ -43,8 +43,8 @@ final class InstallationLocks {
     return null;
   }
 
-  /** Returns why {@code author} must not run {@code command} now, or null. */
-  @Nullable String findConflict(String author, AdminCommand command) {
+  /** Returns why {@code command} must not run now, or null. */
+  @Nullable String findConflict(AdminCommand command) {
     if (!(command instanceof AdminCommand.EmitterCommand repair)
         || (command instanceof AdminCommand.PauseEmitter pause && pause.paused())) {
       return null;

@@ -53,12 +53,11 @@ final class ReplayScheduler {
   }
 
   void startReplay(ReplayJob planned, Consumer<Result> callback) {
-    if (replays.findReplay(planned.id()) == null
-        && replays.listRunning().size() >= MAX_RUNNING_COUNT) {
+    boolean isNew = replays.findReplay(planned.id()) == null;
+    String conflict = new Installations(context.state).findInstallationConflict(planned, true);
+    if (isNew && replays.listRunning().size() >= MAX_RUNNING_COUNT) {
       callback.accept(createConflict("Too many running replays: limit=" + MAX_RUNNING_COUNT));
-    } else if (replays.findReplay(planned.id()) == null
-        && new Installations(context.state).findInstallationConflict(planned, true)
-            instanceof String conflict) {
+    } else if (isNew && conflict != null) {
       callback.accept(createConflict(conflict));
     } else {
       proposeCommand(
@@ -73,8 +72,10 @@ final class ReplayScheduler {
     ReplayJob replay = replays.findReplay(call.replayId());
     if (replay == null || context.state.getAccess().hasCommand(call.commandId())) {
       callback.accept(getReplays(call.replayId()));
-    } else if (new Installations(context.state).findSwitchConflict(replay, call.isRunning())
-        instanceof String conflict) {
+      return;
+    }
+    String conflict = new Installations(context.state).findSwitchConflict(replay, call.isRunning());
+    if (conflict != null) {
       callback.accept(createConflict(conflict));
     } else {
       proposeCommand(

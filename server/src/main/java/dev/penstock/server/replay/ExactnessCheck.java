@@ -200,6 +200,7 @@ final class ExactnessCheck {
 
   /** The live step emits these outputs again, or their successors, from its own state. */
   private void checkInstallation(FlowGraph flow, FlowNode node) {
+    NodeLogic.HoldingStep step = node.getLogic().holdingStep();
     if (ReplayContext.hasCorrections(node) && !context.raisesVersions()) {
       context.reportGap(
           "%s has correctFor, so a later live correction is wrong or ignored unless the replay installs its state. %s"
@@ -214,7 +215,7 @@ final class ExactnessCheck {
               .formatted(node.nodeId()));
     } else if (context.request.installState()
         && !context.raisesVersions()
-        && node.getLogic().holdingStep() instanceof NodeLogic.HoldingStep step
+        && step != null
         && (step.isSort()
             || step.keepsOnChange()
             || flow.nodes().stream().noneMatch(other -> other.getLogic().hasKeyedState()))) {

@@ -54,7 +54,8 @@ final class HistoryCheck {
 
   /** Returns the records that the warm-up must evaluate under other steps than the current ones. */
   List<ReplayJob.WarmUpLogic> checkHistory() {
-    if (history.getUnknownHistory() instanceof PathHistory.UnknownHistory unknown) {
+    PathHistory.UnknownHistory unknown = history.getUnknownHistory();
+    if (unknown != null) {
       checkUnknownHistory(unknown);
     }
     for (Period period : periods) {
