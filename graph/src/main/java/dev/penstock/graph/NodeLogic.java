@@ -3,7 +3,7 @@ package dev.penstock.graph;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -13,6 +13,8 @@ import tools.jackson.databind.JsonNode;
  *
  * @param stepTypes a junction's step types in order, such as {@code filter}
  * @param holdingStep its {@code window} or {@code sort}, if it has one
+ * @param laterStateSteps its {@code state}, {@code deduplicate} and {@code resample} steps that no
+ *     holding step follows, which must not be modified
  * @param format an emitter's format, or empty if the definition has none
  * @param tags an emitter's {@code tags}
  * @param relayKey a relay's {@code key}, if it has one
@@ -21,10 +23,13 @@ import tools.jackson.databind.JsonNode;
 public record NodeLogic(
     List<String> stepTypes,
     @Nullable HoldingStep holdingStep,
+    List<JsonNode> laterStateSteps,
     String format,
     List<String> tags,
     @Nullable String relayKey,
     boolean writesDeadLetters) {
+  private static final List<String> STATE_STEP_TYPES = List.of("state", "deduplicate", "resample");
+
   /** The keys are compared by identity, and an entry lives as long as its node version. */
   private static final LoadingCache<String, NodeLogic> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(NodeLogic::parseLogic));
@@ -68,9 +73,15 @@ public record NodeLogic(
     return findLastStateIndex() >= 0;
   }
 
+  /** Returns whether such a step precedes the holding step, or there is no holding step. */
+  boolean hasEarlierState() {
+    return stepTypes.stream().filter(STATE_STEP_TYPES::contains).count()
+        > (holdingStep == null ? 0 : laterStateSteps.size());
+  }
+
   /** Returns whether such a step follows the holding step. */
   public boolean hasLaterState() {
-    return findLastStateIndex() > findHoldingIndex();
+    return !laterStateSteps.isEmpty();
   }
 
   /** Returns whether the node has a {@code window} with {@code correctFor}. */
@@ -83,19 +94,20 @@ public record NodeLogic(
   }
 
   int findLastStateIndex() {
-    return Ints.max(
-        stepTypes.lastIndexOf("state"),
-        stepTypes.lastIndexOf("deduplicate"),
-        stepTypes.lastIndexOf("resample"));
+    return STATE_STEP_TYPES.stream().mapToInt(stepTypes::lastIndexOf).max().orElseThrow();
   }
 
   private static NodeLogic parseLogic(String logicJson) {
     JsonNode logic = GraphJson.MAPPER.readTree(logicJson);
     HoldingStep holdingStep = null;
+    List<JsonNode> laterStateSteps = new ArrayList<>();
     for (JsonNode step : logic.path("steps")) {
       JsonNode properties =
           step.get(step.has("sort") ? "sort" : step.has("silence") ? "silence" : "window");
-      if (properties != null) {
+      if (STATE_STEP_TYPES.stream().anyMatch(step::has)) {
+        laterStateSteps.add(step);
+      } else if (properties != null) {
+        laterStateSteps.clear();
         holdingStep =
             new HoldingStep(
                 step.has("sort"),
@@ -112,6 +124,7 @@ public record NodeLogic(
     return new NodeLogic(
         logic.path("steps").valueStream().flatMap(step -> step.propertyNames().stream()).toList(),
         holdingStep,
+        List.copyOf(laterStateSteps),
         logic.path("format").asString(""),
         logic.path("tags").valueStream().map(JsonNode::asString).toList(),
         logic.path("kind").asString("").equals("relay")

@@ -1,13 +1,19 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the {@code key} of a relay. */
+/** Checks the {@code key} of a relay, and follows it downstream. */
 final class RelayKeys {
   private RelayKeys() {}
 
@@ -43,5 +49,26 @@ final class RelayKeys {
    */
   static boolean hasKey(GraphNode node, @Nullable Field key) {
     return Objects.equals(node.isKeyedRelay() ? node.keyFields().getFirst() : null, key);
+  }
+
+  /** Returns the keys with which each ingestor's records leave {@code node}, by ingestor id. */
+  static Map<String, Set<Field>> mapKeysByIngestor(Graph graph, GraphNode node) {
+    Map<String, Set<Field>> keysByIngestor = new HashMap<>();
+    for (Flow flow : graph.getFlows(node.nodeId()).values()) {
+      keysByIngestor.put(
+          flow.getIngestorId(),
+          Streams.stream(
+                  Traverser.<Flow>forGraph(next -> assignsKey(next) ? List.of() : next.getInputs())
+                      .breadthFirst(flow))
+              .filter(RelayKeys::assignsKey)
+              .map(source -> graph.getNodeByKey(source.getNode().nodeKey()).keyFields().getFirst())
+              .collect(Collectors.toSet()));
+    }
+    return keysByIngestor;
+  }
+
+  private static boolean assignsKey(Flow flow) {
+    return flow.getNode().kind() == NodeKind.INGESTOR
+        || flow.getNode().getLogic().relayKey() != null;
   }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Maps;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,9 +17,9 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Gives a new key to each log owner whose partition count a change alters. The planner first
- * decides everything else on a graph with the old keys and counts, so that a new count ends no
- * state and splits no window. Used once.
+ * Gives a new key to each log owner whose partition count a change alters, and to each re-keyed
+ * sort. The planner first decides everything else on a graph with the old keys and counts, so that
+ * a new count ends no state and splits no window. Used once.
  */
 final class Repartitioning {
   private final Graph oldGraph;
@@ -115,12 +116,13 @@ final class Repartitioning {
     boolean isFree = false;
     if (LogCounts.followsInputs(node)) {
       choice = LogCounts.selectCount(graph, node, counts);
-      isFree = old == null || hasNewPartitions(graph, node, old);
+      boolean isRekeyed = old != null && isRekeyedSort(graph, node, old);
+      isFree = old == null || isRekeyed || hasNewPartitions(graph, node, old);
       // A new key prevents a reprocessing of the backlog, so other edits move no state needlessly.
       if (!isFree && choice.count() % oldCount == 0) {
         return;
       }
-      if (choice.count() != node.partitionCount()) {
+      if (isRekeyed || choice.count() != node.partitionCount()) {
         editedNodes.put(
             node.nodeKey(), node.withPartitions(node.nodeKey(), choice.count(), node.logicJson()));
       }
@@ -129,6 +131,20 @@ final class Repartitioning {
       instances.add(
           new PlanSummary.Instances(node.nodeId(), oldCount, choice.count(), choice.reason()));
     }
+  }
+
+  /**
+   * Another key moves an ingestor's records between the partitions of a sort. It then needs a new
+   * stream, for which its consumers wait until the old one has ended.
+   */
+  private boolean isRekeyedSort(Graph graph, GraphNode node, GraphNode old) {
+    return node.getLogic().hasSort()
+        && old.getLogic().hasSort()
+        && !Maps.difference(
+                RelayKeys.mapKeysByIngestor(oldGraph, old),
+                RelayKeys.mapKeysByIngestor(graph, node))
+            .entriesDiffering()
+            .isEmpty();
   }
 
   /** Returns whether the change repartitions or deletes the start of an input stream. */

@@ -12,11 +12,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** Decides which streams get a barrier in one change, and what their junctions release at it. */
 final class StreamEffects {
@@ -65,7 +65,12 @@ final class StreamEffects {
     changes.forEach(change ->
         addSiblingGates(change, ingestorKeysByNode.getOrDefault(change.nodeKey(), Set.of())));
     changes.forEach(change -> addBarrier(change.ingestorKey()));
-    changes.forEach(this::addDrains);
+    Set<Long> parentKeys =
+        transition.streamChanges().stream()
+            .filter(change -> change.oldNode() == null)
+            .map(change -> graph.getNodeByKey(change.nodeKey()).getParentKey())
+            .collect(Collectors.toSet());
+    changes.forEach(change -> addDrains(change, parentKeys));
   }
 
   /** Returns the announced scope: the ids of the ingestors, by node id. */
@@ -190,13 +195,20 @@ final class StreamEffects {
             Traverser.<Long>forGraph(this::findInputKeys).breadthFirst(inputKey), key);
   }
 
-  private void addDrains(FlowChange change) {
+  private void addDrains(FlowChange change, Set<Long> parentKeys) {
     long key = change.ingestorKey();
     if (!oldGraph.startsStream(key)) {
       return;
     }
     FlowNode old = change.oldNode();
-    if (old != null && (old.isStreamRoot() ? needsDrain(old, change) : old.stateId() != 0)) {
+    if (old != null && old.isStreamRoot() && needsDrain(old, change)) {
+      drainedKeys.add(key);
+    }
+    if (old != null
+        && !old.isStreamRoot()
+        && old.stateId() != 0
+        && !(oldGraph.getNodeByKey(key).getLogic().hasSort()
+            && SortHolds.acceptsHeldRecords(oldGraph, graph, change, parentKeys))) {
       drainedKeys.add(key);
     }
     // What an upstream junction holds must arrive before this one splits or tags its records anew.
@@ -219,14 +231,16 @@ final class StreamEffects {
     if (!old.holdsRows()) {
       return false;
     }
-    if (node == null || node.stateId() != old.stateId() || old.getLogic().hasLaterState()) {
+    if (node == null) {
       return true;
     }
-    NodeLogic.HoldingStep before = Objects.requireNonNull(old.getLogic().holdingStep());
-    NodeLogic.HoldingStep after = Objects.requireNonNull(node.getLogic().holdingStep());
-    return (before.isSort() || after.isSort())
-        ? !before.equals(after)
-        : !before.timeField().equals(after.timeField());
+    if (old.getLogic().hasSort()) {
+      return !SortHolds.continuesSort(old, node);
+    }
+    return node.stateId() != old.stateId()
+        || old.getLogic().hasLaterState()
+        || node.getLogic().hasSort()
+        || !old.findHeldTimeField().equals(node.findHeldTimeField());
   }
 
   private Set<Long> findInputKeys(long key) {

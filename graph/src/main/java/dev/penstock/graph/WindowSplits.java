@@ -62,6 +62,9 @@ final class WindowSplits {
 
   private final List<FlowChange> flowChanges;
 
+  /** The nodes with another flow by stream. Reordered inputs can change only those by ingestor. */
+  private final Set<Long> changedStreamKeys;
+
   /**
    * Decides the splits of {@code transition}.
    *
@@ -78,6 +81,8 @@ final class WindowSplits {
     this.redirectedGraph = redirectedGraph;
     graph = transition.graph();
     flowChanges = transition.flowChanges();
+    changedStreamKeys =
+        transition.streamChanges().stream().map(FlowChange::nodeKey).collect(Collectors.toSet());
     Set<Long> ingestorKeys = new HashSet<>();
     Set<Long> keysWithChanges = new HashSet<>();
     Set<Long> keysInScope = new HashSet<>();
@@ -184,8 +189,8 @@ final class WindowSplits {
     if (!isKept.test(node) && (isInScope || !leaving.isEmpty() || movesRecords)) {
       splitKeys.add(old.nodeKey());
       formerHashes.clear();
-      // The count puts the junction's consumers in scope.
-      splitCount += isInScope ? 0 : 1;
+      // The count gives the junction's stream a barrier, and puts its consumers in scope.
+      splitCount += isInScope && changedStreamKeys.contains(old.nodeKey()) ? 0 : 1;
     } else {
       formerHashes.addAll(Sets.difference(reach.endedHashes, hashDestinations(before)));
     }

@@ -159,7 +159,7 @@ class WindowEffectsTest {
   }
 
   @Test
-  void drainsASortOnlyForItsOwnStepOrALaterStatefulOne() {
+  void drainsASortOnlyForAnotherStatefulStepBehindIt() {
     commitFilteredSort();
     String filtered = SORT.replace("[", "[{'filter':'size(meter) > 1'},");
     for (Operation edit :
@@ -169,17 +169,61 @@ class WindowEffectsTest {
             putEmitter("p.final", "second", "a"),
             putJunction("p.sort", filtered, "a"),
             putJunction("p.sum", STATE, "sorted"),
-            putEmitter("p.totals", "totals", "sum"))) {
+            putEmitter("p.totals", "totals", "sum"),
+            putFilter("p.sorted", 2, "sort"),
+            putJunction("p.sort", SORT, "a"),
+            putJunction("p.sort", SORT.replace("1m", "2m"), "a"))) {
       assertThat(commit(edit)).as("%s", edit).containsExactly("HOLD p.sort []");
     }
     for (Operation edit :
         List.of(
-            putFilter("p.sorted", 2, "sort"),
-            putJunction("p.sort", SORT, "a"),
+            putJunction("p.sum", STATE.replace("+ 1", "+ 2"), "sorted"),
             putJunction("p.sum", STATE, "a"),
-            putJunction("p.sort", SORT.replace("1m", "2m"), "a"))) {
+            putJunction("p.sort", "'steps':[]", "a"))) {
       assertThat(commit(edit)).as("%s", edit).containsExactly("DRAIN p.sort []");
     }
+  }
+
+  @Test
+  void drainsBothSortsWhenAnIngestorMovesBetweenThemBeforeState() {
+    graph.commit(
+        put("p.c", INGESTOR),
+        put("p.d", INGESTOR),
+        put("p.e", INGESTOR),
+        putJunction("p.first", SORT, "c", "d"),
+        putJunction("p.second", SORT, "e"),
+        putFilter("p.both", 0, "first", "second"),
+        putJunction("p.sum", STATE, "both"));
+
+    assertThat(commit(putFilter("p.both", 1, "first", "second")))
+        .containsExactly("HOLD p.first []", "HOLD p.second []");
+    assertThat(commit(putJunction("p.first", SORT, "c"), putJunction("p.second", SORT, "d", "e")))
+        .containsExactly("DRAIN p.first []", "DRAIN p.second []");
+  }
+
+  @Test
+  void startsANewStreamWhenOneIngestorOfASortGetsAnotherKey() {
+    String ingestor = INGESTOR.replace("'time':", "'feeder':'string','time':");
+    graph.commit(put("p.c", ingestor), put("p.d", ingestor), putJunction("p.sort", SORT, "c", "d"));
+    long oldKey = graph.getGraph().getNode("p.sort").nodeKey();
+
+    assertThat(
+            commit(
+                put("p.feeders", "{'kind':'relay','inputs':['c'],'key':'feeder'}"),
+                putJunction("p.sort", SORT, "feeders", "d")))
+        .containsExactly("DRAIN p.sort []");
+    assertThat(graph.getGraph().getNode("p.sort").getParentKey()).isEqualTo(oldKey);
+  }
+
+  @Test
+  void splitsWindowsWhoseInputsFromTwoStreamsAreReordered() {
+    graph.commit(
+        putJunction("p.first", SORT, "a"),
+        putJunction("p.second", SORT, "a"),
+        putJunction("p.window", WINDOW, "first", "second"));
+
+    assertThat(formatBarriers(graph.commit(putJunction("p.window", WINDOW, "second", "first"))))
+        .contains("SPLIT p.window<-[p.first, p.second]");
   }
 
   @Test

@@ -31,8 +31,6 @@ final class BarrierAlignmentTest {
       "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
   private static final String SORT =
       "{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1h'}}, {'set': {'n': 'int(time)'}}";
-  private static final String DRAINED_SORT =
-      SORT + ", {'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}";
   private static final String FILTER = "{'filter': 'size(key) > 0'}";
   private static final String BOTH_INPUTS = "'left', 'right'";
 
@@ -140,7 +138,11 @@ final class BarrierAlignmentTest {
     "p.b, left, false"
   })
   void sortsTheBacklogOfALaggingInput(String ownerId, String editedName, boolean failsOver) {
-    startGraph(SORT);
+    if (editedName.equals("left")) {
+      startGraph(SORT);
+    } else {
+      startDrainedSort();
+    }
     applyChange(createJunction("left", "'a'", FILTER));
     appendLaggingTimes(ownerId);
 
@@ -197,7 +199,7 @@ final class BarrierAlignmentTest {
 
   @Test
   void releasesAnInputThatAWindowUpstreamHoldsForAFullBacklog() {
-    startGraph(SORT);
+    startDrainedSort();
     String window =
         "'kind': 'junction', 'maxBacklog': '64KiB', 'inputs': ['a', 'b'], 'steps': [{'window': {'time': 'time', 'size': '1s', 'idleTimeout': '1h'}}]";
     applyChange(
@@ -439,7 +441,7 @@ final class BarrierAlignmentTest {
 
   @Test
   void sortsALaggingInputAtABarrierFromBeforeAStepOfAllClocks() {
-    startGraph(DRAINED_SORT);
+    startDrainedSort();
     cluster.appendRecords("p.b", List.of("other"));
     setPaused(true);
     cluster.appendTimes("p.a", 0, 2);
@@ -467,7 +469,7 @@ final class BarrierAlignmentTest {
                 new Simulation(1),
                 9,
                 SimulatedCluster.replaceExecution(EngineLimits.DEFAULT, execution)));
-    startGraph(DRAINED_SORT);
+    startDrainedSort();
     cluster.appendRecords("p.b", List.of("other"));
     setPaused(true);
     cluster.appendTimes("p.a", 0, 2);
@@ -591,6 +593,13 @@ final class BarrierAlignmentTest {
         createJunction("right", "'b'", ""),
         createJunction("junction", BOTH_INPUTS, steps),
         createEmitter("p.out", 1));
+  }
+
+  /** Starts a sort that every edit upstream drains, because that splits the window behind it. */
+  private void startDrainedSort() {
+    startGraph(SORT);
+    applyChange(
+        createJunction("totals", "'junction'", "{'window': {'time': 'time', 'size': '1h'}}"));
   }
 
   private void applyChange(Operation... operations) {

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +23,9 @@ import java.util.stream.Stream;
  * complete.
  */
 final class ReprocessChecker {
+  /** What an {@code explode} step appends to the field {@code path}. */
+  private static final Pattern COPY_TAG = Pattern.compile("c\\d+");
+
   /** A reading or a window's output at one emitter. */
   private record RecordKey(
       int emitterIndex, Object key, Object sequence, long revision, List<Object> aggregates) {
@@ -33,6 +38,13 @@ final class ReprocessChecker {
   private static final class Version {
     final List<Arrival> outputs = new ArrayList<>();
     final List<Arrival> failures = new ArrayList<>();
+
+    /** The revision of the logic. */
+    final long revision;
+
+    Version(long revision) {
+      this.revision = revision;
+    }
   }
 
   /** The versions of each record by the time from which they apply; 0 is the original. */
@@ -41,9 +53,11 @@ final class ReprocessChecker {
 
   private final Map<RecordKey, List<Output>> outputsByRecord = new HashMap<>();
   private final Revisions revisions;
+  private final ExpectedResults expected;
 
   ReprocessChecker(List<Reprocess> reprocesses, Revisions revisions, ExpectedResults expected) {
     this.revisions = revisions;
+    this.expected = expected;
     for (Reprocess reprocess : reprocesses) {
       for (Entry entry : expected.pathsByEntry.keySet()) {
         if (selectsEntry(reprocess, entry, revisions)) {
@@ -53,8 +67,8 @@ final class ReprocessChecker {
               versionsByRecord
                   .computeIfAbsent(
                       getKey(reprocess.emitterIndex(), entry),
-                      _ -> new TreeMap<>(Map.of(0L, new Version())))
-                  .computeIfAbsent(reprocess.submitNanos(), _ -> new Version());
+                      _ -> new TreeMap<>(Map.of(0L, new Version(entry.revision()))))
+                  .computeIfAbsent(reprocess.submitNanos(), _ -> new Version(reprocess.revision()));
           version.outputs.addAll(results.outputs);
           results.failures.values().forEach(version.failures::addAll);
         }
@@ -80,7 +94,10 @@ final class ReprocessChecker {
 
   /** Returns whether a reprocess may have given one record's id to both outputs. */
   boolean isCorrection(Output first, Output second) {
-    if (replacesOutputOfEndedFlow(first, second) || replacesOutputOfEndedFlow(second, first)) {
+    if (replacesOutputOfEndedFlow(first, second)
+        || replacesOutputOfEndedFlow(second, first)
+        || hasChangedEmitter(first, second)
+        || hasChangedEmitter(second, first)) {
       return true;
     }
     return coversOutput(first)
@@ -103,6 +120,38 @@ final class ReprocessChecker {
         && key.aggregates.isEmpty() != getKey(earlier).aggregates.isEmpty()
         && revisions.isSort((key.aggregates.isEmpty() ? earlier : output).getWindowIndex())
         && key.withoutAggregates().equals(getKey(earlier).withoutAggregates());
+  }
+
+  /**
+   * Returns whether only a reprocess produces {@code output}, and has taken that copy from the
+   * emitter of {@code other}. With allowMixedRevisions, such a record reaches both emitters.
+   */
+  private boolean hasChangedEmitter(Output output, Output other) {
+    RecordKey key = getKey(output);
+    RecordKey otherKey = getKey(other);
+    int otherIndex = otherKey.emitterIndex;
+    return coversOutput(output)
+        && key.emitterIndex != otherIndex
+        && otherKey.equals(
+            new RecordKey(otherIndex, key.key, key.sequence, key.revision, key.aggregates))
+        && !hasOutput(versionsByRecord.get(key).get(0L), output)
+        && versionsByRecord.get(key).subMap(0L, false, output.timeNanos(), true).values().stream()
+            .anyMatch(version ->
+                version.outputs.stream()
+                    .anyMatch(arrival ->
+                        matchesOutput(arrival, output)
+                            && (!revisions.keepsNode(otherIndex, key.revision, version.revision)
+                                || expected
+                                    .reprocessEntry(arrival.entry(), otherIndex, version.revision)
+                                    .outputs
+                                    .stream()
+                                    .noneMatch(kept ->
+                                        listCopies(kept.path())
+                                            .equals(listCopies(arrival.path()))))));
+  }
+
+  private static List<String> listCopies(String path) {
+    return COPY_TAG.matcher(path).results().map(MatchResult::group).toList();
   }
 
   /** Returns the dead letters that a reprocess may add. */

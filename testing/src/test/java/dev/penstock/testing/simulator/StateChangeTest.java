@@ -8,6 +8,7 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -153,14 +154,16 @@ final class StateChangeTest {
         deletesState
             ? List.of(Operation.delete("p.out"), Operation.delete("p.count"), createSecondEmitter())
             : List.of(Operation.delete("p.out")));
-    assertThat(cluster.getOutputs()).hasSize(deletesState ? 2 : 0);
+    assertThat(cluster.getOutputs()).isEmpty();
     if (!deletesState) {
       cluster.applyChange(List.of(createEmitter(input)));
     }
     cluster.appendTimes("p.a", 2, 6);
     finishOutputs();
 
-    assertThat(cluster.getOutputs())
+    assertThat(
+            cluster.getOutputs().stream()
+                .sorted(Comparator.comparingInt(RunHistory.Output::destination)))
         .extracting(output ->
             output.destination() + ":" + getSecond(output) + " " + output.fields().get("n"))
         .containsExactlyElementsOf(

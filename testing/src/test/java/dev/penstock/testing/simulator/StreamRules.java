@@ -84,23 +84,29 @@ final class StreamRules {
                 .anyMatch(index -> editsFlow(revision, index, node.index())));
   }
 
-  /** Returns whether a change edits a sort step, or has a stateful step behind it in scope. */
+  /**
+   * Returns whether a change removes or repartitions a sort, or has a step behind it in scope that
+   * cannot take its held records.
+   */
   boolean mayDrain(long revision, int sortIndex) {
     return memoizeAnswer(
         List.of("mayDrain", revision, sortIndex), () -> hasDrainReason(revision, sortIndex));
   }
 
   private boolean hasDrainReason(long revision, int sortIndex) {
-    return editsHolder(revision, sortIndex)
+    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
+            .map(graph -> graph.nodes.get(sortIndex))
+            .anyMatch(node -> node == null || !node.hasSort())
         || mayRepartition(revision, sortIndex)
         || Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
             .flatMap(graph ->
                 graph
                     .findNodes(node ->
-                        node.index() == sortIndex
-                            ? node.logic().hasCounter()
-                            : (node.isStateful() || node.isKeyedRelay())
-                                && graph.isUpstream(sortIndex, node))
+                        graph.isUpstream(sortIndex, node)
+                            && (node.hasHolder()
+                                || node.isKeyedRelay()
+                                || (node.logic().hasCounter()
+                                    && !readsOnlySort(revision, node.index(), sortIndex))))
                     .stream())
             .anyMatch(node ->
                 history.renamingRevisions.contains(revision)
@@ -110,6 +116,26 @@ final class StreamRules {
                     || ((node.hasSort() || node.isKeyedRelay())
                         && node.index() != sortIndex
                         && hasConsumerInScope(revision, node.index())));
+  }
+
+  /**
+   * Returns whether a node has no other stream than that of the sort, before and after a change.
+   */
+  private boolean readsOnlySort(long revision, int nodeIndex, int sortIndex) {
+    return Stream.of(history.getGraph(revision - 1), history.getGraph(revision))
+        .allMatch(graph ->
+            !graph.nodes.containsKey(nodeIndex)
+                || readsOnlySort(graph, graph.nodes.get(nodeIndex), sortIndex));
+  }
+
+  private static boolean readsOnlySort(StreamGraph graph, StreamNode node, int sortIndex) {
+    return node.index() == sortIndex
+        || (!node.hasHolder()
+            && !node.isKeyedRelay()
+            && node.isInner()
+            && node.inputs().stream()
+                .allMatch(
+                    input -> readsOnlySort(graph, graph.nodes.get(input.index()), sortIndex)));
   }
 
   /** A sort drains when it gets another number of instances. */

@@ -31,7 +31,7 @@ final class StreamWindowChecker {
       }
       if (!row.isLate()) {
         checkWindow(row, window, rowsByReading);
-      } else if (!mayBeLate(row, window)) {
+      } else if (row.readings().stream().noneMatch(reading -> mayBeLate(reading, row, window))) {
         violations.putIfAbsent("P5: a punctual record is late", row.toString());
       }
     }
@@ -60,7 +60,7 @@ final class StreamWindowChecker {
               || history.keepingRevisions.stream()
                   .noneMatch(kept -> kept > reading.revision() && kept <= revision))
           && !isFilteredOut(reading, window)
-          && !((other == null || other.isLate()) && mayBeLate(row, window))) {
+          && !((other == null || other.isLate()) && mayBeLate(reading, other, window))) {
         violations.putIfAbsent(
             "P5: a window with partial=false lacks a reading",
             row + " lacks " + reading + " of " + other);
@@ -92,21 +92,41 @@ final class StreamWindowChecker {
   }
 
   /**
-   * A record can be late if others of its meter reach a window through other holding steps, or have
-   * done so while a kept window held it.
+   * A reading can be late if later ones of its meter have a path through other holding steps, for
+   * which allowReorder sets P8 aside, or if keepWindows has moved it to another path.
+   *
+   * @param row the row that contains {@code reading}, or null if none has reached the destination
    */
-  private boolean mayBeLate(Row row, StreamNode window) {
-    return (!history.keepingRevisions.isEmpty()
-            && history.graphs.stream()
-                .anyMatch(graph ->
-                    graph.nodes.containsKey(window.index())
-                        && graph.findNodes(StreamNode::hasWindow).stream()
-                            .anyMatch(other ->
-                                graph.isUpstream(other.index(), graph.nodes.get(window.index())))))
+  private boolean mayBeLate(Reading reading, Row row, StreamNode window) {
+    long lastRevision = row == null ? history.getLastRevision() : row.output().revision();
+    return history.keepingRevisions.stream()
+            .filter(revision -> revision > reading.revision() && revision <= lastRevision)
+            .anyMatch(revision -> mayBeKeptBefore(reading, revision, window))
         || history.graphs.stream()
+            .skip(reading.revision())
             .anyMatch(graph ->
                 graph.hasMixedPaths(
-                    StreamGraph.listClasses(graph.listIngestorIndexes(), row.getMeter()),
+                    StreamGraph.listClasses(
+                        graph.listIngestorIndexes(), reading.recordClass().meter()),
                     window.getHolderName()));
+  }
+
+  /**
+   * Returns whether a change can have kept {@code reading} in a window upstream of {@code window}.
+   */
+  private boolean mayBeKeptBefore(Reading reading, long revision, StreamNode window) {
+    StreamGraph graph = history.getGraph(revision);
+    StreamNode version = graph.nodes.get(window.index());
+    return version != null
+        && graph
+            .findNodes(node -> node.hasWindow() && graph.isUpstream(node.index(), version))
+            .stream()
+            .anyMatch(kept ->
+                LongStream.range(reading.revision(), revision)
+                    .mapToObj(history::getGraph)
+                    .anyMatch(earlier ->
+                        earlier
+                            .getHolderPaths(reading.recordClass())
+                            .containsKey(kept.getHolderName())));
   }
 }

@@ -80,6 +80,9 @@ final class UnfinishedDrainTest {
   @Test
   void drainsEachKeyInOrderBehindItsBacklog() {
     createGraph();
+    // The edit splits this window, and so drains the sort.
+    cluster.applyChange(
+        List.of(createJunction("window", "'sort'", "{'window': {'time': 'time', 'size': '1h'}}")));
     appendBulkKeys();
     appendTimes("p.a", 0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(2));
