@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import dev.penstock.core.data.KeyFields;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +43,7 @@ public record FlowNode(
     @Nullable KeyFields keyFields,
     int logCount) {
   /** The most partitions or instances that a node may have. */
-  public static final int MAX_PARTITION_COUNT = 1024;
+  public static final int MAX_PARTITION_COUNT = Keys.MAX_PARTITION_COUNT;
 
   public FlowNode {
     // Release 0.3.0 and earlier ones stored no count.

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -194,27 +193,6 @@ public final class Graph {
     Set<Long> keys =
         node.ownsLog() ? Set.of(node.nodeKey()) : getStreamFlows(node.nodeId()).keySet();
     return keys.stream().mapToInt(partitionCounts::applyAsInt).max().orElse(1);
-  }
-
-  /**
-   * Returns each current or former key of a node's ingestors, with the key before it or 0. It is
-   * empty unless the node is a window or a sort that reads the stream of another node.
-   */
-  public Map<Long, Long> findIngestorParentKeys(long nodeKey) {
-    Map<Long, Long> parentKeys = new TreeMap<>();
-    if (startsStream(nodeKey)
-        && !getNodeByKey(nodeKey).isKeyedRelay()
-        && getExecutedFlows(nodeKey).inputs().keySet().stream().anyMatch(this::startsStream)) {
-      for (long ingestorKey : getFlows(getNodeByKey(nodeKey).nodeId()).keySet()) {
-        long key = ingestorKey;
-        for (long formerKey : getNodeByKey(ingestorKey).formerKeys()) {
-          parentKeys.put(key, formerKey);
-          key = formerKey;
-        }
-        parentKeys.put(key, 0L);
-      }
-    }
-    return parentKeys;
   }
 
   /** Returns the flow at which a junction's own stream starts, or null if it has none. */

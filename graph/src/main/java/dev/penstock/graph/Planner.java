@@ -243,6 +243,7 @@ public final class Planner {
               graph,
               transition,
               splits,
+              renames,
               receivingKeys.stream().map(repartitioning::getNewKey).collect(Collectors.toSet()),
               key -> !repartitioned.isEmpty() && !editedKeys.contains(key));
       return new PlanResult.Plan(

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.operator.state.SourceChange;
 import java.util.List;
 
 /**
@@ -17,7 +18,8 @@ public record StreamChange(
     List<Long> inputKeys,
     Release release,
     boolean gainsRecords,
-    boolean gainsIngestor) {
+    boolean gainsIngestor,
+    List<SourceChange> sourceChanges) {
   /** What happens to the windows or records that the junction holds. */
   public enum Release {
     KEEP,

@@ -23,6 +23,7 @@ final class StreamEffects {
   private final Graph oldGraph;
   private final Graph graph;
   private final WindowSplits splits;
+  private final SourceChanges sources;
   private final Set<Long> ingestorKeys = new HashSet<>();
 
   /** The streams of junctions that get a barrier, each with the inputs that carry it. */
@@ -42,12 +43,14 @@ final class StreamEffects {
       Graph oldGraph,
       Graph.Transition transition,
       WindowSplits splits,
+      Renames renames,
       Set<Long> receivingKeys,
       LongPredicate isOnlyRepartitioned) {
     this.isOnlyRepartitioned = isOnlyRepartitioned;
     this.oldGraph = oldGraph;
     this.splits = splits;
     graph = transition.graph();
+    sources = new SourceChanges(oldGraph, graph, renames);
     this.receivingKeys = receivingKeys;
     Map<Long, Set<Long>> ingestorKeysByNode = new HashMap<>();
     for (FlowChange change : transition.flowChanges()) {
@@ -89,7 +92,8 @@ final class StreamEffects {
               inputKeys,
               getRelease(key),
               receivingKeys.contains(key),
-              gainsIngestor(key)));
+              gainsIngestor(key),
+              sources.listChanges(key)));
     });
     return List.copyOf(changes);
   }

@@ -6,6 +6,8 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.operator.Junction.Output;
 import dev.penstock.operator.Junction.StateContext;
+import dev.penstock.operator.state.SourceChange;
+import dev.penstock.operator.state.SourceHistory;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StreamHistory;
 import java.util.List;
@@ -36,6 +38,11 @@ public interface Holder {
    */
   static void recordGap(StateStore store, long ingestTimeNanos) {
     StreamHistory.read(store).addGap(ingestTimeNanos);
+  }
+
+  /** Records what the barrier of {@code revision} does to the junction's sources. Idempotent. */
+  static void recordSourceChanges(StateStore store, long revision, List<SourceChange> changes) {
+    changes.forEach(change -> new SourceHistory(store).addChange(revision, change));
   }
 
   /** Returns whether {@link #passBarrier} has ended a revision of the store's rows. */

@@ -1,25 +1,17 @@
 package dev.penstock.operator;
 
-/** Relates the partitions that a window waits for to those that continue them. Immutable. */
+import dev.penstock.operator.state.SourceChange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The repartitionings that no barrier has stored: those of a replay, and those that release 0.4.0
+ * has passed. Immutable.
+ */
+@FunctionalInterface
 public interface InputLineage {
   /** The lineage of inputs that never change. */
-  InputLineage NONE = new InputLineage() {};
+  InputLineage NONE = (_, _) -> null;
 
-  /** Returns whether {@code laterId} belongs to a later partition count of the same node. */
-  default boolean precedes(long partitionId, long laterId) {
-    return false;
-  }
-
-  /** Returns whether the junction reads partitions that {@code partitionId} precedes. */
-  default boolean hasSuccessor(long partitionId) {
-    return false;
-  }
-
-  /**
-   * Returns when the partition's ingestor, which the junction does not read directly, ceased to be
-   * upstream of it, or {@link Long#MAX_VALUE}.
-   */
-  default long getDisconnectionNanos(long partitionId) {
-    return Long.MAX_VALUE;
-  }
+  /** Returns the change, possibly a future one, that gives the node another partition count. */
+  @Nullable SourceChange findRepartitioning(long nodeKey, boolean isRekeyed);
 }

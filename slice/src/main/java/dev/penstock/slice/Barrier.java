@@ -2,6 +2,7 @@ package dev.penstock.slice;
 
 import dev.penstock.core.data.Schema;
 import dev.penstock.graph.StreamChange;
+import dev.penstock.operator.state.SourceChange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ public record Barrier(
             stream.previousRevision,
             stream.endsStream,
             stream.gainsRecords,
-            stream.gainsIngestor);
+            stream.gainsIngestor,
+            stream.sourceChanges);
       }
     }
     return null;
@@ -61,7 +63,8 @@ public record Barrier(
       long previousRevision,
       boolean endsStream,
       boolean gainsRecords,
-      boolean gainsIngestor) {
+      boolean gainsIngestor,
+      List<SourceChange> sourceChanges) {
     public Barrier createBarrier(long revision, List<JunctionChange> streams) {
       return new Barrier(revision, nodeKey, null, flows, sharingNodeKeys, streams);
     }

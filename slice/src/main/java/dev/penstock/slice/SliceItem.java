@@ -100,8 +100,6 @@ public sealed interface SliceItem {
    * @param sinkJsonByDestination an emitter's newest {@code sink} for each retained destination
    * @param stateParent set until all of a junction's logs have copied their parent's state
    * @param exportsState whether the junction is removed, and is the {@code stateParent} of another
-   * @param ingestorParentKeys for a window or sort behind another stream, each current or former
-   *     key of its ingestors, with the key before it or 0
    */
   record Task(
       long taskId,
@@ -111,8 +109,7 @@ public sealed interface SliceItem {
       Map<String, String> sinkJsonByDestination,
       EmitterRepair repair,
       @Nullable StateParent stateParent,
-      boolean exportsState,
-      Map<Long, Long> ingestorParentKeys)
+      boolean exportsState)
       implements SliceItem {
     @Override
     public String getKey() {

@@ -1,6 +1,7 @@
 package dev.penstock.slice;
 
 import dev.penstock.graph.StreamChange;
+import dev.penstock.operator.state.SourceChange;
 import java.util.List;
 
 /**
@@ -21,4 +22,5 @@ public record StreamBarrier(
     long previousRevision,
     boolean endsStream,
     boolean gainsRecords,
-    boolean gainsIngestor) {}
+    boolean gainsIngestor,
+    List<SourceChange> sourceChanges) {}

@@ -152,8 +152,7 @@ final class SliceRenderer {
                 ? node.repair().withPaused(true, 0)
                 : node.repair(),
             state.findStateParent(node),
-            node.importingKey() != 0,
-            state.getGraph().findIngestorParentKeys(node.getKey()));
+            node.importingKey() != 0);
       }
       case SliceKey.Flow(FlowId id) -> flows.renderFlow(state.getFlows().get(id));
       case SliceKey.Predecessors predecessors -> flows.renderPredecessors(predecessors);

@@ -60,7 +60,8 @@ public final class BarrierFactory {
             state.getNode(key).activeRevision(),
             !state.graph.startsStream(key),
             stream.gainsRecords(),
-            stream.gainsIngestor()));
+            stream.gainsIngestor(),
+            stream.sourceChanges()));
     stream.inputKeys().forEach(inputKey -> junctionKeysByInput.update(inputKey, key, true));
   }
 

@@ -54,7 +54,8 @@ final class JunctionBarriers {
                     barriers.isEmpty() ? 0 : barriers.getLast().barrier().revision(),
                     findHoldingVersion(revision) == null,
                     false,
-                    false)));
+                    false,
+                    List.of())));
     return barriers.isEmpty() ? null : new StreamConversion(barriers, collectFormerInputEnds());
   }
 

@@ -5,6 +5,9 @@ import java.util.Base64;
 
 /** The hash and the text form of record keys. Both are part of the stored format. */
 public final class Keys {
+  /** Node keys are multiples of this, and a partition's id is its node's key plus its index. */
+  public static final int MAX_PARTITION_COUNT = 1024;
+
   private Keys() {}
 
   /** Returns the MurmurHash3 finalizer of the value, or of the bytes' 64-bit FNV-1a hash. */

@@ -75,6 +75,21 @@ public record TimeRanges(List<Range> ranges) {
     return fromRanges(all);
   }
 
+  /** Returns the intersection. */
+  public TimeRanges retainAll(TimeRanges other) {
+    List<Range> common = new ArrayList<>();
+    for (Range range : ranges) {
+      for (Range otherRange : other.ranges) {
+        long firstNanos = Math.max(range.firstNanos, otherRange.firstNanos);
+        long lastNanos = Math.min(range.lastNanos, otherRange.lastNanos);
+        if (firstNanos <= lastNanos) {
+          common.add(new Range(firstNanos, lastNanos));
+        }
+      }
+    }
+    return fromRanges(common);
+  }
+
   /** Replaces the bounds of each range. */
   public TimeRanges mapBounds(LongUnaryOperator mapFirst, LongUnaryOperator mapLast) {
     return fromRanges(

@@ -65,7 +65,7 @@ final class InputWatermark {
 
   private @Nullable Junction junction;
   private Set<Long> inputPartitionIds = Set.of();
-  private SliceLineage lineage = SliceLineage.EMPTY;
+  private InputLineage lineage = InputLineage.NONE;
   private boolean importsState;
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
@@ -126,9 +126,7 @@ final class InputWatermark {
         : Math.min(oldestPendingNanos, input.ingestTimeNanos());
   }
 
-  /**
-   * Returns {@link Junction.StateContext#lineage} as of the latest {@link #getOldestPendingNanos}.
-   */
+  /** Returns {@link Junction.StateContext#lineage}. */
   InputLineage getLineage() {
     return lineage;
   }
@@ -269,7 +267,7 @@ final class InputWatermark {
   void onSliceChanged(
       SliceItem.Task item, Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
     importsState = item.stateParent() != null;
-    lineage = lineage.withSlice(item, flows, loop.getEpochNanos());
+    lineage = SliceLineage.fromFlows(flows);
     availability.setFlows(flows);
     successors.setFlows(flows, predecessors);
     onLanesChanged();
@@ -355,7 +353,6 @@ final class InputWatermark {
 
   private void scanLanes(Origin input) {
     inputPartitionIds = listInputPartitionIds();
-    lineage = lineage.withInputs(inputPartitionIds);
     requestClocks(inputPartitionIds);
 
     waitingMarks.keySet().retainAll(inputPartitionIds);

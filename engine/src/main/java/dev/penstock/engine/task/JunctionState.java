@@ -60,7 +60,22 @@ final class JunctionState {
 
   /** Returns the contexts of a call for the entry {@code header}. */
   JunctionRunner.ContextFactory createContexts(Program program, StreamHeader header) {
+    return createContexts(program, header, header.origin().ingestTimeNanos());
+  }
+
+  /**
+   * As above, for rows up to the ingest time {@code rowNanos}. In the stream of a node, that can be
+   * long after the entry's time, and after the connection of another input.
+   */
+  JunctionRunner.ContextFactory createContexts(
+      Program program, StreamHeader header, long rowNanos) {
     Origin input = header.origin();
+    Origin latestRow =
+        new Origin(
+            input.partitionId(),
+            input.firstRecordNumber(),
+            input.revision(),
+            Math.max(input.ingestTimeNanos(), rowNanos));
     return isSnapshot ->
         new Junction.StateContext(
             store,
@@ -69,7 +84,7 @@ final class JunctionState {
             watermark.getOldestPendingNanos(input),
             createEndTest(isSnapshot),
             watermark.getInputPartitionIds(),
-            watermark.getOtherIngestorsNanos(input),
+            watermark.getOtherIngestorsNanos(latestRow),
             log.getLogId(),
             watermark.getLineage(),
             watermark.getAvailability(program, input),

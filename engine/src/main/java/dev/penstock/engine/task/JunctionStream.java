@@ -286,6 +286,7 @@ final class JunctionStream implements Scheduler.Pollable {
       }
     }
     recordInputChange(due, arrivals);
+    Holder.recordSourceChanges(state.getStore(), revision, due.sourceChanges());
     long watermarkNanos = services.watermark().getLowWatermarkNanos(0);
     OutputHeldTimes heldTimes = services.results().getHeldTimes();
     heldTimes.onBarrier(

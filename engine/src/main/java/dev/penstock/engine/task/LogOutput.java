@@ -22,6 +22,7 @@ import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.OverdueWindow;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import dev.penstock.slice.StreamBarrier;
@@ -359,6 +360,15 @@ final class LogOutput implements TaskOutput {
     return error != null ? error : alignment.getError();
   }
 
+  /** A barrier can have emitted the window, so a report of an earlier revision does not count. */
+  @Override
+  public @Nullable String getWarning() {
+    OverdueWindow window = state.getStore().getOverdueWindow();
+    return window != null && window.streamRevision() == results.getOwnStream().barrierRevision()
+        ? window.description()
+        : null;
+  }
+
   @Override
   public void close() {
     handover.close();
@@ -366,6 +376,7 @@ final class LogOutput implements TaskOutput {
     ownStream.close();
     // A deposed primary cannot append, and its standby keeps the store.
     state.getStoreTasks().undoAll();
+    state.getStore().setOverdueWindow(null);
     watermark.close();
     upstreamHeads.close();
     alignment.close();
@@ -435,7 +446,8 @@ final class LogOutput implements TaskOutput {
                 step.getHeader().mark(),
                 input.getRowCount(),
                 step.getEntry().isDivisible() ? Division.RECORDS : Division.NONE,
-                junctionState.createContexts(program, step.getHeader()),
+                junctionState.createContexts(
+                    program, step.getHeader(), input.getLatestIngestTimeNanos()),
                 (stateContext, _) ->
                     addFailures(invokeJunction(junction, input, stateContext), inputFailures),
                 result -> appendStep(program, step, result)),

@@ -1,79 +1,42 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.InputLineage;
+import dev.penstock.operator.state.SourceChange;
+import dev.penstock.operator.state.SourceNode;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link InputLineage} of a junction, from its slice.
+ * The {@link InputLineage} of the streams that a junction reads, from its slice.
  *
- * @param parentKeys for each node key upstream, the key that the node had before, or 0
- * @param disconnectionTimes when the slice lost each former key of {@code parentKeys}
- * @param succeededKeys the earlier keys of the streams that the junction reads
+ * @param nextKeys for each former key of such a stream, the key that the node had next
  */
-record SliceLineage(
-    Map<Long, Long> parentKeys, Map<Long, Long> disconnectionTimes, Set<Long> succeededKeys)
-    implements InputLineage {
-  static final SliceLineage EMPTY = new SliceLineage(Map.of(), Map.of(), Set.of());
-
-  SliceLineage withSlice(SliceItem.Task item, Collection<SliceItem.Flow> flows, long nowNanos) {
-    Map<Long, Long> parents = new HashMap<>(item.ingestorParentKeys());
+record SliceLineage(Map<Long, Long> nextKeys) implements InputLineage {
+  static SliceLineage fromFlows(Collection<SliceItem.Flow> flows) {
+    Map<Long, Long> nextKeys = new HashMap<>();
     for (SliceItem.Flow flow : flows) {
       long key = flow.ingestorKey();
       for (long formerKey : flow.formerKeys()) {
-        parents.put(key, formerKey);
+        nextKeys.put(formerKey, key);
         key = formerKey;
       }
     }
-    if (parents.equals(parentKeys)) {
-      return this;
-    }
-    Map<Long, Long> times = new HashMap<>(disconnectionTimes);
-    parentKeys.keySet().forEach(key -> times.put(key, nowNanos));
-    times.keySet().removeAll(parents.keySet());
-    return new SliceLineage(parents, times, succeededKeys);
-  }
-
-  SliceLineage withInputs(Set<Long> partitionIds) {
-    if (parentKeys.isEmpty() && succeededKeys.isEmpty()) {
-      return this;
-    }
-    Set<Long> keys = new HashSet<>();
-    for (long partitionId : partitionIds) {
-      long key = getParentKey(FlowNode.getNodeKey(partitionId));
-      while (key != 0 && keys.add(key)) {
-        key = getParentKey(key);
-      }
-    }
-    return new SliceLineage(parentKeys, disconnectionTimes, keys);
+    return new SliceLineage(nextKeys);
   }
 
   @Override
-  public boolean precedes(long partitionId, long laterId) {
-    for (long key = getParentKey(FlowNode.getNodeKey(laterId)); key != 0; key = getParentKey(key)) {
-      if (key == FlowNode.getNodeKey(partitionId)) {
-        return true;
-      }
-    }
-    return false;
+  public @Nullable SourceChange findRepartitioning(long nodeKey, boolean isRekeyed) {
+    Long nextKey = isRekeyed ? null : nextKeys.get(nodeKey);
+    return nextKey == null
+        ? null
+        : new SourceChange(createNode(nodeKey), false, List.of(createNode(nextKey)));
   }
 
-  @Override
-  public boolean hasSuccessor(long partitionId) {
-    return succeededKeys.contains(FlowNode.getNodeKey(partitionId));
-  }
-
-  @Override
-  public long getDisconnectionNanos(long partitionId) {
-    return disconnectionTimes.getOrDefault(FlowNode.getNodeKey(partitionId), Long.MAX_VALUE);
-  }
-
-  private long getParentKey(long key) {
-    return parentKeys.isEmpty() ? 0 : parentKeys.getOrDefault(key, 0L);
+  private static SourceNode createNode(long nodeKey) {
+    return new SourceNode(nodeKey, 1, false);
   }
 }

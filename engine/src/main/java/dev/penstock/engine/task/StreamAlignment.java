@@ -256,7 +256,8 @@ final class StreamAlignment {
             .distinct()
             .toList();
     // Any key can have had records in the lost windows.
-    return new StreamBarrier(lost, inputKeys, StreamChange.Release.DRAIN, 0, false, true, true);
+    return new StreamBarrier(
+        lost, inputKeys, StreamChange.Release.DRAIN, 0, false, true, true, List.of());
   }
 
   private Stream<Barrier> streamLostBarriers() {

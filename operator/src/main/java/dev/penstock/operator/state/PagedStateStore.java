@@ -20,6 +20,7 @@ public final class PagedStateStore implements StateStore {
   public static final long EVICTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final NavigableMap<String, StateTable> tables = new ConcurrentSkipListMap<>();
+  private volatile @Nullable OverdueWindow overdueWindow;
   private final DeltaWriter delta = new DeltaWriter();
   private final long[] recentIngestTimes = new long[64];
   private @Nullable UndoLog undoLog;
@@ -222,6 +223,16 @@ public final class PagedStateStore implements StateStore {
       dueNanos = Math.min(dueNanos, table.getDeferredKeys().getEarliestDueNanos());
     }
     return dueNanos;
+  }
+
+  @Override
+  public @Nullable OverdueWindow getOverdueWindow() {
+    return overdueWindow;
+  }
+
+  @Override
+  public void setOverdueWindow(@Nullable OverdueWindow window) {
+    overdueWindow = window;
   }
 
   @Override

@@ -84,6 +84,11 @@ public interface StateStore {
    */
   long getEarliestDueNanos();
 
+  /** Returns the latest one that a call has seen. It is not replicated. Thread-safe. */
+  @Nullable OverdueWindow getOverdueWindow();
+
+  void setOverdueWindow(@Nullable OverdueWindow window);
+
   long getKeyCount();
 
   List<TableUsage> getTableUsages();

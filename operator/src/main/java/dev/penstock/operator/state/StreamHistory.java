@@ -96,8 +96,8 @@ public final class StreamHistory {
   }
 
   /**
-   * Adds the input changes and gaps in an entry of a former instance, whose ranges have ended.
-   * Idempotent.
+   * Adds the input changes, sources and gaps in an entry of a former instance, whose ranges have
+   * ended. Idempotent.
    */
   void addInherited(byte[] key, ByteReader value) {
     if (Arrays.equals(key, HISTORY_KEY)) {
@@ -107,6 +107,8 @@ public final class StreamHistory {
       inputChangeNanos = Math.max(inputChangeNanos, former.inputChangeNanos);
       timeOffset = timeOffset.equals(TimeOffset.UNKNOWN) ? former.timeOffset : timeOffset;
       addGap(former.gapNanos);
+    } else {
+      new SourceHistory(store).addInherited(key, value);
     }
   }
 

@@ -13,18 +13,27 @@ import java.util.function.LongUnaryOperator;
  * @param offsetNanos the latest such row's time, minus its {@link Provenance#getEndNanos}
  * @param hasWindowRows whether a row has been a window
  * @param hasTimeBeforeEnd whether the time of such a row has preceded its {@code windowEnd}
+ * @param isUnrelated whether a row has shown that the held times do not determine the event time
  */
-public record TimeOffset(long offsetNanos, boolean hasWindowRows, boolean hasTimeBeforeEnd) {
-  public static final TimeOffset UNKNOWN = new TimeOffset(0, false, false);
+public record TimeOffset(
+    long offsetNanos, boolean hasWindowRows, boolean hasTimeBeforeEnd, boolean isUnrelated) {
+  public static final TimeOffset UNKNOWN = new TimeOffset(0, false, false, false);
+
+  private static final int BEFORE_END_FLAG = 1;
+  private static final int UNRELATED_FLAG = 2;
 
   static TimeOffset readOffset(ByteReader input) {
-    return new TimeOffset(input.readLong(), input.readByte() != 0, input.readByte() != 0);
+    long nanos = input.readLong();
+    boolean hasWindows = input.readByte() != 0;
+    int flags = input.readByte();
+    return new TimeOffset(
+        nanos, hasWindows, (flags & BEFORE_END_FLAG) != 0, (flags & UNRELATED_FLAG) != 0);
   }
 
   void writeOffset(ByteWriter output) {
     output.writeLong(offsetNanos);
     output.writeByte(hasWindowRows ? 1 : 0);
-    output.writeByte(hasTimeBeforeEnd ? 1 : 0);
+    output.writeByte((hasTimeBeforeEnd ? BEFORE_END_FLAG : 0) | (isUnrelated ? UNRELATED_FLAG : 0));
   }
 
   /** Returns the offset after {@code row}, which has the event time {@code timeNanos}. */
@@ -35,8 +44,13 @@ public record TimeOffset(long offsetNanos, boolean hasWindowRows, boolean hasTim
     }
     long nanos = LongMath.saturatedSubtract(timeNanos, provenance.getEndNanos(row));
     boolean isWindow = kind == Provenance.Kind.WINDOW;
+    // A time inside a window varies. Equal offsets of some sorted records prove nothing of others.
+    boolean differs = isWindow ? hasWindowRows && nanos > 0 && nanos != offsetNanos : nanos != 0;
     return new TimeOffset(
-        nanos, hasWindowRows || isWindow, hasTimeBeforeEnd || (isWindow && nanos < 0));
+        nanos,
+        hasWindowRows || isWindow,
+        hasTimeBeforeEnd || (isWindow && nanos < 0),
+        isUnrelated || differs);
   }
 
   /** Returns the event times that the step can read from the rows of {@code held}. */

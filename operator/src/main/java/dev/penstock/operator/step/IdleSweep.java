@@ -70,6 +70,7 @@ final class IdleSweep {
           visitEntry(address, false);
           return true;
         });
+    closer.observeUpstreamHolds();
     step.finishBatch(state);
     Records rows = emitted.buildRows(origin, origin.ingestTimeNanos());
     emitted.deleteLargeFields();
@@ -142,7 +143,7 @@ final class IdleSweep {
   private void emitEntry(int address, KeyWindows entry, byte[] key, long progressNanos) {
     List<OpenWindow> windows =
         closer.removeDueWindows(entry, table.getTimeNanos(address), progressNanos);
-
+    closer.reportWait(entry, () -> key);
     for (OpenWindow window : windows) {
       budget.chargeWindow(window, key);
       emitted.addWindow(window, entry, key, 0, false);

@@ -1,6 +1,5 @@
 package dev.penstock.operator.step;
 
-import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import java.util.ArrayList;
@@ -105,14 +104,6 @@ final class KeyProgress {
     sources.stream()
         .sorted(Comparator.comparing(source -> source.isRekeyed))
         .forEach(source -> output.writeVarint(source.lastNanos - source.advancedNanos));
-  }
-
-  /**
-   * Ends the wait for the partitions that {@code partitionId} continues. They represent it until it
-   * has sent the key.
-   */
-  void removePredecessors(long partitionId, InputLineage lineage) {
-    sources.removeIf(source -> lineage.precedes(Math.abs(source.partitionId), partitionId));
   }
 
   int countSources(boolean isRekeyed) {

@@ -106,6 +106,16 @@ final class KeyWindows {
     return progress != null && windows.stream().anyMatch(window -> window.dueNanos != 0);
   }
 
+  @Nullable OpenWindow findEarliestDueWindow() {
+    OpenWindow earliest = null;
+    for (OpenWindow window : windows) {
+      if (window.dueNanos != 0 && (earliest == null || window.dueNanos < earliest.dueNanos)) {
+        earliest = window;
+      }
+    }
+    return earliest;
+  }
+
   /** Returns when the record arrived that a sort has held longest, or {@link Long#MAX_VALUE}. */
   long getOldestArrivalNanos() {
     long oldestNanos = Long.MAX_VALUE;

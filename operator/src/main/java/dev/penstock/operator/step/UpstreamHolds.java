@@ -2,9 +2,12 @@ package dev.penstock.operator.step;
 
 import dev.penstock.core.data.TimeRanges;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.HoldSnapshot;
+import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.TimeOffset;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The event times that a step can still get from a window or sort upstream, for one batch. */
 final class UpstreamHolds {
@@ -13,10 +16,30 @@ final class UpstreamHolds {
   private final WindowTiming timing;
   private final List<Hold> holds = new ArrayList<>(0);
 
-  UpstreamHolds(WindowTiming timing, List<Junction.HeldInput> inputs, TimeOffset offset) {
+  /** Null unless any held row can belong to any window. */
+  private final @Nullable HoldSnapshot snapshot;
+
+  UpstreamHolds(WindowTiming timing, Junction.StateContext state, TimeOffset offset) {
     this.timing = timing;
     if (!timing.isSilence()) {
-      inputs.forEach(input -> holds.add(new Hold(input, offset.getEventTimes(input.times()))));
+      state
+          .heldInputs()
+          .forEach(input -> holds.add(new Hold(input, offset.getEventTimes(input.times()))));
+    }
+    snapshot = offset.isUnrelated() && !holds.isEmpty() ? HoldSnapshot.read(state.store()) : null;
+  }
+
+  /** Stores for later calls which rows are held at the ingest time {@code progressNanos}. */
+  void updateSnapshot(StateStore store, long progressNanos) {
+    if (snapshot != null) {
+      TimeRanges heldTimes =
+          holds.stream()
+              .map(hold -> hold.input.times().spans())
+              .reduce(TimeRanges.NONE, TimeRanges::addAll);
+      HoldSnapshot advanced = snapshot.advance(heldTimes, progressNanos);
+      if (!advanced.equals(snapshot)) {
+        advanced.write(store);
+      }
     }
   }
 
@@ -29,9 +52,9 @@ final class UpstreamHolds {
     long marginNanos = window.isSession ? timing.sizeNanos() : 0;
     long startNanos = timing.isSort() ? entry.watermarkNanos : window.startNanos - marginNanos;
     long endNanos = timing.isSort() ? window.startNanos : window.endNanos;
+    boolean mayHoldAnyTime = snapshot != null && snapshot.releasedNanos() < window.dueNanos;
     for (Hold hold : holds) {
-      if (startNanos < endNanos
-          && hold.times.overlaps(startNanos, endNanos)
+      if ((mayHoldAnyTime || (startNanos < endNanos && hold.times.overlaps(startNanos, endNanos)))
           && !hasPassed(hold.input, progress, window)) {
         return true;
       }

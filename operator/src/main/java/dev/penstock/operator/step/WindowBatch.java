@@ -390,17 +390,16 @@ final class WindowBatch {
     entry.progress = progress;
     long watermarkNanos = timeNanos - timing.latenessNanos();
     long sourceId = isRekeyed ? input.getPartitionId(row) : entry.partitionId;
-    // A predecessor's last rows can pass a keyed relay after the first ones of its successor.
-    if (keys.getFirstRow(keys.getGroup(row)) == row
-        || progress.findSource(sourceId, isRekeyed) == null) {
-      progress.removePredecessors(sourceId, attempt.getState().lineage());
-    }
+    boolean isNewSource = progress.findSource(sourceId, isRekeyed) == null;
     if (laggingInputNanos == 0) {
       progress.advanceLaggingInput(sourceId, isRekeyed, watermarkNanos, nowNanos);
     } else {
       progress.addLaggingInput(sourceId, isRekeyed, laggingInputNanos);
     }
     progress.advanceSource(sourceId, isRekeyed, watermarkNanos, nowNanos);
+    if (isNewSource) {
+      closer.removeReplacedSources(progress);
+    }
     closer.markDueWindows(entry, watermarkNanos);
     emitWindows(entry, closer.removeCompleteWindows(entry, closer.progressNanos), row);
     if (followsRecords && progress.getMaxWatermarkNanos() <= entry.watermarkNanos) {
@@ -457,6 +456,7 @@ final class WindowBatch {
           step, attempt.getState(), () -> keys.copyKey(keyGroup), nowNanos);
       KeyWindowsCodec.writeEntry(entries[group], step, value, scratch);
       lookup.putEntry(group, nowNanos, value);
+      closer.reportWait(entries[group], () -> keys.copyKey(keyGroup));
       if (entries[group].progress != null) {
         closer.deferCompletion(
             entries[group], table.getDeferredKeys(), () -> keys.copyKey(keyGroup));

@@ -52,6 +52,8 @@ final class WindowCloser {
   private final boolean isRekeyed;
 
   private final UpstreamHolds upstreamHolds;
+  private final SourceSuccession succession;
+  private final WaitReporter waits;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
@@ -73,11 +75,13 @@ final class WindowCloser {
     this.state = state;
     this.history = history;
     this.isRekeyed = isRekeyed;
-    upstreamHolds = new UpstreamHolds(step.timing(), state.heldInputs(), timeOffset);
+    upstreamHolds = new UpstreamHolds(step.timing(), state, timeOffset);
+    succession = new SourceSuccession(state);
     partitionId = origin.partitionId();
     this.nowNanos = nowNanos;
     progressNanos =
         Math.min(isRekeyed ? origin.ingestTimeNanos() : nowNanos, state.otherIngestorsNanos());
+    waits = new WaitReporter(step.timing(), state, succession, nowNanos, progressNanos);
   }
 
   /** An ingestor that was connected after this batch counts only if it has sent the key. */
@@ -101,17 +105,26 @@ final class WindowCloser {
   }
 
   private boolean hasEnded(KeyProgress.Source source) {
-    long sourceId = Math.abs(source.partitionId);
-    return source.isRekeyed
-        ? state.lineage().getDisconnectionNanos(sourceId) <= progressNanos
-        : state.hasEnded().test(sourceId) && !state.lineage().hasSuccessor(sourceId);
+    return succession.hasEnded(source);
   }
 
   /** Removes the sources for which no window waits any more. */
   void removeEndedSources(KeyProgress progress) {
     progress.sources.removeIf(source ->
         hasEnded(source)
-            || (source.isRekeyed && source.lastNanos + step.timing().idleNanos() <= progressNanos));
+            || (getIdleFromNanos(source.lastNanos) <= progressNanos
+                && (source.isRekeyed || succession.hasSuccessor(source))));
+    removeReplacedSources(progress);
+  }
+
+  /** Call it when a source has sent the key for the first time. */
+  void removeReplacedSources(KeyProgress progress) {
+    int directCount = progress.countSources(false);
+    succession.removeReplacedSources(progress);
+    if (isRekeyed && progress.countSources(false) < directCount) {
+      // A stream does not tell which partitions behind the relay have sent the key.
+      progress.firstNanos = nowNanos;
+    }
   }
 
   /** Makes the windows due that {@code watermarkNanos} of the current record has passed. */
@@ -365,6 +378,16 @@ final class WindowCloser {
     }
   }
 
+  /** Call it once in each sweep. */
+  void observeUpstreamHolds() {
+    upstreamHolds.updateSnapshot(state.store(), progressNanos);
+  }
+
+  /** Shows in the node's status whether a window of the key is overdue. */
+  void reportWait(KeyWindows entry, Supplier<byte[]> key) {
+    waits.reportWait(entry, key);
+  }
+
   /** The result is a multiple of the interval, so that a key's repeated deferrals are equal. */
   private long getPollNanos(OpenWindow window) {
     long fromNanos = Math.max(nowNanos, window.dueNanos);
@@ -394,14 +417,10 @@ final class WindowCloser {
     }
     for (KeyProgress.Source source : progress.sources) {
       if (source.watermarkNanos < window.endNanos && !hasEnded(source)) {
-        long endNanos =
-            source.isRekeyed
-                ? state.lineage().getDisconnectionNanos(Math.abs(source.partitionId))
-                : Long.MAX_VALUE;
         // A sort would fail the later records of that source, and maxHoldTime ends its wait.
         long activeNanos =
             step.timing().isSort() ? source.lastNanos : source.getActiveNanos(idleNanos);
-        completionNanos = Math.max(completionNanos, Math.min(endNanos, activeNanos + idleNanos));
+        completionNanos = Math.max(completionNanos, activeNanos + idleNanos);
       }
     }
     // An aggregate without a value may belong to an ingestor that has yet to send the key.

@@ -73,6 +73,20 @@ final class HeldTimesTest {
   }
 
   @Test
+  void awaitsTheRowsThatASortHoldsByAnotherTime() {
+    startGraph(
+        "{'set': {'sent': 'time + (key == \\'silent\\' ? duration(\\'9h\\') : duration(\\'1s\\'))'}}, "
+            + SORT.replace("'time': 'time'", "'time': 'sent'"));
+    appendReading("p.in", "silent", 60);
+    appendSteadyReadings(0, 300);
+    assertThat(listWindows()).isEmpty();
+
+    // The sort never runs empty.
+    appendSteadyReadings(360, 1800);
+    assertThat(listWindows()).startsWith("3", "2").doesNotContain("2 partial");
+  }
+
+  @Test
   void doesNotAwaitAKeyInAnotherInterval() {
     startGraph(MINUTES);
     appendReading("p.in", "backfill", 0);

@@ -39,6 +39,32 @@ final class WindowWaitTest {
   }
 
   @Test
+  void namesTheSourceOfAnOverdueWindowUntilItHasCaughtUp() {
+    feeder.sendMinutes("a", SECOND_METER, 0);
+    for (long minute = 1; minute < 20; minute++) {
+      feeder.sendMinutes("a", FIRST_METER, 100 + minute);
+      feeder.sendMinutes("a", SECOND_METER, minute);
+    }
+    assertThat(findWarning())
+        .contains("key=f", "partitionId=" + (feeder.cluster.getNode("p.a").nodeKey() + 1));
+
+    feeder.sendMinutes("a", SECOND_METER, 200);
+    feeder.sendMinutes("a", FIRST_METER, 200);
+    assertThat(feeder.awaitWindows()).contains("119 1 false");
+    assertThat(findWarning()).isNull();
+  }
+
+  private String findWarning() {
+    return feeder
+        .cluster
+        .members
+        .await(member -> member.inspector().getStatus("data-3", "p.totals"))
+        .tasks()
+        .getFirst()
+        .warning();
+  }
+
+  @Test
   void doesNotWaitForASourceWhoseRowsAreLate() {
     for (long minute = 100; minute < 125; minute++) {
       feeder.sendMinutes("a", FIRST_METER, minute);
