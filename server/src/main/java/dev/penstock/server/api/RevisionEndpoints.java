@@ -7,9 +7,7 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.GraphView;
 import dev.penstock.control.api.HistoryFilter;
 import dev.penstock.core.connector.Connectors;
-import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.graph.GraphFile;
-import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.Operations;
@@ -18,18 +16,13 @@ import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -201,59 +194,13 @@ final class RevisionEndpoints {
       List<Operation> operations) {
     ObjectNode draft =
         Documents.createObject().put("message", message).put("baseRevision", current.revision());
-    putRedirectBacklog(draft, current, firstUndoneRevision, operations);
+    new RedirectChoice(control, connectors, current)
+        .findChoice(operations, firstUndoneRevision)
+        .ifPresent(choice -> draft.put("redirectBacklog", choice));
     if (!dependsOn.isEmpty()) {
       Documents.putStrings(draft, "dependsOn", dependsOn);
     }
     draft.set("operations", Operations.renderOperations(operations));
     call.sendJson(draft);
-  }
-
-  /** A draft that restores a sink's host or scheme states what the undone change has stated. */
-  private void putRedirectBacklog(
-      ObjectNode draft, GraphView current, long firstUndoneRevision, List<Operation> operations) {
-    Map<String, String> currentDestinations = new HashMap<>();
-    Set<String> restoredDestinations = new HashSet<>();
-    Consumer<String> addCurrent =
-        nodeId ->
-            findDestination(current.definitionJsonByNodeId().getOrDefault(nodeId, "{}"))
-                .ifPresent(destination -> currentDestinations.put(nodeId, destination));
-    for (Operation operation : operations) {
-      if (operation instanceof Operation.Put put) {
-        addCurrent.accept(put.nodeId());
-        findDestination(put.definitionJson()).ifPresent(restoredDestinations::add);
-      } else if (operation instanceof Operation.Delete(String nodeId)) {
-        addCurrent.accept(nodeId);
-      }
-    }
-    Map<String, List<String>> restoredByResource =
-        restoredDestinations.stream()
-            .collect(
-                Collectors.groupingBy(
-                    destination -> SinkAddress.parseDestination(destination).resource()));
-    currentDestinations
-        .values()
-        .removeIf(destination ->
-            restoredByResource
-                .getOrDefault(SinkAddress.parseDestination(destination).resource(), List.of())
-                .stream()
-                .noneMatch(restored -> SinkAddress.isPossibleAlias(destination, restored)));
-    if (!currentDestinations.isEmpty()) {
-      HistoryFilter filter =
-          new HistoryFilter(List.of(), List.copyOf(currentDestinations.keySet()), "");
-      draft.put(
-          "redirectBacklog",
-          awaitResult(
-                  control.searchHistory(current.revision() + 1, MAX_SEARCHED_CHANGE_COUNT, filter))
-              .stream()
-              .anyMatch(
-                  change -> change.revision() >= firstUndoneRevision && change.redirectsAlias()));
-    }
-  }
-
-  private Optional<String> findDestination(String definitionJson) {
-    return Optional.of(GraphJson.MAPPER.readTree(definitionJson).path("sink"))
-        .filter(JsonNode::isObject)
-        .map(connectors::getDestination);
   }
 }

@@ -225,6 +225,30 @@ final class MovedBacklogTest extends RepairFixture {
   }
 
   @Test
+  void leavesTheChoiceToTheOperatorIfTheUndoneMovesDisagree() throws IOException {
+    Pipeline pipeline = createPipeline("mixed");
+    Path file = Path.of(pipeline.writeGraph(PASS, "mixed-a"));
+    String first = Files.readString(file);
+    String second =
+        first
+            .substring(first.indexOf("      out:"))
+            .replace("out:", "second:")
+            .replace("mixed-a", "mixed-b");
+    String path = "/v1/revisions/" + pipeline.applyText(first + second) + "/rollback";
+    first = first.replace("http://", "https://");
+    Files.writeString(file, first + second);
+    pipeline.runJson(
+        "apply", "--yes", "--redirect-backlog", "--preview-timeout=0", "-f", file.toString());
+    first = first.replace("out: {", "next: {renamedFrom: out, ");
+    pipeline.applyText(first + second);
+    assertThat(api.get(path).path("redirectBacklog").asBoolean(false)).isTrue();
+
+    pipeline.applyText(first + second.replace("mixed-b", "mixed-c"));
+
+    assertThat(api.get(path).has("redirectBacklog")).isFalse();
+  }
+
+  @Test
   void keepsTheOrderAtAKnownAliasAndRefusesAPossibleOne() throws IOException {
     Pipeline pipeline = createStalledPipeline("p", "alias");
     Path file = Path.of(pipeline.writeGraph(PASS, "alias"));
