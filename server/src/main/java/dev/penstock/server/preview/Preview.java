@@ -5,11 +5,7 @@ import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
-import dev.penstock.core.format.DecodeOptions;
-import dev.penstock.core.format.Decoder;
 import dev.penstock.core.format.FormatException;
-import dev.penstock.core.format.Formats;
-import dev.penstock.core.format.JsonText;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
@@ -18,11 +14,11 @@ import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -201,22 +197,20 @@ public final class Preview {
     if (after == null || sample.isEmpty()) {
       return sample;
     }
-    Schema schema = after.getIngestor().outputSchema();
-    if (sample.getFirst().batch().schema().findMismatch(schema) == null) {
+    SampleDecoder decoder =
+        new SampleDecoder(
+            Objects.requireNonNull(ingestor.before()).getIngestor(), after.getIngestor());
+    if (decoder.acceptsAllRecords()) {
       return sample;
     }
-    Decoder decoder = Formats.JSON.createDecoder(schema, DecodeOptions.DEFAULT);
     List<Records> accepted = new ArrayList<>();
     for (Records records : sample) {
       for (int row = 0; row < records.getRowCount(); row++) {
         checkDeadline();
-        String json = JsonText.formatRow(records.batch(), row);
-        byte[] data = json.getBytes(StandardCharsets.UTF_8);
+        Records record = records.selectRows(new int[] {row}, 1);
+        String json = decoder.formatInput(record.batch());
         try {
-          accepted.add(
-              records
-                  .selectRows(new int[] {row}, 1)
-                  .withBatch(decoder.decode(data, 0, data.length)));
+          accepted.add(record.withBatch(decoder.decodeInput(json)));
         } catch (FormatException e) {
           report.addRefusedRecord(
               ingestor.nodeId(),
