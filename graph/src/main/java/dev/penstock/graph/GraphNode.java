@@ -151,16 +151,16 @@ public record GraphNode(
 
   /** Returns a copy of this emitter with another {@code sink}. */
   GraphNode withSink(Sink newSink) {
-    return createCopy(state, newSink, idSuffixes);
+    return createCopy(nodeId, state, newSink, idSuffixes);
   }
 
   /** Returns a copy of this junction with another {@code state}. */
   GraphNode withState(State newState) {
-    return createCopy(newState, sink, idSuffixes);
+    return createCopy(nodeId, newState, sink, idSuffixes);
   }
 
   GraphNode withIdSuffixes(@Nullable IdSuffixes newSuffixes) {
-    return createCopy(state, sink, newSuffixes);
+    return createCopy(nodeId, state, sink, newSuffixes);
   }
 
   /** Returns an emitter's {@code idSuffix}, or null. */
@@ -168,10 +168,18 @@ public record GraphNode(
     return idSuffixes == null ? null : idSuffixes.declared();
   }
 
+  /** Returns a removed node under another id. */
+  public GraphNode withNodeId(String newId) {
+    return createCopy(newId, state, sink, idSuffixes);
+  }
+
   private GraphNode createCopy(
-      @Nullable State newState, @Nullable Sink newSink, @Nullable IdSuffixes newSuffixes) {
+      String newId,
+      @Nullable State newState,
+      @Nullable Sink newSink,
+      @Nullable IdSuffixes newSuffixes) {
     return new GraphNode(
-        nodeId,
+        newId,
         nodeKey,
         kind,
         definitionJson,

@@ -1,15 +1,18 @@
 package dev.penstock.graph;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that one change renames. A new node that names a deleted one in {@code renamedFrom}
- * continues it, and so does a new node that a deleted one names, which undoes a rename. The
+ * continues it. So does a new node that a deleted one names and equals, which undoes a rename. The
  * property has no other effect, so it can stay in a graph file. {@link Operation.Put#renamedFrom}
  * overrides both rules, and also applies to ids that the change deletes and puts again.
  */
@@ -45,8 +48,12 @@ final class Renames {
                 definition.nodeId(), "renamedFrom", "Cannot rename '" + oldId + "': " + obstacle));
       }
     }
-    for (String oldId : edits.getRemovedIds()) {
-      GraphNode old = Objects.requireNonNull(graph.findNode(oldId));
+    for (GraphNode old :
+        edits.getRemovedIds().stream()
+            .map(graph::getNode)
+            .sorted(Comparator.comparingInt(GraphNode::depth))
+            .toList()) {
+      String oldId = old.nodeId();
       String earlierId =
           NodeDefinition.findRenamedFrom(oldId, GraphJson.MAPPER.readTree(old.definitionJson()));
       NodeDefinition restored = earlierId == null ? null : definitions.get(earlierId);
@@ -54,7 +61,8 @@ final class Renames {
           && graph.findNode(restored.nodeId()) == null
           && !oldIdsByNewId.containsKey(restored.nodeId())
           && findExplicitOldId(edits, restored) == null
-          && findObstacle(edits, oldId, restored) == null) {
+          && findObstacle(edits, oldId, restored) == null
+          && isSameNode(old, restored)) {
         addRename(oldId, restored.nodeId());
       }
     }
@@ -74,6 +82,20 @@ final class Renames {
   /** Returns the id that a node of the old graph has after the change. */
   String getNewId(String oldId) {
     return newIdsByOldId.getOrDefault(oldId, oldId);
+  }
+
+  /** Returns whether the two differ only in names. The renames upstream must be known. */
+  private boolean isSameNode(GraphNode old, NodeDefinition definition) {
+    List<String> names = List.of("renamedFrom", "description", "server", "inputs");
+    return GraphJson.MAPPER
+            .readTree(old.definitionJson())
+            .asObject()
+            .without(names)
+            .equals(definition.json().deepCopy().asObject().without(names))
+        && old.inputs().stream()
+            .map(edge -> new GraphNode.Edge(getNewId(edge.nodeId()), edge.route()))
+            .collect(Collectors.toSet())
+            .equals(Set.copyOf(definition.getEdges()));
   }
 
   private void addRename(String oldId, String newId) {

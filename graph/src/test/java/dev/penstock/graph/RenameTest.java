@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RenameTest {
   private static final String INGESTOR =
@@ -58,6 +60,24 @@ class RenameTest {
     assertThat(again.diff()).extracting(PlanSummary.NodeDiff::node).containsExactly("p.old");
     assertThat(again.renames()).isEmpty();
     assertThat(fresh.renames()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1h, other", "2h, in"})
+  void givesNoStateToAnotherNodeWithTheFormerName(String within, String input) {
+    rename();
+
+    PlanSummary plan =
+        graph
+            .commit(
+                Operation.delete("p.new"),
+                put("p.other", INGESTOR),
+                putJunction("p.old", STEPS.replace("1h", within), input),
+                putEmitter("p.out", "u", "old"))
+            .summary();
+
+    assertThat(plan.renames()).isEmpty();
+    assertThat(plan.discards()).extracting(PlanSummary.Discard::node).containsExactly("p.new");
   }
 
   @Test

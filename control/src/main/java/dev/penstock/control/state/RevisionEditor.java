@@ -78,8 +78,9 @@ final class RevisionEditor {
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
     edit.nodes().forEach(node -> retainParentState(node.node(), edit));
     if (commit.sharesSettings()) {
-      SharedSettings.findEditedNodes(state, edit, Objects.requireNonNull(view.plan()).renames())
-          .forEach(this::putNode);
+      Map<String, String> formerIds = Objects.requireNonNull(view.plan()).renames();
+      SharedSettings.findEditedNodes(state, edit, formerIds).forEach(this::putNode);
+      SharedSettings.renamePausedNodes(state, formerIds).forEach(this::putNode);
     }
     state.cutFlows(edit, revision);
     edit.flows().forEach(flow -> delta.flowIds().add(flow.id()));

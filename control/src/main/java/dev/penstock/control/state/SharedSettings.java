@@ -3,6 +3,7 @@ package dev.penstock.control.state;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,25 @@ final class SharedSettings {
       }
     }
     return List.copyOf(editedByKey.values());
+  }
+
+  /**
+   * Returns the paused nodes that a renamed one has replaced, under its new id. They share its
+   * pause, so a resume of that id must find them.
+   */
+  static List<NodeRecord> renamePausedNodes(ControlState state, Map<String, String> formerIds) {
+    List<NodeRecord> renamed = new ArrayList<>();
+    formerIds.forEach((newId, oldId) ->
+        state.findNodes(oldId).stream()
+            .filter(node ->
+                node.removed()
+                    && node.repair().paused()
+                    && node.definition().nodeId().equals(oldId))
+            .forEach(node ->
+                renamed.add(
+                    node.withDefinition(node.definition().withNodeId(newId))
+                        .withSinks(node.sinkJsonByDestination()))));
+    return renamed;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.core.data.Batch;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -11,6 +12,7 @@ import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class RenamedNodeTest {
@@ -38,6 +40,26 @@ final class RenamedNodeTest {
 
     assertThat(cluster.getOutputs().stream().map(output -> output.fields().get("n")).distinct())
         .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void resumesTheBacklogOfANodeThatWasReplacedDuringThePause() {
+    SequencedCluster sequenced = new SequencedCluster(cluster);
+    Operation.Put emitter =
+        (Operation.Put) SequencedCluster.createEmitter("p.out", "data-2", "in", 1);
+    sequenced.applyChange(SequencedCluster.createIngestor("p.in", 1), emitter);
+    sequenced.runCommand(new AdminCommand.PauseEmitter("p.out", true));
+    sequenced.appendRecords("p.in", 5);
+    sequenced.applyChange(Operation.delete("p.out"), emitter);
+    sequenced.applyChange(
+        Operation.delete("p.out"),
+        new Operation.Put("p.next", emitter.definitionJson(), false, "p.out"));
+    sequenced.appendRecords("p.in", 5);
+    sequenced.assertDeliveries(1, LongStream.empty());
+
+    sequenced.runCommand(new AdminCommand.PauseEmitter("p.next", false));
+
+    sequenced.assertDeliveries(1, LongStream.range(0, 10));
   }
 
   @Test
