@@ -18,3 +18,4 @@ ingestors in scope.
 
 **Why no generator reached it.** `GeneratedEditsTest` compares only flows by ingestor, and has no node that starts a stream. In the stream runs, a
 reading reaches each sink once.
+`StreamSuffixTest` now has random edits of keyed relays; all 4 seeds fail without the fix.

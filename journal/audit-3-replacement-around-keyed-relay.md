@@ -14,3 +14,4 @@ simulated connection is ordered.
 **Cost.** A stream that such an ingestor joins waits as a whole; see audit-6.
 
 **Why no generator reached it.** The stream runs replaced an ingestor only under its own id.
+`RandomIngestorEditsTest` now reroutes, renames and replaces one, and respells the sink; 3 of its 10 seeds fail in 0.4.0.

@@ -12,3 +12,4 @@ as after an edit of `partitions`.
 **Cost.** Ingestors that exchange their names wait for both backlogs.
 
 **Why no generator reached it.** The random runs renamed no ingestor.
+`RandomIngestorEditsTest` now exchanges their names.

@@ -2,6 +2,7 @@ package dev.penstock.testing.simulator;
 
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
+import static dev.penstock.testing.simulator.SequencedCluster.renameIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -142,11 +143,6 @@ final class IngestorReplacementTest {
     List<Operation> operations = createConsumers(ingestorId, consumer);
     operations.add(createIngestor(ingestorId, 1));
     return operations;
-  }
-
-  private static Operation renameIngestor(String oldId, String newId) {
-    return new Operation.Put(
-        newId, ((Operation.Put) createIngestor(newId, 1)).definitionJson(), false, oldId);
   }
 
   private static Operation createEmitter(String nodeId, String inputs, boolean isStalled) {

@@ -53,6 +53,12 @@ final class SequencedCluster {
             + partitionCount);
   }
 
+  /** The change must also delete {@code oldId}. */
+  static Operation renameIngestor(String oldId, String newId) {
+    return new Operation.Put(
+        newId, ((Operation.Put) createIngestor(newId, 1)).definitionJson(), false, oldId);
+  }
+
   static Operation createEmitter(String nodeId, String server, String input, int destination) {
     return ScriptedCluster.createNode(
         nodeId,
