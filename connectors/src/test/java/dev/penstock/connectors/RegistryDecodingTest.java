@@ -395,6 +395,20 @@ class RegistryDecodingTest {
   }
 
   @Test
+  void takesNoOtherFieldOfAProtobufKeyThatLacksTheKeyField() throws IOException {
+    byte[] message = frameHex(registerSchema("PROTOBUF", "syntax = 'proto3'; message M {}"), "00");
+    int keyId =
+        registerSchema(
+            "PROTOBUF",
+            "syntax = 'proto3'; message K { string site = 1; optional string meter = 2; }");
+    MessageDecoder decoder = createDecoder("protobuf", "meter:string", ",'keyField':'meter'");
+    assertThat(decodeRows(decoder, frameHex(keyId, "00 0a0173 12016d"), message))
+        .isEqualTo("{'meter':'m'}");
+    assertThatThrownBy(() -> decodeRows(decoder, frameHex(keyId, "00 0a0173"), message))
+        .hasMessageContaining("keyField 'meter'");
+  }
+
+  @Test
   void countsTheIndexesOfAnAvroArrayAcrossItsBlocks() {
     int id =
         registerSchema(

@@ -196,6 +196,26 @@ class RetentionTest {
     assertThat(cluster.findUnreadableOffsets(1, "a").ranges()).isEmpty();
   }
 
+  /** The entries are released only at the end, and then retained. */
+  @Test
+  void keepsTheBacklogOfAQuietLogInFewFiles() {
+    createLog(1, "quiet", DAY_NANOS);
+    createLog(2, "busy", 0);
+
+    for (int round = 0; round < 40; round++) {
+      cluster.commitEntries(1, 1, 10);
+      commitAndRelease(2, 80);
+    }
+    assertThat(listSpillFiles("a")).hasSizeLessThan(10);
+    REPLICAS.forEach(name -> cluster.getMachine(name).cutPower());
+    cluster.simulation.startAll();
+    cluster.waitUntilConverged();
+    releaseAll(1);
+    runSeconds(1);
+
+    REPLICAS.forEach(name -> assertThat(cluster.findUnreadableOffsets(1, name).ranges()).isEmpty());
+  }
+
   @Test
   void compressesABacklog() {
     createLog(1, "p", 0);

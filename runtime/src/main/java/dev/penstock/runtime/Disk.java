@@ -24,7 +24,7 @@ public interface Disk {
   /** Makes creations, deletions and renames durable. */
   void syncDirectory() throws IOException;
 
-  /** Returns the free space of the file system. */
+  /** Returns the free space of the file system, or 0 if it is running out of inodes. */
   long getUsableBytes() throws IOException;
 
   /** An open file. Positional calls may run concurrently on several workers. */

@@ -1,15 +1,13 @@
 package dev.penstock.connectors.schemaregistry;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.Message;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.JsonWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,13 +15,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /** Reads Protobuf messages, each preceded by the indexes that locate its type in the file. */
 final class ProtobufTranscoder implements Transcoder {
-  private interface MessageWriter extends BiConsumer<Message, JsonWriter> {}
+  private interface MessageWriter {
+    void accept(ProtoMessage message, JsonWriter output) throws IOException;
+  }
 
-  private interface ValueWriter extends BiConsumer<Object, JsonWriter> {}
+  private interface ValueWriter {
+    void accept(Object value, JsonWriter output) throws IOException;
+  }
 
   private record MessageType(
       Descriptor descriptor, MessageWriter writer, List<MessageType> nestedTypes) {}
@@ -37,8 +38,31 @@ final class ProtobufTranscoder implements Transcoder {
 
   @Override
   public void writeJson(byte[] message, JsonWriter output) {
+    ByteBuffer body = ByteBuffer.wrap(message);
+    MessageType type = readType(body);
+    try {
+      type.writer.accept(new ProtoMessage(type.descriptor, body), output);
+    } catch (IOException | DateTimeException | ArithmeticException e) {
+      throw createError(e);
+    }
+  }
+
+  @Override
+  public boolean hasSeveralFields(byte[] message) {
+    List<FieldDescriptor> fields = readType(ByteBuffer.wrap(message)).descriptor.getFields();
+    return fields.size() > 1
+        && fields.stream()
+            .map(FieldDescriptor::getContainingOneof)
+            .anyMatch(oneof -> oneof == null || oneof.getFieldCount() < fields.size());
+  }
+
+  /** Moves {@code message} past its header and indexes. */
+  private MessageType readType(ByteBuffer message) {
     CodedInputStream input =
-        CodedInputStream.newInstance(message, HEADER_LENGTH, message.length - HEADER_LENGTH);
+        CodedInputStream.newInstance(
+            message.array(),
+            message.arrayOffset() + HEADER_LENGTH,
+            message.limit() - HEADER_LENGTH);
     try {
       // An empty list of indexes stands for the first type.
       int indexCount = input.readSInt32();
@@ -46,12 +70,15 @@ final class ProtobufTranscoder implements Transcoder {
       for (int depth = 1; depth < indexCount; depth++) {
         type = selectType(type.nestedTypes, input.readSInt32());
       }
-      type.writer.accept(
-          DynamicMessage.newBuilder(type.descriptor).mergeFrom(input).buildPartial(), output);
-      input.checkLastTagWas(0);
-    } catch (IOException | DateTimeException | ArithmeticException e) {
-      throw new FormatException("Invalid Protobuf message: " + e.getMessage());
+      message.position(HEADER_LENGTH + input.getTotalBytesRead());
+      return type;
+    } catch (IOException e) {
+      throw createError(e);
     }
+  }
+
+  private static FormatException createError(Exception cause) {
+    return new FormatException("Invalid Protobuf message: " + cause.getMessage());
   }
 
   private static MessageType selectType(List<MessageType> candidates, int index)
@@ -72,16 +99,15 @@ final class ProtobufTranscoder implements Transcoder {
   private MessageWriter createMessageWriter(Descriptor type) {
     List<FieldDescriptor> fields = type.getFields();
     if (type.getFile().getName().equals("google/protobuf/wrappers.proto")) {
-      ValueWriter value = createValueWriter(fields.getFirst());
-      return (message, output) -> value.accept(message.getField(fields.getFirst()), output);
+      return createFieldWriter(fields.getFirst());
     }
     return switch (type.getFullName()) {
       case "google.protobuf.Timestamp" ->
           (message, output) ->
               Transcoder.writeInstant(
                   Instant.ofEpochSecond(
-                      (Long) message.getField(fields.get(0)),
-                      (Integer) message.getField(fields.get(1))),
+                      (Long) message.readField(fields.get(0)),
+                      (Integer) message.readField(fields.get(1))),
                   output);
       case "google.type.Date" ->
           (message, output) ->
@@ -89,12 +115,14 @@ final class ProtobufTranscoder implements Transcoder {
                   String.format(
                       Locale.ROOT,
                       "%04d-%02d-%02d",
-                      fields.stream().map(message::getField).toArray()));
+                      (Integer) message.readField(fields.get(0)),
+                      (Integer) message.readField(fields.get(1)),
+                      (Integer) message.readField(fields.get(2))));
       case "confluent.type.Decimal" ->
           (message, output) ->
               Transcoder.writeDecimal(
-                  ((ByteString) message.getField(fields.get(0))).toByteArray(),
-                  (Integer) message.getField(fields.get(2)),
+                  (byte[]) message.readField(fields.get(0)),
+                  (Integer) message.readField(fields.get(2)),
                   output);
       default -> {
         MessageWriter known = writersByType.get(type);
@@ -116,25 +144,30 @@ final class ProtobufTranscoder implements Transcoder {
     writersByType.put(type, writer); // Its fields may refer to it.
     for (FieldDescriptor field : type.getFields()) {
       byte[] name = JsonWriter.encodeName(field.getName());
-      ValueWriter value =
-          field.isRepeated() ? createCollectionWriter(field) : createValueWriter(field);
+      MessageWriter value =
+          field.isRepeated() ? createCollectionWriter(field) : createFieldWriter(field);
       boolean hasDefault = !field.hasPresence() || field.hasDefaultValue();
       members.add((message, output) -> {
         if (hasDefault || message.hasField(field)) {
           output.writeName(name);
-          value.accept(message.getField(field), output);
+          value.accept(message, output);
         }
       });
     }
     return writer;
   }
 
-  private ValueWriter createCollectionWriter(FieldDescriptor field) {
+  private MessageWriter createFieldWriter(FieldDescriptor field) {
+    ValueWriter value = createValueWriter(field);
+    return (message, output) -> value.accept(message.readField(field), output);
+  }
+
+  private MessageWriter createCollectionWriter(FieldDescriptor field) {
     boolean isMap = field.isMapField();
     ValueWriter item = isMap ? createEntryWriter(field.getMessageType()) : createValueWriter(field);
-    return (items, output) -> {
+    return (message, output) -> {
       output.startContainer(isMap ? '{' : '[');
-      ((List<?>) items).forEach(next -> item.accept(next, output));
+      message.visitElements(field, next -> item.accept(next, output));
       output.endContainer(isMap ? '}' : ']');
     };
   }
@@ -148,8 +181,8 @@ final class ProtobufTranscoder implements Transcoder {
     ValueWriter value = createValueWriter(valueField);
     return (entry, output) -> {
       output.writeName(
-          JsonWriter.encodeName(formatKey(keyField, ((Message) entry).getField(keyField))));
-      value.accept(((Message) entry).getField(valueField), output);
+          JsonWriter.encodeName(formatKey(keyField, ((ProtoMessage) entry).readField(keyField))));
+      value.accept(((ProtoMessage) entry).readField(valueField), output);
     };
   }
 
@@ -172,18 +205,15 @@ final class ProtobufTranscoder implements Transcoder {
           (value, output) -> output.writeLiteral(Long.toUnsignedString((Long) value));
       case FLOAT, DOUBLE -> (value, output) -> output.writeDouble(((Number) value).doubleValue());
       case STRING -> (value, output) -> output.writeString((String) value);
-      case BYTES -> (value, output) -> output.writeBase64(((ByteString) value).toByteArray());
+      case BYTES -> (value, output) -> output.writeBase64((byte[]) value);
       case ENUM ->
           (value, output) -> {
-            EnumValueDescriptor constant = (EnumValueDescriptor) value;
-            output.writeString(
-                constant.getIndex() < 0
-                    ? Integer.toString(constant.getNumber())
-                    : constant.getName());
+            EnumValueDescriptor constant = field.getEnumType().findValueByNumber((Integer) value);
+            output.writeString(constant == null ? value.toString() : constant.getName());
           };
       case MESSAGE, GROUP -> {
         MessageWriter nested = createMessageWriter(field.getMessageType());
-        yield (value, output) -> nested.accept((Message) value, output);
+        yield (value, output) -> nested.accept((ProtoMessage) value, output);
       }
     };
   }

@@ -17,6 +17,11 @@ public interface Transcoder {
   /** Throws {@link FormatException} if {@code message}, which has its header, is invalid. */
   void writeJson(byte[] message, JsonWriter output);
 
+  /** Returns whether the type of {@code message} has several fields, of which JSON omits some. */
+  default boolean hasSeveralFields(byte[] message) {
+    return false;
+  }
+
   /** A decimal is quoted, because that fills a string as well as a number. */
   static void writeDecimal(byte[] unscaled, int scale, JsonWriter output) {
     if (unscaled.length > 64 || scale < -160 || scale > 160) {

@@ -213,8 +213,8 @@ public final class FramedDecoder {
       OutputBuffer text = new OutputBuffer(2 * message.key.length);
       message.keyTranscoder.writeJson(message.key, new JsonWriter(text));
       JsonNode key = JsonMapper.shared().readTree(text.getArray(), 0, text.size());
-      JsonNode value =
-          !key.isObject() ? key : key.size() == 1 ? key.iterator().next() : key.path(name);
+      boolean hasOneField = key.size() == 1 && !message.keyTranscoder.hasSeveralFields(message.key);
+      JsonNode value = !key.isObject() ? key : hasOneField ? key.iterator().next() : key.path(name);
       if (!value.isValueNode()) {
         throw new FormatException("it has no single value, and none of that name");
       }

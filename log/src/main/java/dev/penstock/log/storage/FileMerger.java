@@ -79,9 +79,14 @@ final class FileMerger {
         && file.generation == origin.source.generation
         && file.getByteCount()
             < store.budget.getMaxSegmentBytes() / Reclaimer.MIN_FILE_DIVISOR * 3L / 4
-        && (log.getPolicy().isBestEffort()
-            || Math.abs(log.getTimeNanos(file) - log.getTimeNanos(origin.source))
-                <= log.getPolicy().retentionNanos() / SPAN_DIVISOR);
+        && canShareTime(log, file, origin.source);
+  }
+
+  /** Returns whether the entries of two retained sources may expire together. */
+  static boolean canShareTime(RetainedEntries log, EntrySource first, EntrySource second) {
+    return log.getPolicy().isBestEffort()
+        || Math.abs(log.getTimeNanos(first) - log.getTimeNanos(second))
+            <= log.getPolicy().retentionNanos() / SPAN_DIVISOR;
   }
 
   private void mergeGroup(RetainedEntries log, List<ExtentMap.Extent> group) {

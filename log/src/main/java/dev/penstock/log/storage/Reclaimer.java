@@ -17,6 +17,9 @@ final class Reclaimer {
   /** A spill file smaller than this fraction of a segment also takes the log's next entries. */
   static final int MIN_FILE_DIVISOR = 16;
 
+  /** Twice the space that ext4 has for each inode by default. */
+  private static final int SMALL_FILE_BYTES = 32 << 10;
+
   /** A best-effort log with less than this fraction of a segment does not make reclamation late. */
   private static final int QUIET_LOG_DIVISOR = 64;
 
@@ -148,6 +151,7 @@ final class Reclaimer {
     if (group.isEmpty()) {
       return;
     }
+    addSmallPredecessors(log, isRetained, group);
     spills.add(
         new Spill(
             log,
@@ -156,6 +160,32 @@ final class Reclaimer {
             store.createSpillFile(group, store.retention.getFileTimeNanos()),
             group.stream().map(SpillFile.Input::of).toList()));
     group.clear();
+  }
+
+  /**
+   * Prepends the small files before {@code group}, so that a quiet log does not gain a file with
+   * each cycle. Each is at most twice as large as what follows, which bounds the copies of an
+   * entry.
+   */
+  private void addSmallPredecessors(
+      StoredLog log, boolean isRetained, List<ExtentMap.Extent> group) {
+    RetainedEntries retained = log.getRetained();
+    ExtentMap extents = isRetained ? retained.extents : log.extents;
+    EntrySource newest = group.getLast().source;
+    long groupBytes = group.stream().mapToLong(extent -> extent.source.getByteCount()).sum();
+    for (ExtentMap.Extent previous;
+        (previous = extents.findExtent(group.getFirst().firstOffset - 1)) != null
+            && previous.source instanceof SpillFile file
+            && file.isRetained == isRetained
+            && file.generation == newest.generation
+            && file.getSize() < SMALL_FILE_BYTES
+            && file.getByteCount() <= 2 * groupBytes
+            && groupBytes + file.getByteCount()
+                < store.budget.getMaxSegmentBytes() / MIN_FILE_DIVISOR
+            && (!isRetained || FileMerger.canShareTime(retained, file, newest)); ) {
+      group.addFirst(previous);
+      groupBytes += file.getByteCount();
+    }
   }
 
   private List<List<Long>> writeSpills(List<Spill> spills) throws IOException {

@@ -1,5 +1,6 @@
 package dev.penstock.operator.state;
 
+import dev.penstock.operator.BatchLimit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,17 @@ final class KeyMisses {
   private final int[] offsets;
   private final int[] lengths;
   private final int[] candidates;
+  private final @Nullable BatchLimit limit;
   private int count;
+  private long loadedBytes;
 
   KeyMisses(byte[] data, int capacity) {
+    this(data, capacity, null);
+  }
+
+  /** The caller's batch is divided if the values that these keys load exceed {@code limit}. */
+  KeyMisses(byte[] data, int capacity, @Nullable BatchLimit limit) {
+    this.limit = limit;
     this.data = data;
     indexes = new int[capacity];
     hashes = new int[capacity];
@@ -67,17 +76,15 @@ final class KeyMisses {
     for (int i = 0; i < count; i++) {
       keys.add(DiskKeys.encodeKey(false, hashes[i], data, offsets[i], lengths[i]));
     }
-    List<byte @Nullable []> values = map.readValues(keys);
-    for (int i = 0; i < count; i++) {
-      byte[] value = values.get(i);
-      if (value != null) {
-        addresses[indexes[i]] = loadEntry(active, i, value);
-      }
-    }
+    map.readValues(keys, (value, i) -> addresses[indexes[i]] = loadEntry(active, i, value));
   }
 
   /** A delta can name a key twice. */
   private int loadEntry(Generation active, int i, byte[] encodedValue) {
+    loadedBytes += encodedValue.length;
+    if (limit != null) {
+      limit.checkSize(0, loadedBytes);
+    }
     int address = active.findAddress(hashes[i], data, offsets[i], lengths[i]);
     return address != StateTable.ABSENT
         ? address

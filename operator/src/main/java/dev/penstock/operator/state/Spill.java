@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A frozen generation of a table, and its write to disk, which does not need the store. */
 public final class Spill {
+  /** Only one value at a time is copied to the heap. A deletion has the address {@code ABSENT}. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Write(byte[] key, byte @Nullable [] value) {}
+  private record Write(byte[] key, int address) {}
 
   private static final Comparator<Write> KEY_ORDER =
       (first, second) -> Arrays.compareUnsigned(first.key, second.key);
@@ -86,7 +87,10 @@ public final class Spill {
           Iterators.mergeSorted(
               List.of(writes, iterateWrites(removedKeys, isOpenIndex)), KEY_ORDER);
     }
-    writes.forEachRemaining(write -> output.accept(write.key, write.value));
+    writes.forEachRemaining(write ->
+        output.accept(
+            write.key,
+            write.address == StateTable.ABSENT ? null : generation.encodeValue(write.address)));
   }
 
   private Iterator<Write> iterateWrites(Generation source, boolean isOpenIndex) {
@@ -109,14 +113,14 @@ public final class Spill {
       byte[] key = source.copyKey(address);
       byte[] diskKey = DiskKeys.encodeKey(isOpenIndex, hash, key, 0, key.length);
       if (isPut) {
-        writes.add(new Write(diskKey, source.encodeValue(address)));
+        writes.add(new Write(diskKey, address));
         (isOpenIndex ? openBuckets : entryBuckets).set(hash >>> DiskKeys.BUCKET_BITS);
         oldestNanos = Math.min(oldestNanos, source.pages.getTimeNanos(address));
       } else if (generation
               .getDirectory(isOpenIndex)
               .findAddress(hash, generation.pages, key, 0, key.length)
           == StateTable.ABSENT) {
-        writes.add(new Write(diskKey, null));
+        writes.add(new Write(diskKey, StateTable.ABSENT));
       }
     }
     // Keys with equal hashes are still out of order.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where tables spill. It is a cache of the logs, and need not survive the process. Thread-safe. */
@@ -27,8 +28,8 @@ public interface StateDisk {
     /** Applies all of {@code writes} or none. They ascend by key, and a null value deletes. */
     void writeEntries(Consumer<BiConsumer<byte[], byte @Nullable []>> writes) throws IOException;
 
-    /** Returns the value of each key, or null for one that is absent. */
-    List<byte @Nullable []> readValues(List<byte[]> keys);
+    /** Visits the value of each key that is present, one at a time, with the key's index. */
+    void readValues(List<byte[]> keys, ObjIntConsumer<byte[]> visitor);
 
     /** Visits the entries from one position up to another, until {@code visitor} returns false. */
     void scanEntries(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor);

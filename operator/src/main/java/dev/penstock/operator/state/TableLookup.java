@@ -1,5 +1,7 @@
 package dev.penstock.operator.state;
 
+import dev.penstock.operator.BatchLimit;
+
 /**
  * The entries of one batch's keys in one table. Not thread-safe.
  *
@@ -73,7 +75,7 @@ public final class TableLookup {
       }
     }
     if (spilled != null) {
-      KeyMisses misses = new KeyMisses(keys.getKeyData(), to - from);
+      KeyMisses misses = new KeyMisses(keys.getKeyData(), to - from, BatchLimit.findCurrent());
       for (int group = from; group < to; group++) {
         if (addresses[group] == StateTable.ABSENT) {
           misses.addKey(

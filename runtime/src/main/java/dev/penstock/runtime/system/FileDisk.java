@@ -76,7 +76,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public long getUsableBytes() throws IOException {
-    return fileStore.getUsableSpace();
+    return InodeCounts.readCounts(directory).isExhausted() ? 0 : fileStore.getUsableSpace();
   }
 
   /** Replaces the file {@code name} with {@code content}, atomically and durably. */

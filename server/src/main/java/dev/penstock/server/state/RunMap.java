@@ -15,6 +15,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,18 +82,19 @@ final class RunMap implements StateDisk.SortedFileMap {
   }
 
   @Override
-  public List<byte @Nullable []> readValues(List<byte[]> keys) {
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+  public void readValues(List<byte[]> keys, ObjIntConsumer<byte[]> visitor) {
     List<RunCursor> cursors = new ArrayList<>();
     lock.readLock().lock();
     try {
-      for (byte[] key : keys) {
-        values.add(readValue(key, cursors));
+      for (int index = 0; index < keys.size(); index++) {
+        byte[] value = readValue(keys.get(index), cursors);
+        if (value != null) {
+          visitor.accept(value, index);
+        }
       }
     } finally {
       lock.readLock().unlock();
     }
-    return values;
   }
 
   @Override

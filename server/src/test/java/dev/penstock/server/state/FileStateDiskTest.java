@@ -88,7 +88,7 @@ final class FileStateDiskTest {
     CompletableFuture<Void> writes =
         CompletableFuture.runAsync(() -> IntStream.range(1, 30).forEach(this::writeValue));
     while (!writes.isDone()) {
-      assertThat(map.readValues(KEYS).stream().map(Longs::fromByteArray).distinct()).hasSize(1);
+      assertThat(readValues(KEYS).stream().map(Longs::fromByteArray).distinct()).hasSize(1);
     }
     writes.join();
     assertThat(disk.getSizeBytes()).isLessThan(8 * initialBytes);
@@ -121,7 +121,7 @@ final class FileStateDiskTest {
         new byte[10],
         isTruncated ? StandardOpenOption.TRUNCATE_EXISTING : StandardOpenOption.WRITE);
 
-    assertThatThrownBy(() -> map.readValues(KEYS)).isInstanceOf(IOError.class);
+    assertThatThrownBy(() -> readValues(KEYS)).isInstanceOf(IOError.class);
     assertThatThrownBy(() -> scanKeys(new byte[5], new byte[] {2, 0, 0, 0, 0}))
         .isInstanceOf(IOError.class);
   }
@@ -187,11 +187,17 @@ final class FileStateDiskTest {
         .isEqualTo(disk.getSizeBytes());
   }
 
+  private List<byte[]> readValues(List<byte[]> keys) {
+    byte[][] values = new byte[keys.size()][];
+    map.readValues(keys, (value, index) -> values[index] = value);
+    return Arrays.asList(values);
+  }
+
   private void assertEqualEntries() {
     for (List<byte[]> keys : List.of(KEYS, KEYS.reversed())) {
       assertThat(
               Arrays.deepEquals(
-                  map.readValues(keys).toArray(), keys.stream().map(expected::get).toArray()))
+                  readValues(keys).toArray(), keys.stream().map(expected::get).toArray()))
           .isTrue();
     }
   }

@@ -2,10 +2,12 @@ package dev.penstock.server.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.KeyPartitioning;
@@ -27,8 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +128,32 @@ final class SpilledStoreTest {
   }
 
   /** Makes the same random change in {@code store} and {@link #expected}, and returns its delta. */
+  @Test
+  void dividesABatchBeforeItLoadsManyLargeValues() throws IOException {
+    disk = new FileStateDisk(directory.resolve("state"), 1 << 20, 16 << 10);
+    PagedStateStore store = new PagedStateStore(true);
+    StateTable table = store.openTable("1/state.last/string");
+    KeyIndex keys = createKeys(IntStream.range(0, 40));
+    ByteWriter value = new ByteWriter(1 << 20);
+    value.writeBytes(new byte[1 << 20], 0, 1 << 20);
+    TableLookup writer = new TableLookup(table, keys);
+    IntStream.range(0, 40).forEach(group -> writer.putEntry(group, 1, value));
+    store.drainDelta();
+    store.startSpill(disk, () -> {}, 0).writeEntries();
+    assertThat(store.releaseCache()).isTrue();
+
+    IntFunction<Integer> readFirstKey =
+        keyCount ->
+            BatchLimit.runLimited(
+                BatchLimit.DEFAULT,
+                () ->
+                    new TableLookup(table, createKeys(IntStream.range(0, keyCount))).getAddress(0));
+    assertThatThrownBy(() -> readFirstKey.apply(40))
+        .isInstanceOf(BatchLimit.ExceededException.class);
+    assertThat(table.getValueLength(readFirstKey.apply(5))).isEqualTo(1 << 20);
+    store.close();
+  }
+
   private byte[] updateEntries(PagedStateStore store, int step) {
     long seed = random.nextLong();
     int choice = random.nextInt(20);

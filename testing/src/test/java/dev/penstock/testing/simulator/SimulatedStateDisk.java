@@ -2,7 +2,6 @@ package dev.penstock.testing.simulator;
 
 import dev.penstock.operator.state.StateDisk;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's sorted maps, in memory. */
@@ -78,11 +78,14 @@ final class SimulatedStateDisk implements StateDisk {
     }
 
     @Override
-    public List<byte @Nullable []> readValues(List<byte[]> keys) {
+    public void readValues(List<byte[]> keys, ObjIntConsumer<byte[]> visitor) {
       countRead();
-      List<byte @Nullable []> values = new ArrayList<>();
-      keys.forEach(key -> values.add(entries.get(key)));
-      return values;
+      for (int index = 0; index < keys.size(); index++) {
+        byte[] value = entries.get(keys.get(index));
+        if (value != null) {
+          visitor.accept(value, index);
+        }
+      }
     }
 
     @Override
