@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,19 +39,26 @@ final class CorrectionCheck {
    * has already, until it is edited.
    *
    * @param restores whether the change restores definitions from the history
-   * @param losesWindows tests whether the change splits the corrected windows of a junction without
-   *     {@code resetState}
+   * @param isSplit tests by its node key whether the change splits the windows of a junction
    */
   static List<NodeProblem> findProblems(
       Graph before,
       GraphDelta delta,
       Graph.Transition transition,
       boolean restores,
-      Predicate<GraphNode> losesWindows) {
+      LongPredicate isSplit,
+      Predicate<GraphNode> allowsReset) {
     Set<String> nodeIds = new HashSet<>();
     delta.upserts().forEach(node -> nodeIds.add(node.nodeId()));
     transition.flowChanges().forEach(change -> nodeIds.add(change.nodeId()));
     Graph after = transition.graph();
+    Set<String> successorIds = findSuccessorIds(before, after, nodeIds);
+    Predicate<GraphNode> losesWindows =
+        window ->
+            !allowsReset.test(window)
+                && (successorIds.contains(window.nodeId())
+                    || (isSplit.test(window.nodeKey())
+                        && before.getNodeByKey(window.nodeKey()).getLogic().correctsWindows()));
     List<NodeProblem> problems =
         new CorrectionCheck(after, !restores).checkNodes(nodeIds, losesWindows);
     Set<String> uneditedIds = new HashSet<>();
@@ -62,6 +70,46 @@ final class CorrectionCheck {
     }
     problems.removeAll(new CorrectionCheck(before, true).checkNodes(uneditedIds, _ -> false));
     return problems;
+  }
+
+  /** Returns the new windows before an upserted table that one of its former windows leaves. */
+  private static Set<String> findSuccessorIds(Graph before, Graph after, Set<String> nodeIds) {
+    Map<String, Map<Long, String>> formerWindows = listUpsertedWindows(before, nodeIds);
+    Set<String> successorIds = new HashSet<>();
+    listUpsertedWindows(after, nodeIds)
+        .forEach((destination, idsByKey) -> {
+          if (!idsByKey
+              .keySet()
+              .containsAll(formerWindows.getOrDefault(destination, Map.of()).keySet())) {
+            idsByKey.keySet().removeIf(key -> before.findNodeByKey(key) != null);
+            successorIds.addAll(idsByKey.values());
+          }
+        });
+    return successorIds;
+  }
+
+  /** Returns, by destination, the ids by node key of the windows before the given emitters. */
+  private static Map<String, Map<Long, String>> listUpsertedWindows(
+      Graph graph, Set<String> nodeIds) {
+    CorrectionCheck check = new CorrectionCheck(graph, false);
+    Map<String, Map<Long, String>> windowsByDestination = new HashMap<>();
+    for (String nodeId : nodeIds) {
+      GraphNode emitter = graph.findNode(nodeId);
+      if (emitter != null && emitter.sink() != null && hasUpsertKey(emitter.sink())) {
+        for (String windowId : check.traceOutput(emitter).windowIds) {
+          for (String systemKey : Destinations.listSystemKeys(emitter)) {
+            windowsByDestination
+                .computeIfAbsent(systemKey, _ -> new HashMap<>())
+                .put(graph.getNode(windowId).nodeKey(), windowId);
+          }
+        }
+      }
+    }
+    return windowsByDestination;
+  }
+
+  private static boolean hasUpsertKey(GraphNode.Sink sink) {
+    return GraphJson.MAPPER.readTree(sink.sinkJson()).has("upsertKey");
   }
 
   private List<NodeProblem> checkNodes(Set<String> nodeIds, Predicate<GraphNode> losesWindows) {
@@ -87,7 +135,7 @@ final class CorrectionCheck {
           "InfluxDB would store a correction from '%s' as a second point; use a PostgreSQL sink with upsertKey, or pass only 'version == 1'"
               .formatted(traceOutput(emitter).fields.sourceId));
     }
-    if (!GraphJson.MAPPER.readTree(sink.sinkJson()).has("upsertKey")) {
+    if (!hasUpsertKey(sink)) {
       return;
     }
     for (String windowId : traceOutput(emitter).windowIds) {
@@ -102,7 +150,7 @@ final class CorrectionCheck {
         addProblem(
             window,
             "steps",
-            "The edit splits the windows, and their second parts would overwrite the first in the table of '%s'; add a junction and a table for the new windows, or set resetState: true to accept that"
+            "The change splits or replaces the windows, and their second parts would overwrite the first in the table of '%s'; add a junction and a table for the new windows, give a renamed junction renamedFrom, or set resetState: true to accept that"
                 .formatted(emitter.nodeId()));
       }
     }

@@ -206,15 +206,7 @@ public final class Planner {
       problems.addAll(SilenceCheck.findProblems(delta, transition));
       problems.addAll(
           CorrectionCheck.findProblems(
-              graph,
-              delta,
-              transition,
-              restores,
-              node ->
-                  splits.isSplit(node.nodeKey())
-                      && graph.getNodeByKey(node.nodeKey()).getLogic().correctsWindows()
-                      && !restores
-                      && !removals.allowsReset(node)));
+              graph, delta, transition, restores, splits::isSplit, removals::allowsReset));
       if (!problems.isEmpty()) {
         return new PlanResult.Invalid(List.copyOf(problems));
       }

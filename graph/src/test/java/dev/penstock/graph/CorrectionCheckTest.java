@@ -104,6 +104,27 @@ class CorrectionCheckTest {
   }
 
   @Test
+  void needsAResetToReplaceTheWindowsBeforeAnUpsert() {
+    graph.commit(putDaily(CORRECTED), UPSERT);
+    Operation successor = putWindow("p.days", "intervals", CORRECTED, "change");
+    Operation rewiring =
+        put(
+            "p.out",
+            "{'kind':'emitter','inputs':['days'],'sink':{'url':'a','upsertKey':['meter']}}");
+    assertRefused("would overwrite the first", successor, rewiring);
+    assertRefused(
+        "would overwrite the first", new Operation.Delete("p.daily"), successor, rewiring);
+    graph.commit(successor, rewiring, new Operation.AllowStateReset());
+  }
+
+  @Test
+  void needsAResetToRestoreWindowsBeforeAnUpsert() {
+    graph.commit(putDaily(CORRECTED), UPSERT);
+    graph.setRestoration("p.daily", new Restoration(0, true));
+    assertRefused("would overwrite the first", putDaily("'size':'1h','correctFor':'3d'"));
+  }
+
+  @Test
   void keepsCorrectedWindowsUnlessTheirContentChanges() {
     graph.commit(putDaily("'size':'1d'"));
     assertEffect(PlanSummary.WindowEffect.KEEP, putDaily(CORRECTED));

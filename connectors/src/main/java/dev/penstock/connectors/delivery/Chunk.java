@@ -173,6 +173,11 @@ public final class Chunk {
     return isolatesRejected() || isReplay();
   }
 
+  /** Returns whether the permits under which the rows were taken are still granted. */
+  public boolean isPermitted() {
+    return pieces.stream().allMatch(piece -> piece.tracker().delivery.permit().isGranted());
+  }
+
   public boolean isReplay() {
     return pieces.getFirst().tracker().delivery.hasPendingOriginals() != null;
   }

@@ -2,13 +2,13 @@ package dev.penstock.connectors.postgres;
 
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.core.data.Field;
-import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +16,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The statements of a sink with {@code upsertKey}. Records arrive in order, and a redelivery ends
- * with the newest one again. So a record replaces its row unless the row shows that it is newer,
- * which keeps a redelivery, a replay or a deposed writer from undoing a later output.
+ * The statements of a sink with {@code upsertKey}. {@link UpsertOrder} decides what they replace.
  */
 final class KeyedUpsert {
   private static final Pattern LATE_SUFFIX = Pattern.compile("/late\\d*(?=/|$)");
-  private static final Field VERSION_FIELD = new Field("version", FieldType.INT, false);
 
-  private static final String HAS_SAME_PARTITION =
-      "(pg_catalog.split_part(excluded._id, '-', 1) = pg_catalog.split_part(t._id, '-', 1))";
+  /** A {@code resample} or an {@code explode} has made an output of the late record. */
+  private static final Pattern LATE_COPY_SUFFIX = Pattern.compile("/late\\d*(/.*)?/\\d+(?=/|$)");
 
   private KeyedUpsert() {}
 
@@ -39,9 +36,6 @@ final class KeyedUpsert {
     if (!errorsById.isEmpty()) {
       TargetTable.deleteStagedRows(connection, errorsById.keySet());
     }
-    if (chunk.isReplay()) {
-      errorsById.putAll(findUnorderedRows(connection, table, chunk));
-    }
     Schema written = table.listWrittenFields(chunk.getSchema());
     List<String> resetNames =
         settings.resetColumns().stream()
@@ -50,14 +44,20 @@ final class KeyedUpsert {
     String assignments =
         TargetTable.joinColumns(listUpdatedNames(table, written), "? = excluded.?", ", ")
             + TargetTable.joinColumns(resetNames, ", ? = DEFAULT", "");
-
-    PostgresWriter.executeSql(
-        connection,
-        table.formatInsert(
-            written,
-            formatLastRowFilter(table),
-            "UPDATE SET %s WHERE %s"
-                .formatted(assignments, formatReplacementCondition(table, chunk))));
+    UpsertOrder order = UpsertOrder.create(table, chunk);
+    String condition =
+        chunk.isReplay()
+            ? order.formatNewerReplay()
+            : "NOT (%s)".formatted(order.formatStaleDelivery());
+    for (String filter : listRowFilters(connection, table, order)) {
+      if (chunk.isReplay()) {
+        errorsById.putAll(findUnorderedRows(connection, table, chunk.getSchema(), order, filter));
+      }
+      PostgresWriter.executeSql(
+          connection,
+          table.formatInsert(
+              written, filter, "UPDATE SET %s WHERE %s".formatted(assignments, condition)));
+    }
     return errorsById;
   }
 
@@ -84,44 +84,12 @@ final class KeyedUpsert {
         .toList();
   }
 
-  private static String formatReplacementCondition(TargetTable table, Chunk chunk) {
-    Schema schema = chunk.getSchema();
-    // A later record has a lower version after a reset of the junction's state.
-    String isCertain = "t._id = excluded._id OR " + formatRecordComparison(">");
-    if (hasVersions(table, schema)) {
-      String isNotLower =
-          "(excluded.version::numeric < t.version::numeric) IS NOT TRUE OR " + isCertain;
-      if (chunk.isReplay()) {
-        return isNotLower;
-      }
-      // Ids of two partitions have no order, but a reset is a revision.
-      String mayFollowReset =
-          table.columns().containsKey("_revision")
-              ? " AND (excluded._revision::numeric <= t._revision::numeric) IS NOT TRUE"
-              : "";
-      return "%s OR (%s IS NOT TRUE%s)".formatted(isNotLower, HAS_SAME_PARTITION, mayFollowReset);
-    }
-    if (chunk.isReplay()) {
-      return isCertain;
-    }
-    // A window or a sort emits its records in another order than that of their ids.
-    return chunk.selectRecords().stream().allMatch(records -> records.provenance() == null)
-        ? formatRecordComparison("<") + " IS NOT TRUE"
-        : "true";
-  }
-
-  private static boolean hasVersions(TargetTable table, Schema schema) {
-    return schema.fields().contains(VERSION_FIELD)
-        && table.upsertKey().stream()
-            .anyMatch(name -> schema.getField(schema.indexOf(name)).type() == FieldType.TIMESTAMP);
-  }
-
   /** Returns an error for each replayed record that may be newer or older than its stored row. */
   private static Map<String, String> findUnorderedRows(
-      Connection connection, TargetTable table, Chunk chunk) throws SQLException {
-    Schema schema = chunk.getSchema();
+      Connection connection, TargetTable table, Schema schema, UpsertOrder order, String filter)
+      throws SQLException {
     String query =
-        "SELECT s._id FROM %s s JOIN %s t ON %s CROSS JOIN LATERAL (SELECT s.*) excluded%s AND %s IS NOT TRUE AND (%s) IS NOT TRUE"
+        "SELECT s._id FROM %s s JOIN %s t ON %s CROSS JOIN LATERAL (SELECT s.*) excluded%s AND %s"
             .formatted(
                 TargetTable.STAGING_TABLE,
                 table.name(),
@@ -133,51 +101,76 @@ final class KeyedUpsert {
                                 TargetTable.formatStagedValue(
                                     schema.getField(schema.indexOf(name)))))
                     .collect(Collectors.joining(" AND ")),
-                formatLastRowFilter(table),
-                HAS_SAME_PARTITION,
-                formatReplacementCondition(table, chunk));
+                filter,
+                order.formatUnorderedReplay());
     Map<String, String> errorsById = new HashMap<>();
     try (Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery(query)) {
       while (row.next()) {
         errorsById.put(
             row.getString(1),
-            "The row of this upsertKey is from another partition, so it may be newer or older than the replayed record, and is unchanged");
+            "The row of this upsertKey is from another partition or path, or has passed a sort or a window, so it may be newer or older than the replayed record, and is unchanged");
       }
     }
     return errorsById;
   }
 
-  /** Selects the last staged row {@code s} of each key. One statement cannot update a row twice. */
-  private static String formatLastRowFilter(TargetTable table) {
-    return " WHERE s.%1$s IN (SELECT pg_catalog.max(%1$s) FROM %2$s GROUP BY %3$s)"
-        .formatted(
-            TargetTable.ROW_NUMBER_COLUMN,
-            TargetTable.STAGING_TABLE,
-            TargetTable.joinColumns(table.upsertKey(), "?", ", "));
+  /**
+   * Returns the filter of the staged rows {@code s} for each statement, because one cannot update a
+   * row twice. Of a key's consecutive records it needs only the last, until an older one follows.
+   */
+  private static List<String> listRowFilters(
+      Connection connection, TargetTable table, UpsertOrder order) throws SQLException {
+    String query =
+        """
+        SELECT pg_catalog.string_agg(n::text, ',') FROM (
+          SELECT pg_catalog.max(n) n, round FROM (
+            SELECT k, n, pg_catalog.count(*) FILTER (WHERE %4$s) OVER (PARTITION BY k ORDER BY n) AS round
+            FROM (SELECT %1$s n, pg_catalog.first_value(%1$s) OVER w k, _id id, _revision revision, %5$s AS version_number,
+                pg_catalog.lag(_id) OVER w previous_id, pg_catalog.lag(_revision) OVER w previous_revision,
+                pg_catalog.lag(%5$s) OVER w previous_version
+              FROM %2$s WINDOW w AS (PARTITION BY %3$s ORDER BY %1$s)) pair,
+              LATERAL (SELECT id, revision, version_number) excluded(_id, _revision, version),
+              LATERAL (SELECT previous_id, previous_revision, previous_version) t(_id, _revision, version)) rounds
+          GROUP BY k, round) last_rows
+        GROUP BY round ORDER BY round
+        """
+            .formatted(
+                TargetTable.ROW_NUMBER_COLUMN,
+                TargetTable.STAGING_TABLE,
+                TargetTable.joinColumns(table.upsertKey(), "?", ", "),
+                order.formatStaleDelivery(),
+                order.hasVersions() ? "version" : "0");
+    List<String> filters = new ArrayList<>();
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      for (ResultSet row = statement.executeQuery(query); row.next(); ) {
+        filters.add(
+            " WHERE s.%s IN (SELECT pg_catalog.unnest('{%s}'::bigint[]))"
+                .formatted(TargetTable.ROW_NUMBER_COLUMN, row.getString(1)));
+      }
+    }
+    return filters;
   }
 
   /**
-   * Compares the record numbers in the ids of the new and the stored row, if they have one
-   * partition.
+   * A late record has version 0, and each interval that a later {@code resample} emits has more.
    */
-  private static String formatRecordComparison(String operator) {
-
-    String number =
-        "pg_catalog.lpad(pg_catalog.split_part(pg_catalog.split_part(?._id, '/', 1), '-', 2), 20, '0') COLLATE \"C\"";
-    return "(%s AND %s %s %s)"
-        .formatted(
-            HAS_SAME_PARTITION,
-            number.replace("?", "excluded"),
-            operator,
-            number.replace("?", "t"));
+  private static boolean isLate(Records records, int row) {
+    String suffix = records.getPathSuffix(row);
+    int versionIndex = records.batch().schema().indexOf("version");
+    return LATE_SUFFIX.matcher(suffix).find()
+        && !(versionIndex >= 0
+            && LATE_COPY_SUFFIX.matcher(suffix).find()
+            && records.batch().getValue(row, versionIndex) instanceof Long version
+            && version > 0);
   }
 
   private static Map<String, String> findLateRows(Chunk chunk) {
     Map<String, String> errorsById = new HashMap<>();
     for (Records records : chunk.selectRecords()) {
       for (int row = 0; records.suffixes() != null && row < records.getRowCount(); row++) {
-        if (LATE_SUFFIX.matcher(records.getPathSuffix(row)).find()) {
+        if (isLate(records, row)) {
           errorsById.put(
               records.getId(row),
               "The record is beyond the correctFor or maxClockSkew of its window, and would overwrite the window's row under upsertKey; send the route 'late' to another sink");

@@ -53,6 +53,7 @@ final class PostgresWriter implements SessionSink.Writer {
   private static final int COPY_STEP_ROW_COUNT = 2048;
   private static final int MIN_DIRECT_ROW_COUNT = 2048;
   private static final String LOCK_TIMEOUT_STATE = "55P03";
+  private static final String TRANSIENT_STATE = "40001";
 
   /** The generic data exception, for a value that the server would round or skip without one. */
   private static final String DATA_EXCEPTION_STATE = "22000";
@@ -287,6 +288,10 @@ final class PostgresWriter implements SessionSink.Writer {
       }
       if (expectsDuplicates && !chunk.isCorrection() && settings.upsertKey().isEmpty()) {
         reportConflicts(current);
+      }
+      // While this holds its row locks, no successor writes them. One may have done so before.
+      if ((chunk.isCorrection() || !settings.upsertKey().isEmpty()) && !chunk.isPermitted()) {
+        throw new SQLException("The emitter's lease has ended before the commit", TRANSIENT_STATE);
       }
       commitTransaction();
       chunk.setErrors(errorsById);

@@ -11,8 +11,10 @@ import dev.penstock.core.data.ColumnBuilder;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Provenance;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -21,6 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -121,6 +126,111 @@ class PostgresUpsertTest {
     assertThat(readRows("unordered")).isEqualTo("1-5 30");
     assertThat(deliverRecords(sink, createRecords(4, "", 20, 1), true)).isEmpty();
     sink.close();
+  }
+
+  @Test
+  void commitsNothingAfterItsLeaseHasEnded() throws Exception {
+    SinkConnection sink = openSink("fenced", "meter");
+    deliverRecords(sink, sortRecords(createRecords(0, "", 100, 1)), false);
+    AtomicBoolean hasLease = new AtomicBoolean(true);
+    try (Connection successor = server.connect();
+        Statement statement = successor.createStatement()) {
+      successor.setAutoCommit(false);
+      statement.execute("UPDATE fenced SET _id = '1-2', wh = 300");
+      Records stale = sortRecords(createRecords(1, "", 200, 1));
+      sink.send(new SinkConnection.Delivery(stale, "json", false, _ -> {}, hasLease::get));
+      while (!statement.executeQuery("SELECT FROM pg_locks WHERE NOT granted").next()) {
+        Thread.sleep(5);
+      }
+      hasLease.set(false);
+      successor.commit();
+    }
+    // It follows the stale record's attempt on the connection.
+    assertThat(deliverRecords(sink, createRecords(7, "/late", 1, 0), false)).hasSize(1);
+    assertThat(readRows("fenced")).isEqualTo("1-2 300");
+    sink.close();
+  }
+
+  @Test
+  void ordersTheCopiesOfOneRecordInAReplay() throws Exception {
+    SinkConnection sink = openSink("copies", "meter");
+    deliverRecords(sink, createRecords(5, "/9", 9, 1), false);
+    assertThat(deliverRecords(sink, createRecords(5, "/10", 10, 1), true)).isEmpty();
+    assertThat(deliverRecords(sink, createRecords(5, "/2", 2, 1), true)).isEmpty();
+    assertThat(deliverRecords(sink, createRecords(5, "/other", 3, 1), true)).hasSize(1);
+    assertThat(readRows("copies")).isEqualTo("1-5/10 10");
+    sink.close();
+  }
+
+  @Test
+  void failsAReplayedRecordThatASortMayHavePutBeforeItsRow() throws Exception {
+    SinkConnection sink = openSink("sorted", "meter");
+    deliverRecords(sink, sortRecords(createRecords(5, "", 10, 1)), false);
+    assertThat(deliverRecords(sink, sortRecords(createRecords(6, "", 9, 1)), true)).hasSize(1);
+    assertThat(deliverRecords(sink, sortRecords(createRecords(5, "", 11, 1)), true)).isEmpty();
+    assertThat(readRows("sorted")).isEqualTo("1-5 11");
+    sink.close();
+  }
+
+  @Test
+  void storesAnIntervalThatALateReadHasCorrected() throws Exception {
+    SinkConnection sink = openSink("resampled", "meter", "windowStart");
+    assertThat(deliverRecords(sink, createRecords(5, "/late/0", 900, 2), false)).isEmpty();
+    assertThat(deliverRecords(sink, createRecords(6, "/late/0", 1, 0), false)).hasSize(1);
+    assertThat(readRows("resampled")).isEqualTo("1-5/late/0 900");
+    sink.close();
+  }
+
+  @Test
+  void keepsTheHigherVersionWithinOneBatch() throws Exception {
+    SinkConnection sink = openSink("batched", "meter", "windowStart");
+    server.execute("ALTER TABLE batched ADD _revision bigint");
+    Records records = createRecords(0, "", 20, 2, 10, 1);
+    deliverRecords(sink, addProvenance(records, Provenance.Kind.RECORD, row -> 1 + row), false);
+    assertThat(readRows("batched")).isEqualTo("1-0 20");
+    sink.close();
+  }
+
+  @Test
+  void replacesTheRowOfAnAbandonedRestore() throws Exception {
+    SinkConnection sink = openSink("restored", "meter");
+    long number = RestoreEpoch.MIN_RESTORED_NUMBER + (1L << 50);
+    deliverRecords(sink, createRecords(number, "", 10, 1), false);
+    deliverRecords(sink, createRecords(number - 1, "", 9, 1), false);
+    assertThat(readRows("restored")).as("a redelivery").endsWith(" 10");
+    deliverRecords(sink, createRecords(number - (1L << 45), "", 20, 1), false);
+    assertThat(readRows("restored")).as("a second restore").endsWith(" 20");
+    deliverRecords(sink, createRecords(7, "", 30, 1), false);
+    assertThat(readRows("restored")).as("the original cluster").endsWith(" 30");
+    sink.close();
+  }
+
+  private static Records sortRecords(Records records) {
+    return addProvenance(records, Provenance.Kind.SORTED_RECORD, _ -> 1);
+  }
+
+  private static Records addProvenance(
+      Records records, Provenance.Kind kind, IntToLongFunction partitionIds) {
+    return new Records(
+        records.origin(),
+        records.batch(),
+        records.originRows(),
+        records.keys(),
+        records.suffixes(),
+        Provenance.fromRows(
+            IntStream.range(0, records.getRowCount())
+                .mapToObj(row ->
+                    new Provenance.Row(
+                        partitionIds.applyAsLong(row),
+                        records.getRecordNumber(row),
+                        1,
+                        0,
+                        0,
+                        false,
+                        0,
+                        kind,
+                        0))
+                .toList()));
   }
 
   @Test

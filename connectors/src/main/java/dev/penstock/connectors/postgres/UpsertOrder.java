@@ -1,0 +1,131 @@
+package dev.penstock.connectors.postgres;
+
+import dev.penstock.connectors.delivery.Chunk;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Provenance;
+import dev.penstock.core.data.Records;
+import dev.penstock.core.data.RestoreEpoch;
+import dev.penstock.core.data.Schema;
+import java.util.stream.IntStream;
+
+/**
+ * The rule for which of two rows of one {@code upsertKey} is newer, as SQL conditions on a record
+ * {@code excluded} and a row {@code t}. A condition is never null.
+ *
+ * <p>Records arrive in order, and a redelivery ends with the newest one again. So a record replaces
+ * its row unless it is known to be older. A replayed one arrives at any time, and must be known to
+ * be newer.
+ *
+ * @param hasVersions whether the records are versions of one interval
+ * @param hasOrderedIds whether no {@code window} or {@code sort} has changed the order of their ids
+ */
+record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisions) {
+  private static final Field VERSION_FIELD = new Field("version", FieldType.INT, false);
+
+  private static final String HAS_SAME_PARTITION =
+      "(pg_catalog.split_part(excluded._id, '-', 1) = pg_catalog.split_part(t._id, '-', 1))";
+
+  /** Null in a row that another program has written. */
+  private static final String NUMBER =
+      "pg_catalog.\"substring\"(?._id, '^[^-/]*-([0-9]+)(?:/|$)')::numeric";
+
+  private static final String SUFFIX_WITHOUT_INDEXES =
+      "pg_catalog.regexp_replace(?._id, '/m?[0-9]+(?=/|$)', '/', 'g')";
+
+  private static final String PADDED_ID =
+      "pg_catalog.regexp_replace(pg_catalog.regexp_replace(?._id, '/m?(?=[0-9])', '/0000000000', 'g'), '/0*(?=[0-9]{10})', '/', 'g') COLLATE \"C\"";
+
+  /**
+   * Each restore starts its numbers at a random point, so a row with a much higher number than a
+   * live record can be from an abandoned cluster.
+   */
+  private static final long MAX_RESTORED_DISTANCE = 1L << 32;
+
+  static UpsertOrder create(TargetTable table, Chunk chunk) {
+    Schema schema = chunk.getSchema();
+    return new UpsertOrder(
+        schema.fields().contains(VERSION_FIELD)
+            && table.upsertKey().stream()
+                .anyMatch(
+                    name -> schema.getField(schema.indexOf(name)).type() == FieldType.TIMESTAMP),
+        chunk.selectRecords().stream().allMatch(UpsertOrder::hasOrderedIds),
+        table.columns().containsKey("_revision"));
+  }
+
+  /** Returns the condition under which a record that arrives after its row is older. */
+  String formatStaleDelivery() {
+    if (hasVersions) {
+      // A later record has a lower version after a reset of the junction's state. Ids of two
+      // partitions have no order, but a reset is a revision.
+      return "(%s AND %s IS NOT TRUE AND (%s OR %s)) IS TRUE"
+          .formatted(
+              formatLowerVersion(),
+              formatIdComparison(">"),
+              HAS_SAME_PARTITION + " AND " + formatSameHistory(),
+              hasRevisions
+                  ? "NOT %s AND excluded._revision::numeric <= t._revision::numeric"
+                      .formatted(HAS_SAME_PARTITION)
+                  : "false");
+    }
+    return hasOrderedIds
+        ? "(%s AND %s) IS TRUE".formatted(formatIdComparison("<"), formatSameHistory())
+        : "false";
+  }
+
+  /** Returns the condition under which a replayed record is its row's correction, or newer. */
+  String formatNewerReplay() {
+    return "(%s OR %s) IS TRUE"
+        .formatted(
+            hasVersions
+                ? "(%s) IS NOT TRUE".formatted(formatLowerVersion())
+                : "t._id = excluded._id",
+            hasOrderedIds ? formatIdComparison(">") : "false");
+  }
+
+  /** Returns the condition under which a replayed record may be newer or older than its row. */
+  String formatUnorderedReplay() {
+    String isOlder =
+        hasVersions ? HAS_SAME_PARTITION : hasOrderedIds ? formatIdComparison("<") : "false";
+    return "NOT (%s) AND %s IS NOT TRUE".formatted(formatNewerReplay(), isOlder);
+  }
+
+  /** A record with the id of its row corrects it, whatever its version is. */
+  private static String formatLowerVersion() {
+    return "excluded.version::numeric < t.version::numeric AND t._id IS DISTINCT FROM excluded._id";
+  }
+
+  private static String formatSameHistory() {
+    String stored = NUMBER.replace("?.", "t.");
+    return "(%s < %d OR %s - %s < %d)"
+        .formatted(
+            stored,
+            RestoreEpoch.MIN_RESTORED_NUMBER,
+            stored,
+            NUMBER.replace("?.", "excluded."),
+            MAX_RESTORED_DISTANCE);
+  }
+
+  /** Compares the record numbers of one partition, and then the indexes of one record's copies. */
+  private static String formatIdComparison(String operator) {
+    return "(CASE WHEN NOT %s THEN NULL WHEN %s THEN %s WHEN %s THEN %s END)"
+        .formatted(
+            HAS_SAME_PARTITION,
+            formatComparison(NUMBER, "<>"),
+            formatComparison(NUMBER, operator),
+            formatComparison(SUFFIX_WITHOUT_INDEXES, "="),
+            formatComparison(PADDED_ID, operator));
+  }
+
+  private static String formatComparison(String value, String operator) {
+    return "%s %s %s"
+        .formatted(value.replace("?.", "excluded."), operator, value.replace("?.", "t."));
+  }
+
+  private static boolean hasOrderedIds(Records records) {
+    Provenance provenance = records.provenance();
+    return provenance == null
+        || IntStream.range(0, records.getRowCount())
+            .allMatch(row -> provenance.getKind(row) == Provenance.Kind.RECORD);
+  }
+}

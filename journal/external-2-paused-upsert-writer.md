@@ -1,0 +1,15 @@
+# external-2: a paused server overwrote newer upserted rows
+
+**Found by** an independent test of the connectors.
+
+**Symptom.** A server resumed in the middle of a batch, and 20 of 20 rows went from 300 back to 200 for good.
+
+**Cause.** Behind a keyed relay or a `sort`, every record replaced its row, and the lease was checked only before a batch began.
+
+**Fix.** An upsert or a correction checks the lease again while it holds its row locks, and otherwise rolls back. Behind a keyed relay, ids keep their order, and are now compared too. `UpsertOrder` states the rule once, for live records, replays and the rows of one batch.
+
+**Test.** `PostgresUpsertTest.commitsNothingAfterItsLeaseHasEnded`.
+
+**Cost.** One more query for each upserted batch.
+
+**Untested lead.** A lease can overlap its successor for up to 1 s. Behind a `sort`, a server that is replaced and resumes within that time could still commit.
