@@ -3,8 +3,10 @@ package dev.penstock.cli;
 import dev.penstock.server.Server;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,9 +26,16 @@ final class ServerCommand implements Callable<Integer> {
           "Create a new cluster if no control server has state. For the first start only.")
   private boolean bootstrap;
 
+  @Option(
+      names = "--restored-from",
+      paramLabel = "TIME",
+      description =
+          "All servers start from a cold backup, for which they were stopped at TIME, such as 2027-01-10T05:00:00Z. Every control server needs it once.")
+  private @Nullable Instant coldBackupTime;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Server server = Server.start(configFile, bootstrap);
+    Server server = Server.start(configFile, bootstrap, coldBackupTime);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

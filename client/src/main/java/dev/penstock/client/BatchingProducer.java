@@ -85,6 +85,12 @@ final class BatchingProducer implements Producer {
   }
 
   @Override
+  public RestoreHistory getRestoreHistory() {
+    Frame.Layout layout = session.getLayout();
+    return new RestoreHistory(layout.restoreGaps(), layout.timeNanos());
+  }
+
+  @Override
   public CompletableFuture<Receipt> send(Map<String, ?> record) {
     try {
       Frame.Layout layout = session.getLayout();

@@ -18,6 +18,9 @@ public interface Producer extends AutoCloseable {
   /** Returns the cluster's unique id, or an empty string if the server is older than 0.3.0. */
   String getClusterId();
 
+  /** Returns the restores in the cluster's ancestry, as of the latest layout. */
+  RestoreHistory getRestoreHistory();
+
   /**
    * Queues one record, to be batched with others for the interval that the server advertises.
    * Values are String, Boolean, Number, Instant (or Long nanoseconds) and byte[].

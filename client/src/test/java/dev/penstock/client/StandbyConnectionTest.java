@@ -143,6 +143,8 @@ class StandbyConnectionTest {
                     replicas,
                     "",
                     Map.of(),
+                    List.of(),
+                    0,
                     List.of()));
           }
           sendFrame(new Frame.Accepted(append.partitionId(), append.sequence(), 0, 1, revision));
@@ -162,6 +164,8 @@ class StandbyConnectionTest {
                   replicas,
                   "",
                   Map.of(),
+                  List.of(),
+                  0,
                   List.of()));
           hasSentLayout = true;
         }

@@ -1154,6 +1154,7 @@ class MosquittoTest {
                 Map.copyOf(positions),
                 storedHashes,
                 RestoreEpoch.NONE,
+                false,
                 output));
     resources.add(source::close);
     latestSource = source;

@@ -168,7 +168,7 @@ public final class ControlAgent {
    * @param minDataServerCount how many data servers must have registered before a log is created
    */
   public void startController(Consensus consensus, Planner planner, int minDataServerCount) {
-    startController(loop, consensus, planner, minDataServerCount);
+    startController(loop, consensus, planner, minDataServerCount, null);
   }
 
   /**
@@ -176,7 +176,11 @@ public final class ControlAgent {
    * consensus}.
    */
   public void startController(
-      EventLoop stateLoop, Consensus consensus, Planner planner, int minDataServerCount) {
+      EventLoop stateLoop,
+      Consensus consensus,
+      Planner planner,
+      int minDataServerCount,
+      @Nullable Long coldBackupNanos) {
     Executor agentExecutor = stateLoop.equals(loop) ? Runnable::run : loop;
     controllerExecutor = stateLoop.equals(loop) ? Runnable::run : stateLoop;
     Controller started =
@@ -192,7 +196,8 @@ public final class ControlAgent {
                 stateLoop.createWorker("control-commit"),
                 stateLoop.createWorker("control-preview"),
                 minDataServerCount,
-                info -> agentExecutor.execute(() -> addressListener.accept(info))));
+                info -> agentExecutor.execute(() -> addressListener.accept(info)),
+                coldBackupNanos));
     controller = started;
     controllerExecutor.execute(() -> consensus.start(started));
   }

@@ -42,6 +42,7 @@ final class ControlCluster {
           new UrlConnectors());
 
   final Simulation simulation;
+  Long coldBackupNanos;
   final FakeDataPlane.Shared shared = new FakeDataPlane.Shared();
 
   /** What each data server reads from its disk when it starts. */
@@ -260,7 +261,8 @@ final class ControlCluster {
     }
     endpoints.put(name, process.getNetwork().openEndpoint(Traffic.class, (_, _) -> {}));
     if (control) {
-      agent.startController(process.getConsensus(), PLANNER, minDataServerCount);
+      agent.startController(
+          process, process.getConsensus(), PLANNER, minDataServerCount, coldBackupNanos);
     }
     agent.start();
   }

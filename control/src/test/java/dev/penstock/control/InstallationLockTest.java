@@ -117,6 +117,14 @@ final class InstallationLockTest {
   }
 
   @Test
+  void refusesABackupAfterAFailure() {
+    cluster.awaitResult(jobs.reportReplay(JOB, PART.withError("failed")));
+
+    assertThatThrownBy(() -> cluster.awaitResult(cluster.getClient().getBackups().captureState(1)))
+        .hasMessageContaining("Replay r has not finished installing");
+  }
+
+  @Test
   void keepsTheLockAfterAFailureUntilTheReplayIsCancelled() {
     cluster.awaitResult(jobs.reportReplay(JOB, PART.withError("failed")));
     assertThatThrownBy(() -> cluster.runCommand(RESUMPTION)).hasMessageContaining("it has failed");

@@ -1,5 +1,6 @@
 package dev.penstock.ingest;
 
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import dev.penstock.graph.FlowNode;
 import java.util.List;
@@ -19,7 +20,8 @@ public record IngestorRoute(
     List<Server> primaries,
     List<Server> replicas,
     Map<String, String> options,
-    List<Long> formerKeys) {
+    List<Long> formerKeys,
+    List<RestoreGap> restoreGaps) {
   /**
    * A data server, or for a primary its shard, and the {@code host:port} of its native listener.
    */
@@ -60,6 +62,7 @@ public record IngestorRoute(
         primaries,
         replicas,
         current.options(),
-        formerKeys);
+        formerKeys,
+        restoreGaps);
   }
 }

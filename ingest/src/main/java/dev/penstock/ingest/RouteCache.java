@@ -266,7 +266,8 @@ final class RouteCache {
             primaries,
             base.replicas(),
             base.options(),
-            base.formerKeys()));
+            base.formerKeys(),
+            base.restoreGaps()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

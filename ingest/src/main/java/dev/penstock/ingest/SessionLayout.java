@@ -91,7 +91,9 @@ final class SessionLayout {
                 found.replicas().stream().map(IngestorRoute.Server::nativeAddress).toList(),
                 context.clusterId(),
                 found.options(),
-                found.formerKeys()));
+                found.formerKeys(),
+                context.routing().loop().getEpochNanos(),
+                found.restoreGaps()));
       }
       case Lookup.NotFound _ ->
           session.failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);

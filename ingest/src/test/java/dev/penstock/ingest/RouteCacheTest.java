@@ -78,7 +78,14 @@ class RouteCacheTest implements ClusterDirectory, Network {
   private static IngestorRoute createRoute(long firstPartitionId, List<Long> formerKeys) {
     List<IngestorRoute.Server> servers = List.of(new IngestorRoute.Server("d1", ""));
     return new IngestorRoute(
-        firstPartitionId, new Schema(List.of()), "meter", servers, servers, Map.of(), formerKeys);
+        firstPartitionId,
+        new Schema(List.of()),
+        "meter",
+        servers,
+        servers,
+        Map.of(),
+        formerKeys,
+        List.of());
   }
 
   @Override

@@ -227,6 +227,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
                       addresses,
                       listDataServers(),
                       Map.of(),
+                      List.of(),
                       List.of()),
                   true);
       execute(() -> callback.accept(lookup));

@@ -4,7 +4,6 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateStore;
@@ -129,7 +128,6 @@ public interface Junction {
    * @param streamPartitionId the partition that a {@link Holder} emits to
    * @param lineage what has become of the partitions that a key has come from
    * @param availability {@link InputAvailability#NONE} unless the junction has a {@code silence}
-   * @param restoreEpoch tags the ids of outputs whose content a backup does not determine
    * @param heldInputs the input nodes whose rows a window or sort still holds
    */
   record StateContext(
@@ -143,7 +141,7 @@ public interface Junction {
       long streamPartitionId,
       InputLineage lineage,
       InputAvailability availability,
-      RestoreEpoch restoreEpoch,
+      RestoreContext restores,
       List<HeldInput> heldInputs) {
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
@@ -159,7 +157,7 @@ public interface Junction {
           0L,
           InputLineage.NONE,
           InputAvailability.NONE,
-          RestoreEpoch.NONE,
+          RestoreContext.NONE,
           List.of());
     }
   }

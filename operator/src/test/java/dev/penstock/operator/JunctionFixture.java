@@ -8,7 +8,6 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
@@ -56,6 +55,8 @@ final class JunctionFixture {
   /** See {@link Junction.StateContext#otherIngestorsNanos}. */
   long otherIngestorsNanos = Long.MAX_VALUE;
 
+  RestoreContext restores = RestoreContext.NONE;
+  Set<Long> inputPartitionIds = Set.of();
   boolean stopsCalls;
   int stoppedCallCount;
   int reorderedCount;
@@ -198,7 +199,7 @@ final class JunctionFixture {
             0,
             InputLineage.NONE,
             InputAvailability.NONE,
-            RestoreEpoch.NONE,
+            restores,
             List.of());
     while (junction.evictExpired(context)) {
       replicateDelta();
@@ -224,12 +225,12 @@ final class JunctionFixture {
         revision,
         otherIngestorsNanos,
         _ -> false,
-        otherIngestorsNanos == Long.MAX_VALUE ? Set.of() : Set.of(1L, 2L),
+        otherIngestorsNanos == Long.MAX_VALUE ? inputPartitionIds : Set.of(1L, 2L),
         otherIngestorsNanos,
         9,
         InputLineage.NONE,
         InputAvailability.NONE,
-        RestoreEpoch.NONE,
+        restores,
         List.of());
   }
 

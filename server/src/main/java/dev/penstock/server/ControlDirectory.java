@@ -52,7 +52,8 @@ public final class ControlDirectory implements ClusterDirectory {
                                     .map(ControlDirectory::convertServer)
                                     .toList(),
                                 location.options(),
-                                location.formerKeys()),
+                                location.formerKeys(),
+                                location.restoreGaps()),
                             control.getLeader() != null));
                   } else if (cause instanceof ControlException known
                       && known.getCode() != ControlException.Code.UNAVAILABLE) {

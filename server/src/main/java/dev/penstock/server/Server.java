@@ -45,6 +45,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,18 +134,25 @@ public final class Server {
    * Starts the server that {@code configFile} describes, and returns once its ports are open.
    *
    * @param bootstrap whether it may create a new cluster if no control server has any state
+   * @param coldBackupTime when the data directories were copied, if all servers start from copies
    */
-  public static Server start(Path configFile, boolean bootstrap) throws IOException {
+  public static Server start(Path configFile, boolean bootstrap, @Nullable Instant coldBackupTime)
+      throws IOException {
     ServerConfig config = ServerConfig.read(configFile);
     if (bootstrap && !config.hasRole(ServerConfig.CONTROL_ROLE)) {
       throw new IllegalArgumentException("--bootstrap needs a server with the role control");
     }
+    if (coldBackupTime != null && coldBackupTime.isAfter(Instant.now())) {
+      throw new IllegalArgumentException("--restored-from is in the future: " + coldBackupTime);
+    }
+    Long coldBackupNanos =
+        coldBackupTime == null ? null : Instant.EPOCH.until(coldBackupTime, ChronoUnit.NANOS);
     CompilerPriority.lowerPriority();
     InetAddress bindAddress = config.resolveBindAddress();
     Server server =
         new Server(config, Objects.requireNonNull(configFile.toAbsolutePath().getParent()));
     long incarnation = new SecureRandom().nextLong();
-    server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap));
+    server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap, coldBackupNanos));
     Inspector inspector = server.assembleShards(incarnation);
     Objects.requireNonNull(server.stateRecorder)
         .bindToHistory(
@@ -205,7 +214,8 @@ public final class Server {
   }
 
   /** Runs on the supervisor's loop. The agent starts after the shard is assembled. */
-  private ControlAgent createAgent(long incarnation, boolean bootstrap) throws IOException {
+  private ControlAgent createAgent(
+      long incarnation, boolean bootstrap, @Nullable Long coldBackupNanos) throws IOException {
     NettyEventLoop loop = loops.supervisor;
     MeshNetwork network = loops.controlNetwork;
     List<String> controlServers = List.copyOf(config.controlServers().keySet());
@@ -251,7 +261,8 @@ public final class Server {
           loops.controller,
           new ConsensusProxy(consensus, loop, loops.controller),
           new Planner(compiler, connectors),
-          config.resolveMinDataServerCount());
+          config.resolveMinDataServerCount(),
+          coldBackupNanos);
     }
     return agent;
   }
@@ -371,7 +382,11 @@ public final class Server {
             connectors);
     api.addEndpoints(
         new CredentialEndpoints(getControl(), certificates::getIdentity, certificates::getError),
-        new BackupEndpoints(getControl(), Objects.requireNonNull(backupPeers), getTables()));
+        new BackupEndpoints(
+            getControl(),
+            Objects.requireNonNull(backupPeers),
+            getTables(),
+            identity.getClusterId()));
     api.start(
         bindAddress.getHostAddress(),
         config.ports().http(),

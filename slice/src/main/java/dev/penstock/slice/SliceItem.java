@@ -1,5 +1,6 @@
 package dev.penstock.slice;
 
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
 import java.util.List;
@@ -38,6 +39,8 @@ public sealed interface SliceItem {
    * @param recovery null unless a declared loss may have shortened a log of the node
    * @param sharedSinks those of a stream, whose partitions order their members' rows
    * @param forcedDeletions the deleted ingestors whose receipts this partition may still lack
+   * @param restoreGaps those of the cluster, oldest first
+   * @param hasRestoredSource whether the ingestor had a source at the cut of the latest restore
    */
   record Log(
       LogAssignment assignment,
@@ -50,7 +53,9 @@ public sealed interface SliceItem {
       @Nullable LogRecovery recovery,
       List<SharedSink> sharedSinks,
       List<ForcedDeletion> forcedDeletions,
-      StreamConversion conversion)
+      StreamConversion conversion,
+      List<RestoreGap> restoreGaps,
+      boolean hasRestoredSource)
       implements SliceItem {
     public Log withAssignment(LogAssignment newAssignment) {
       return new Log(
@@ -64,7 +69,9 @@ public sealed interface SliceItem {
           recovery,
           sharedSinks,
           forcedDeletions,
-          conversion);
+          conversion,
+          restoreGaps,
+          hasRestoredSource);
     }
 
     public static String createKey(long logId) {

@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +26,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** {@code penstock restore}. */
 @Command(description = "Load a backup into a new cluster, which then continues from it.")
 public final class RestoreCommand extends ApiCommand {
+  private static final int MAX_PRINTED_TOKEN_COUNT = 50;
+
   @Parameters(
       paramLabel = "PATH",
       description = "An archive of 'penstock backup', or a directory for its newest one.")
@@ -80,7 +83,7 @@ public final class RestoreCommand extends ApiCommand {
     }
     confirmation.requireConfirmation(
         terminal,
-        "Its sources and sinks start at once, beside any other cluster's. Restore "
+        "Its sources and sinks start at once, beside any other cluster's, and tokens that were revoked since are valid again. Restore "
             + subject
             + "?");
     Transfer transfer = new Transfer(terminal, "Restoring");
@@ -100,6 +103,22 @@ public final class RestoreCommand extends ApiCommand {
     if (!isJson()) {
       terminal.printLine(headline + ". The ingestors had accepted:");
     }
-    return printList(terminal, result, "ingestors", List.of("id", "records", "nextIds"));
+    int exitCode = printList(terminal, result, "ingestors", List.of("id", "records", "nextIds"));
+    JsonNode tokens = result.path("tokens");
+    if (!isJson() && !tokens.isEmpty()) {
+      terminal.printLine(
+          "The backup's %d tokens are valid after a restore, also those revoked since the cut; revoke those again: %s%s"
+              .formatted(
+                  tokens.size(),
+                  tokens
+                      .valueStream()
+                      .limit(MAX_PRINTED_TOKEN_COUNT)
+                      .map(JsonNode::asString)
+                      .collect(Collectors.joining(", ")),
+                  tokens.size() > MAX_PRINTED_TOKEN_COUNT
+                      ? ", ... (--output json lists all)"
+                      : ""));
+    }
+    return exitCode;
   }
 }

@@ -32,7 +32,8 @@ public final class ServerTraining {
             setup, ServerConfig.REPLICA_COUNT, CONTROL_SERVER_COUNT, LoopbackPorts::reservePorts);
     setup.createCluster(configs);
     for (ServerConfig config : configs) {
-      Server.start(setup.getConfigFile(config.name()), config.hasRole(ServerConfig.CONTROL_ROLE));
+      Server.start(
+          setup.getConfigFile(config.name()), config.hasRole(ServerConfig.CONTROL_ROLE), null);
     }
     List<String> command = List.of(arguments).subList(1, arguments.length);
     Process benchmark = new ProcessBuilder(command).inheritIO().start();

@@ -1,5 +1,6 @@
 package dev.penstock.cli.source;
 
+import dev.penstock.core.data.RestoreGap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,10 +19,12 @@ import tools.jackson.databind.json.JsonMapper;
 /** The durable progress of sending one file to one ingestor, locked while it is open. */
 final class CheckpointFile implements Closeable {
   private final Path path;
+  private final Path journalPath;
   private final FileChannel lock;
 
   CheckpointFile(Path directory, String name) throws IOException {
     path = Files.createDirectories(directory).resolve(name + ".json");
+    journalPath = directory.resolve(name + ".requests");
     lock =
         FileChannel.open(
             directory.resolve(name + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -35,9 +40,15 @@ final class CheckpointFile implements Closeable {
    *
    * @param clusterId empty if the server reports none; the id last seen with {@code token}, or else
    *     the token, then identifies the cluster
+   * @param gaps those of the cluster, which continues the checkpoint of its original
    */
   static CheckpointFile openForCluster(
-      Path directory, String clusterId, String token, String ingestorId, Path file)
+      Path directory,
+      String clusterId,
+      List<RestoreGap> gaps,
+      String token,
+      String ingestorId,
+      Path file)
       throws IOException {
     String subject = "\n" + ingestorId + "\n" + file.toRealPath();
     String tokenName = SourceFile.hashText(token + subject);
@@ -48,6 +59,12 @@ final class CheckpointFile implements Closeable {
       return new CheckpointFile(directory, tokenName);
     }
     String name = SourceFile.hashText(id + subject);
+    for (RestoreGap gap : gaps.reversed()) {
+      String originalId = gap.originalClusterId().isEmpty() ? knownId : gap.originalClusterId();
+      if (!originalId.isEmpty() && !originalId.equals(id)) {
+        copyIfAbsent(directory, SourceFile.hashText(originalId + subject), name);
+      }
+    }
     if (!id.equals(knownId)) {
       try (CheckpointFile source = new CheckpointFile(directory, tokenName);
           CheckpointFile target = new CheckpointFile(directory, name)) {
@@ -62,6 +79,31 @@ final class CheckpointFile implements Closeable {
       }
     }
     return new CheckpointFile(directory, name);
+  }
+
+  private static void copyIfAbsent(Path directory, String sourceName, String targetName)
+      throws IOException {
+    if (Files.exists(directory.resolve(targetName + ".json"))
+        || !Files.exists(directory.resolve(sourceName + ".json"))) {
+      return;
+    }
+    try (CheckpointFile source = new CheckpointFile(directory, sourceName);
+        CheckpointFile target = new CheckpointFile(directory, targetName)) {
+      if (Files.exists(source.journalPath)) {
+        replaceFile(target.journalPath, Files.readAllBytes(source.journalPath));
+      }
+      replaceFile(target.path, Files.readAllBytes(source.path));
+      Files.setLastModifiedTime(target.path, Files.getLastModifiedTime(source.path));
+    }
+  }
+
+  RequestJournal openJournal(Destination destination) {
+    return new RequestJournal(journalPath, destination);
+  }
+
+  /** Returns when the checkpoint, which exists, was last written. */
+  long getSavedNanos() throws IOException {
+    return Files.getLastModifiedTime(path).to(TimeUnit.NANOSECONDS);
   }
 
   @Nullable Checkpoint read() throws IOException {

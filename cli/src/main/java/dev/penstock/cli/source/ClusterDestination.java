@@ -7,10 +7,12 @@ import dev.penstock.client.IngestorLayout;
 import dev.penstock.client.PenstockClient;
 import dev.penstock.client.Producer;
 import dev.penstock.client.ProducerOptions;
+import dev.penstock.client.RestoreHistory;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.IngestorOptions;
@@ -18,6 +20,7 @@ import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +39,10 @@ final class ClusterDestination implements Destination, AutoCloseable {
   private final ApiClient api;
   private final OutputBuffer body = new OutputBuffer();
   private String clusterId = "";
+  private List<RestoreGap> restoreGaps = List.of();
+
+  /** The cluster's wall clock less {@link System#nanoTime}. */
+  private long clockOffsetNanos;
 
   ClusterDestination(ClusterFile cluster, String ingestorId, Duration retryTimeout)
       throws IOException {
@@ -56,6 +63,14 @@ final class ClusterDestination implements Destination, AutoCloseable {
                 .openProducer(ingestorId, ProducerOptions.DEFAULT)
                 .get(LAYOUT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
       clusterId = producer.getClusterId();
+      RestoreHistory restores = producer.getRestoreHistory();
+      restoreGaps = restores.gaps();
+      // A server before release 0.5.0 reports no time.
+      long nowNanos =
+          restores.reportedNanos() == 0
+              ? TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis())
+              : restores.reportedNanos();
+      clockOffsetNanos = nowNanos - System.nanoTime();
       return producer.getLayout();
     } catch (ExecutionException e) {
       throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
@@ -89,11 +104,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
             "Penstock-Sequence",
             Long.toString(sequence));
     try {
-      api.send(
-          "POST",
-          "/v1/ingestors/" + ApiClient.encode(ingestorId) + "/records",
-          headers,
-          body.toByteArray());
+      api.send("POST", getRecordsPath(), headers, body.toByteArray());
     } catch (ApiException e) {
       if (e.getStatus() == 400) {
         Schema schema = parseSchema(e.getProblem().path("schema"));
@@ -106,6 +117,42 @@ final class ClusterDestination implements Destination, AutoCloseable {
       }
       throw e;
     }
+  }
+
+  @Override
+  public List<RestoreGap> getRestoreGaps() {
+    return restoreGaps;
+  }
+
+  @Override
+  public long getClusterNanos() {
+    return System.nanoTime() + clockOffsetNanos;
+  }
+
+  /** Sends a request without records, which conflicts with any that had some. */
+  @Override
+  public boolean probeRequest(String producerId, long sequence) throws IOException {
+    Map<String, String> headers =
+        Map.of(
+            "Content-Type",
+            Formats.JSON.getContentType(),
+            "Penstock-Producer-Id",
+            producerId,
+            "Penstock-Sequence",
+            Long.toString(sequence));
+    try {
+      api.send("POST", getRecordsPath(), headers, new byte[] {'\n'});
+      return false;
+    } catch (ApiException e) {
+      if (e.getStatus() == 409) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  private String getRecordsPath() {
+    return "/v1/ingestors/" + ApiClient.encode(ingestorId) + "/records";
   }
 
   @Override

@@ -2,13 +2,27 @@ package dev.penstock.cli.source;
 
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.RestoreGap;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /** The ingestor that {@code send} writes to. */
 interface Destination {
   /** Returns the ingestor's current schema and key. */
   IngestorLayout fetchLayout() throws IOException;
+
+  /** Returns the gaps that came with the latest layout, oldest first. */
+  List<RestoreGap> getRestoreGaps();
+
+  /** Returns the current time by the cluster's wall clock. */
+  long getClusterNanos();
+
+  /**
+   * Returns whether the ingestor has accepted records under {@code sequence} or a later one. If
+   * not, the call may use that sequence up, and still returns false when it is repeated.
+   */
+  boolean probeRequest(String producerId, long sequence) throws IOException;
 
   /**
    * Appends {@code batch} once, however often it is repeated with the same identity.

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -33,6 +34,7 @@ final class FileSender {
   private final Destination destination;
   private final IngestorLayout layout;
   private final CheckpointFile checkpoints;
+  private final RequestJournal journal;
   private final Consumer<String> progress;
   private final Consumer<String> warnings;
   private final SchemaFollower schemas;
@@ -57,6 +59,7 @@ final class FileSender {
     this.checkpoints = checkpoints;
     this.progress = progress;
     this.warnings = warnings;
+    journal = checkpoints.openJournal(destination);
     schemas = new SchemaFollower(destination);
     checkpoint = Checkpoint.createEmpty(InputSchema.of(layout), layout.keyField(), again);
   }
@@ -64,6 +67,7 @@ final class FileSender {
   Sender.Result sendFile() throws IOException {
     try {
       restoreCheckpoint();
+      rewindAfterRestore();
       if (!checkpoint.complete()) {
         sendExtent(checkExtent(checkpoint));
       }
@@ -103,6 +107,7 @@ final class FileSender {
     }
     if (matched != null && (!again || matched.requireHistory().resending())) {
       checkpoint = matched;
+      journal.adoptCheckpoint(matched, checkpoints.getSavedNanos());
       if (stored != null && stored.extent() == null) {
         // Only a checkpoint with an extent matches the file after it has grown.
         saveCheckpoint(matched);
@@ -111,6 +116,23 @@ final class FileSender {
     } else if (stored != null && !stored.complete() && !again) {
       throw new IOException(
           "An interrupted send of this file had other content or options; restore them to resume, or pass --again to send all of it");
+    }
+  }
+
+  /** Continues at the first record that a restore of the cluster has lost, if there is one. */
+  private void rewindAfterRestore() throws IOException {
+    OptionalLong firstRecord = journal.findFirstLostRecord(checkpoint.recordCount());
+    if (firstRecord.isPresent()) {
+      warnings.accept(
+          "The cluster was restored from a backup that has %d of the %d sent records; the others are sent again."
+              .formatted(firstRecord.getAsLong(), checkpoint.recordCount()));
+      Extent lost = new Extent(firstRecord.getAsLong(), checkpoint.requireExtent().byteCount());
+      saveCheckpoint(
+          checkExtent(
+                  checkpoint
+                      .startExtent(lost, Sender.createProducerId())
+                      .withSchema(InputSchema.of(layout)))
+              .checkpoint);
     }
   }
 
@@ -260,6 +282,7 @@ final class FileSender {
             batch,
             checkpoint.toInputSchema().options());
         schemas.recordAcceptance();
+        journal.addRequest(checkpoint);
         saveCheckpoint(acknowledged);
         sentCount += batch.rowCount();
         progress.accept(

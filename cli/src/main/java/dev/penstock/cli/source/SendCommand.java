@@ -123,6 +123,7 @@ public final class SendCommand implements Callable<Integer> {
             CheckpointFile.openForCluster(
                 getStateDirectory(),
                 destination.getClusterId(),
+                destination.getRestoreGaps(),
                 clusterFile.token(),
                 ingestorId,
                 path)) {

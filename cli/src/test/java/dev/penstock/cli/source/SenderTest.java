@@ -9,6 +9,7 @@ import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.core.format.Decoder;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,6 +72,8 @@ class SenderTest {
     String keyField = "meter";
     Map<String, String> options = Map.of();
     long lostResponseSequence = -1;
+    final List<RestoreGap> gaps = new ArrayList<>();
+    long nowNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
     final Set<String> rejections = new HashSet<>();
     Fault beforeRequest = () -> {};
     Fault afterRequest = () -> {};
@@ -78,6 +82,34 @@ class SenderTest {
     @Override
     public IngestorLayout fetchLayout() {
       return new IngestorLayout(schema, keyField, 1, options);
+    }
+
+    @Override
+    public List<RestoreGap> getRestoreGaps() {
+      return List.copyOf(gaps);
+    }
+
+    @Override
+    public long getClusterNanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public boolean probeRequest(String producerId, long sequence) {
+      return requests.containsKey(producerId + "/" + sequence);
+    }
+
+    /** Takes a backup, and returns the action that restores it an hour later. */
+    Runnable takeBackup(String clusterId) {
+      Set<String> ids = Set.copyOf(requests.keySet());
+      int valueCount = values.size();
+      long cutNanos = nowNanos;
+      return () -> {
+        requests.keySet().retainAll(ids);
+        values.subList(valueCount, values.size()).clear();
+        nowNanos += TimeUnit.HOURS.toNanos(1);
+        gaps.add(new RestoreGap(cutNanos, nowNanos, clusterId));
+      };
     }
 
     @Override
@@ -124,7 +156,8 @@ class SenderTest {
 
   private Sender.Result sendFile(boolean again) throws IOException {
     try (CheckpointFile checkpoints =
-        CheckpointFile.openForCluster(directory, clusterId, token, "p.in", file)) {
+        CheckpointFile.openForCluster(
+            directory, clusterId, ingestor.getRestoreGaps(), token, "p.in", file)) {
       return new Sender(ingestor, file, null, options, _ -> {})
           .sendFile(checkpoints, again, isGrowing, warnings::add);
     }
@@ -138,6 +171,57 @@ class SenderTest {
 
   private void assertEachRowArrivedOnce() {
     assertThat(ingestor.values.equals(LongStream.range(0, ROW_COUNT).boxed().toList())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cluster-1", "cluster-2"})
+  void sendsWhatARestoreHasLost(String restoredId) throws IOException {
+    List<Runnable> restores = new ArrayList<>();
+    ingestor.afterRequest = () -> restores.add(ingestor.takeBackup("cluster-1"));
+    sendFile(false);
+    Files.writeString(file, "meter-1," + ROW_COUNT + "\n", StandardOpenOption.APPEND);
+    sendFile(false);
+    restores.get(1).run();
+    int restoredCount = ingestor.values.size();
+    clusterId = restoredId;
+    token = "token-2";
+
+    assertThat(sendFile(false))
+        .isEqualTo(new Sender.Result(ROW_COUNT + 1 - restoredCount, restoredCount));
+    assertThat(restoredCount).isLessThan(ROW_COUNT);
+    assertThat(sendFile(false).sentCount()).isZero();
+    assertThat(ingestor.values.removeLast()).isEqualTo(ROW_COUNT);
+    assertEachRowArrivedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void takesNoExpiredReceiptForALoss(boolean expiresBeforeCut) throws IOException {
+    sendFile(false);
+    if (expiresBeforeCut) {
+      ingestor.nowNanos += TimeUnit.DAYS.toNanos(8);
+      ingestor.requests.clear();
+    }
+    ingestor.takeBackup(clusterId).run();
+
+    assertThat(sendFile(false).sentCount()).isZero();
+    ingestor.requests.clear();
+    assertThat(sendFile(false).sentCount()).isZero();
+  }
+
+  @Test
+  void refusesToGuessWhatARestoreHasLostOfAnEarlierRelease() throws IOException {
+    Runnable restore = ingestor.takeBackup(clusterId);
+    sendFile(false);
+    try (var journals = Files.newDirectoryStream(directory, "*.requests")) {
+      Files.delete(journals.iterator().next());
+    }
+    restore.run();
+
+    assertThatThrownBy(() -> sendFile(false)).hasMessageContaining("restored from a backup");
+    sendFile(true);
+    assertThat(sendFile(false).sentCount()).isZero();
+    assertEachRowArrivedOnce();
   }
 
   @Test
@@ -192,7 +276,8 @@ class SenderTest {
                     Files.writeString(file, "meter,value\nm,14\nm,15\n", StandardOpenOption.WRITE))
                 .doesNotThrowAnyException();
     try (CheckpointFile checkpoints =
-        CheckpointFile.openForCluster(directory, clusterId, token, "p.in", file)) {
+        CheckpointFile.openForCluster(
+            directory, clusterId, ingestor.getRestoreGaps(), token, "p.in", file)) {
       new Sender(ingestor, file, null, options, completeLine)
           .sendFile(checkpoints, false, false, warnings::add);
     }

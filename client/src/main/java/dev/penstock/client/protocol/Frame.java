@@ -1,5 +1,6 @@
 package dev.penstock.client.protocol;
 
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -44,6 +45,8 @@ public sealed interface Frame {
    * @param clusterId empty from a server before release 0.3.0
    * @param options the decoding options that the ingestor declares
    * @param formerPartitionIds the {@code firstPartitionId} of each earlier partition count
+   * @param timeNanos the server's wall clock; 0 from a server before release 0.5.0
+   * @param restoreGaps one for each restore in the cluster's ancestry, oldest first
    */
   record Layout(
       boolean current,
@@ -55,7 +58,9 @@ public sealed interface Frame {
       List<String> replicas,
       String clusterId,
       Map<String, String> options,
-      List<Long> formerPartitionIds)
+      List<Long> formerPartitionIds,
+      long timeNanos,
+      List<RestoreGap> restoreGaps)
       implements Frame {}
 
   /**

@@ -2,6 +2,7 @@ package dev.penstock.client.protocol;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -140,6 +141,12 @@ public final class FrameCodec {
         writeOptions(output, layout.options());
         output.writeInt(layout.formerPartitionIds().size());
         layout.formerPartitionIds().forEach(output::writeLong);
+        output.writeLong(layout.timeNanos()).writeInt(layout.restoreGaps().size());
+        for (RestoreGap gap : layout.restoreGaps()) {
+          writeString(
+              output.writeLong(gap.cutNanos()).writeLong(gap.restoreNanos()),
+              gap.originalClusterId());
+        }
       }
       case Frame.Append append -> {
         if (append.layoutHash() != 0) {
@@ -199,7 +206,9 @@ public final class FrameCodec {
               input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of(),
               input.hasRemaining() ? readString(input) : "",
               input.hasRemaining() ? readOptions(input) : Map.of(),
-              input.hasRemaining() ? readList(input, ByteBuffer::getLong) : List.of());
+              input.hasRemaining() ? readList(input, ByteBuffer::getLong) : List.of(),
+              input.hasRemaining() ? input.getLong() : 0,
+              input.hasRemaining() ? readList(input, FrameCodec::readRestoreGap) : List.of());
       case APPEND -> readAppend(input, 0, 0);
       case APPEND_EXACT -> readAppend(input, input.getLong(), 0);
       case APPEND_DECODED -> readAppend(input, 0, input.getLong());
@@ -296,6 +305,10 @@ public final class FrameCodec {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     int length = Math.min(bytes.length, MAX_STRING_BYTES);
     output.writeShort(length).writeBytes(bytes, 0, length);
+  }
+
+  private static RestoreGap readRestoreGap(ByteBuffer input) {
+    return new RestoreGap(input.getLong(), input.getLong(), readString(input));
   }
 
   private static String readString(ByteBuffer input) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -37,7 +38,9 @@ class FrameHandlerTest {
               List.of("c:3"),
               "id",
               Map.of("epochUnit", "ms"),
-              List.of()),
+              List.of(),
+              7,
+              List.of(new RestoreGap(5, 6, "original"))),
           new Frame.Append(1, 2, -1, 3, "json", ByteBuffer.wrap(new byte[300])),
           new Frame.Accepted(1, 2, 3, 4, 5),
           new Frame.Refused(1, 2, 3, Frame.Status.BACKPRESSURE, "full"),

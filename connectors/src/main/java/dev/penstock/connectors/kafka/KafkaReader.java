@@ -52,9 +52,6 @@ final class KafkaReader implements SessionThread.Body {
   /** The position that has the restore epoch in which the group last got this source's offsets. */
   private static final String RESTORE_POSITION = "kafka-restore";
 
-  /** The position that has one more than the restore epoch in which the source first started. */
-  private static final String START_POSITION = "kafka-start";
-
   private final KafkaSource settings;
   private final SourceWriter<ConsumerRecord<byte[], byte[]>> writer;
 
@@ -74,10 +71,8 @@ final class KafkaReader implements SessionThread.Body {
   /** Whether the group may have offsets that the original of a restored cluster has committed. */
   private boolean isGroupFromBeforeRestore;
 
-  /** Whether the original of a restored cluster has run this source, even without offsets. */
+  /** Whether the original of a restored cluster has had this source, even without offsets. */
   private final boolean isStartedBeforeRestore;
-
-  private boolean isStartStored;
 
   /** If not empty, they replace the configured brokers for one session. */
   private List<String> nextBrokers = List.of();
@@ -94,9 +89,7 @@ final class KafkaReader implements SessionThread.Body {
     restoreEpoch = context.restoreEpoch().value();
     isGroupFromBeforeRestore =
         context.positions().getOrDefault(RESTORE_POSITION, 0L) < restoreEpoch;
-    isStartStored = !context.positions().isEmpty();
-    isStartedBeforeRestore =
-        context.positions().getOrDefault(START_POSITION, Long.MAX_VALUE) <= restoreEpoch;
+    isStartedBeforeRestore = context.isRestored();
     submittedOffsets = new KafkaPositions(context.positions());
     writer =
         new SourceWriter<>(
@@ -112,10 +105,6 @@ final class KafkaReader implements SessionThread.Body {
   @Override
   public void runSession(Session session) throws Exception {
     writer.startConnection();
-    if (!isStartStored) {
-      writer.commitPositions(session, Map.of(START_POSITION, restoreEpoch + 1));
-      isStartStored = true;
-    }
     if (hasDiscardedFetch) {
       // The status must not blame the brokers while the ingestor holds the source back.
       session.endWait();

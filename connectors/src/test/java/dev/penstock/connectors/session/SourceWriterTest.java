@@ -187,7 +187,16 @@ class SourceWriterTest {
     JsonNode ingestor = JsonMapper.shared().createObjectNode();
     return new SourceWriter<>(
         new SourceConnection.Context(
-            "north.in", ingestor, wide, "f0", 1, Map.of(), new long[0], RestoreEpoch.NONE, output),
+            "north.in",
+            ingestor,
+            wide,
+            "f0",
+            1,
+            Map.of(),
+            new long[0],
+            RestoreEpoch.NONE,
+            false,
+            output),
         List.of("f0"),
         message -> message.getBytes(StandardCharsets.UTF_8),
         _ -> topic,
@@ -249,6 +258,7 @@ class SourceWriterTest {
                 Map.of(),
                 new long[0],
                 RestoreEpoch.NONE,
+                false,
                 submission -> {
                   partCounts.add(submission.parts().size());
                   submission.onDurable().run();
@@ -295,6 +305,7 @@ class SourceWriterTest {
                 Map.of(),
                 storedHashes,
                 RestoreEpoch.NONE,
+                false,
                 submitted::complete),
             List.of("a", "b"),
             index -> messages[index].replace('\'', '"').getBytes(StandardCharsets.UTF_8),

@@ -6,6 +6,7 @@ import dev.penstock.control.api.CapturedState;
 import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.control.protocol.Call;
 import dev.penstock.control.protocol.Result;
+import dev.penstock.core.data.RestoreGap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,8 +34,12 @@ record AgentBackupClient(AgentClient client) implements BackupClient {
 
   @Override
   public CompletableFuture<Void> finishRestore(
-      long restoreId, String author, byte[] snapshot, List<RestoredInstance> instances) {
-    return sendCommand(new Call.FinishRestore(restoreId, author, snapshot, instances));
+      long restoreId,
+      String author,
+      byte[] snapshot,
+      List<RestoredInstance> instances,
+      RestoreGap gap) {
+    return sendCommand(new Call.FinishRestore(restoreId, author, snapshot, instances, gap));
   }
 
   @Override

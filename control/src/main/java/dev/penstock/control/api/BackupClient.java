@@ -1,5 +1,6 @@
 package dev.penstock.control.api;
 
+import dev.penstock.core.data.RestoreGap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,7 +22,11 @@ public interface BackupClient {
 
   /** Commits {@code snapshot}, whose logs the replicas of {@code instances} have imported. */
   CompletableFuture<Void> finishRestore(
-      long restoreId, String author, byte[] snapshot, List<RestoredInstance> instances);
+      long restoreId,
+      String author,
+      byte[] snapshot,
+      List<RestoredInstance> instances,
+      RestoreGap gap);
 
   /** Ends the reservation, if {@code restoreId} has it. */
   CompletableFuture<Void> abandonRestore(long restoreId);

@@ -1,5 +1,6 @@
 package dev.penstock.control.api;
 
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Map;
@@ -19,4 +20,5 @@ public record IngestorLocation(
     List<ServerInfo> primaries,
     List<ServerInfo> replicas,
     Map<String, String> options,
-    List<Long> formerKeys) {}
+    List<Long> formerKeys,
+    List<RestoreGap> restoreGaps) {}

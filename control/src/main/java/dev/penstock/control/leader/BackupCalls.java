@@ -75,8 +75,12 @@ final class BackupCalls {
     if (state.getRestoreId() != 0) {
       return createUnavailable("A restore is running");
     }
-    if (state.getReplays().listRunning().stream().anyMatch(ReplayJob::isInstalling)) {
-      return createUnavailable("A replay is installing its state");
+    // Only retained records can complete the state, and no backup has them.
+    List<ReplayJob> installations = state.getReplays().listInstalling();
+    if (!installations.isEmpty()) {
+      return createUnavailable(
+          "Replay %s has not finished installing its state; wait for it, or resume it if it has failed"
+              .formatted(installations.getFirst().id()));
     }
     capture = new Capture(backupId, StoredSnapshot.captureState(state), new TableReferences(state));
     return new Result.Captured(

@@ -8,6 +8,7 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
 import dev.penstock.runtime.Worker;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a control server provides to each of its terms as leader.
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
  * @param commitWorker plans a prepared change again, so that a commit never waits for a new plan
  * @param previewWorker plans the changes that are previewed or costly to compile
  * @param minDataServerCount the number of data servers that must register before a log is created
+ * @param coldBackupNanos the time of the cold backup from which all servers were restored, if any
  */
 public record Environment(
     EventLoop loop,
@@ -27,7 +29,8 @@ public record Environment(
     Worker commitWorker,
     Worker previewWorker,
     int minDataServerCount,
-    Consumer<ServerInfo> addressListener) {
+    Consumer<ServerInfo> addressListener,
+    @Nullable Long coldBackupNanos) {
   void sendMessage(String server, AgentMessage message) {
     agents.send(server, Network.Lane.CONTROL, message);
   }

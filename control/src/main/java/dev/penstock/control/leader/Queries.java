@@ -110,7 +110,8 @@ final class Queries {
             primaries,
             replicas,
             SourceLogic.readOptions(node),
-            node.formerKeys()));
+            node.formerKeys(),
+            state.getRestoreGaps()));
   }
 
   static Result createNotFound(String detail) {

@@ -9,6 +9,7 @@ import dev.penstock.control.state.ChangeHistory;
 import dev.penstock.control.state.Command;
 import dev.penstock.control.state.FeatureLevels;
 import dev.penstock.control.state.ServerRecord;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.slice.Report;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -214,9 +215,16 @@ final class SessionManager {
     }
     ControllerMessage.Hello hello = session.hello;
     ServerRecord record = context.state.findServer(server);
+    Long coldBackupNanos = context.environment.coldBackupNanos();
     if (!FeatureLevels.mayRegister(context.state, hello.info().release())) {
       closeSession(server);
       sendFeatureLevel(server);
+    } else if (coldBackupNanos != null && !context.state.hasRestoreOf(coldBackupNanos)) {
+      // No server may compute an output or read a source in the epoch of the backup.
+      if (!session.registering) {
+        RestoreGap gap = new RestoreGap(coldBackupNanos, context.getEpochNanos(), "");
+        proposeAndAdmit(server, session, new Command.RecordColdRestore(gap, context.generateId()));
+      }
     } else if (record != null && record.up() && record.incarnation() == hello.incarnation()) {
       if (session.sentFeatureLevel != context.state.getFeatureLevel()) {
         session.sentFeatureLevel = context.state.getFeatureLevel();
@@ -229,16 +237,23 @@ final class SessionManager {
       }
     } else if (!session.registering) {
       LOG.info("Registering server={}, incarnation={}", server, hello.incarnation());
-      session.registering = true;
       // An incarnation is random, and an odd id is not 0.
       long historyId = hello.incarnation() | 1;
-      context.propose(
-          new Command.RegisterServer(hello.info(), hello.incarnation(), historyId, true),
-          () -> {
-            session.registering = false;
-            admitServer(server);
-          });
+      proposeAndAdmit(
+          server,
+          session,
+          new Command.RegisterServer(hello.info(), hello.incarnation(), historyId, true));
     }
+  }
+
+  private void proposeAndAdmit(String server, Session session, Command command) {
+    session.registering = true;
+    context.propose(
+        command,
+        () -> {
+          session.registering = false;
+          admitServer(server);
+        });
   }
 
   private void sendFeatureLevel(String server) {

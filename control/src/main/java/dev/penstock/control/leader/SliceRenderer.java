@@ -284,7 +284,9 @@ final class SliceRenderer {
           null,
           List.of(),
           List.of(),
-          StreamConversion.NONE);
+          StreamConversion.NONE,
+          List.of(),
+          false);
     }
 
     return new SliceItem.Log(
@@ -302,7 +304,9 @@ final class SliceRenderer {
                 new SliceItem.ForcedDeletion(
                     holder.getKey(), holder.instanceCount(), holder.activeRevision()))
             .toList(),
-        state.getStreamConversions().getOrDefault(node.getKey(), StreamConversion.NONE));
+        state.getStreamConversions().getOrDefault(node.getKey(), StreamConversion.NONE),
+        state.getRestoreGaps(),
+        state.hasRestoredSource(node.definition()));
   }
 
   private long getActiveRevision(NodeRecord ingestor) {

@@ -10,6 +10,7 @@ import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.RestoredInstance;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.Operation;
 import java.util.List;
@@ -73,9 +74,14 @@ public sealed interface Call {
   @SuppressWarnings("ArrayRecordComponent")
   record StartRestore(long restoreId, byte[] snapshot) implements BackupCall {}
 
+  /** {@code gap} is null in a consensus entry from before release 0.5.0. */
   @SuppressWarnings("ArrayRecordComponent")
   record FinishRestore(
-      long restoreId, String author, byte[] snapshot, List<RestoredInstance> instances)
+      long restoreId,
+      String author,
+      byte[] snapshot,
+      List<RestoredInstance> instances,
+      @Nullable RestoreGap gap)
       implements BackupCall {}
 
   record AbandonRestore(long restoreId) implements BackupCall {}

@@ -105,8 +105,12 @@ public final class AccessTable {
     trust = trust.merge(addition);
   }
 
-  /** Takes the trust policy of {@code own}, and its tokens instead of those with their names. */
+  /**
+   * Takes the trust policy of {@code own}, its tokens instead of those with their names, and its
+   * audit records, whose command ids keep a late repetition from undoing a revocation.
+   */
   void adoptCredentials(AccessTable own) {
+    own.auditRecordsByCommandId.forEach(this::addAuditRecord);
     List<String> names = new ArrayList<>(List.of(Token.BOOTSTRAP.name()));
     own.tokens.listTokens().forEach(token -> names.add(token.name()));
     List<TokenEdit> edits = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import dev.penstock.control.api.Token;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import java.io.ByteArrayInputStream;
@@ -7,7 +8,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -35,6 +38,18 @@ public final class ArchivedSnapshot {
       }
     }
     return ingestorIds;
+  }
+
+  /** Returns the tokens that a restore makes valid, the most privileged first. */
+  public static List<Token> readTokens(byte[] archived) {
+    return StoredSnapshot.restoreState(decompress(archived))
+        .getAccess()
+        .getTokens()
+        .listTokens()
+        .stream()
+        .filter(token -> !token.name().equals(Token.BOOTSTRAP.name()))
+        .sorted(Comparator.comparing(Token::role).reversed().thenComparing(Token::name))
+        .toList();
   }
 
   public static byte[] decompress(byte[] archived) {

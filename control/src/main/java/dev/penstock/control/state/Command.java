@@ -6,6 +6,7 @@ import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem.RemovedSource;
@@ -99,6 +100,11 @@ public sealed interface Command {
 
   /** Ends the reservation, if {@code restoreId} has it. */
   record CancelReservation(long restoreId) implements Command {}
+
+  /**
+   * Starts a restore epoch, because all data directories are copies from the cut of {@code gap}.
+   */
+  record RecordColdRestore(RestoreGap gap, long randomBits) implements Command {}
 
   /** Replaces the guard of a change, unless it has ended. */
   record UpdateGuard(long revision, Guard guard) implements Command {}

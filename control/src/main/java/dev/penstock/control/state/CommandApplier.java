@@ -55,6 +55,8 @@ public final class CommandApplier {
           state.setRestoreId(0);
         }
       }
+      case Command.RecordColdRestore restore ->
+          RestoreEditor.recordColdRestore(state, applier.assignments, restore);
       case Command.UpdateGuard(long revision, var guard) ->
           Guards.updateGuard(state.history, revision, guard);
       case Command.AddReplay addition -> state.replays.addReplay(addition);

@@ -1,8 +1,10 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
+import dev.penstock.graph.GraphNode;
 import dev.penstock.operator.state.KeyPartitioning;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.Barrier;
@@ -58,6 +60,12 @@ public final class ControlState {
 
   final Map<Long, LogRecovery> recoveries = new TreeMap<>();
 
+  /** One for each restore in this cluster's ancestry, oldest first. */
+  List<RestoreGap> restoreGaps = List.of();
+
+  /** The ingestors that had a source in the latest restored backup. */
+  List<Long> restoredSourceKeys = List.of();
+
   private final NavigableMap<String, ServerRecord> servers = new TreeMap<>();
 
   private final NavigableSet<String> ring = new TreeSet<>(ServerInfo.RING_ORDER);
@@ -71,6 +79,26 @@ public final class ControlState {
   private @Nullable PendingRecord queuedChange;
 
   private long restoreId;
+
+  public List<RestoreGap> getRestoreGaps() {
+    return restoreGaps;
+  }
+
+  public boolean hasRestoreOf(long cutNanos) {
+    return restoreGaps.stream().anyMatch(gap -> gap.cutNanos() == cutNanos);
+  }
+
+  void setRestores(List<RestoreGap> gaps, List<Long> sourceKeys) {
+    recorder.recordUpdate(() -> new TableUpdate.SetRestores(gaps, sourceKeys));
+    restoreGaps = gaps;
+    restoredSourceKeys = sourceKeys;
+  }
+
+  /** Returns whether the ingestor had a source at the latest cut, under any partition count. */
+  public boolean hasRestoredSource(GraphNode ingestor) {
+    return restoredSourceKeys.contains(ingestor.nodeKey())
+        || ingestor.formerKeys().stream().anyMatch(restoredSourceKeys::contains);
+  }
 
   /** Returns the restore for which the cluster is reserved, or 0. */
   public long getRestoreId() {

@@ -42,6 +42,7 @@ public final class DecisionApplier {
       case TableUpdate.SetIdentity(int level, long historyId) ->
           state.setIdentity(level, historyId);
       case TableUpdate.SetRestoreId(long restoreId) -> state.setRestoreId(restoreId);
+      case TableUpdate.SetRestores(var gaps, var sourceKeys) -> state.setRestores(gaps, sourceKeys);
       case TableUpdate.SetServer(String name, var server) -> {
         if (server == null) {
           state.removeServer(name);

@@ -48,6 +48,7 @@ public record RestoreEntry(Call.FinishRestore call, long epochNanos) {
     for (ReplayJob replay : state.replays.listRunning()) {
       state.replays.setReplay(replay.id(), replay.withState(ReplayJob.State.CANCELLED, epochNanos));
     }
+    RestoreEditor.addRestore(state, call.gap());
     state.access.adoptCredentials(current.access);
     state.access.addAuditRecord(
         call.restoreId(),

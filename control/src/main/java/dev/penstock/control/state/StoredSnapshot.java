@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ReplayJob;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.slice.LogRecovery;
 import dev.penstock.slice.SliceItem.RemovedSource;
 import dev.penstock.slice.StreamConversion;
@@ -20,7 +21,9 @@ public record StoredSnapshot(
     Map<Long, AppliedEntries.SequenceRange> sequencesByTerm,
     long decisionSequence,
     Map<Long, StreamConversion> streamConversions,
-    List<ReplayJob> replays) {
+    List<ReplayJob> replays,
+    List<RestoreGap> restoreGaps,
+    List<Long> restoredSourceKeys) {
   /** The first byte of the stored form. */
   public static final byte VERSION = 3;
 
@@ -48,6 +51,8 @@ public record StoredSnapshot(
     List<long[]> expiredChangeIds = state.history.expiredIds.copyBlocks();
     List<RemovedSource> removedSources = state.removedSources.copyAll();
     List<ReplayJob> replays = state.replays.copyAll();
+    List<RestoreGap> restoreGaps = state.restoreGaps;
+    List<Long> restoredSourceKeys = state.restoredSourceKeys;
     int featureLevel = state.featureLevel;
     long historyId = state.historyId;
     Map<Long, LogRecovery> recoveries = new TreeMap<>(state.recoveries);
@@ -64,7 +69,9 @@ public record StoredSnapshot(
             sequencesByTerm,
             decisionSequence,
             streamConversions,
-            replays);
+            replays,
+            restoreGaps,
+            restoredSourceKeys);
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -82,6 +89,8 @@ public record StoredSnapshot(
                   Map.of(),
                   0,
                   Map.of(),
+                  List.of(),
+                  List.of(),
                   List.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
@@ -95,6 +104,8 @@ public record StoredSnapshot(
                 Map.of(),
                 0,
                 Map.of(),
+                List.of(),
+                List.of(),
                 List.of());
           }
           default -> StorageFormat.decode(StoredSnapshot.class, VERSION, bytes);
@@ -107,6 +118,8 @@ public record StoredSnapshot(
     state.decisionSequence = stored.decisionSequence;
     state.featureLevel = Math.max(state.featureLevel, stored.featureLevel);
     state.historyId = stored.historyId;
+    state.restoreGaps = stored.restoreGaps;
+    state.restoredSourceKeys = stored.restoredSourceKeys;
     state.appliedEntries.rangesByTerm.putAll(stored.sequencesByTerm);
     state.getStreamConversions().putAll(stored.streamConversions);
     state.recoveries.putAll(stored.recoveries);

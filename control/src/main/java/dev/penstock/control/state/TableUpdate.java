@@ -9,6 +9,7 @@ import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.Token;
 import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.TokenEdit;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphDelta;
 import dev.penstock.slice.LogRecovery;
@@ -24,6 +25,8 @@ public sealed interface TableUpdate {
   record SetIdentity(int featureLevel, long historyId) implements TableUpdate {}
 
   record SetRestoreId(long restoreId) implements TableUpdate {}
+
+  record SetRestores(List<RestoreGap> gaps, List<Long> sourceKeys) implements TableUpdate {}
 
   record SetServer(String name, @Nullable ServerRecord server) implements TableUpdate {}
 

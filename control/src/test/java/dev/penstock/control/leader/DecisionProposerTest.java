@@ -47,6 +47,7 @@ final class DecisionProposerTest {
             null,
             null,
             0,
+            null,
             null);
     proposer = new LeaderContext(environment, state, 1).proposer;
   }

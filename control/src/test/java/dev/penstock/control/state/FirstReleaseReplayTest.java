@@ -60,6 +60,7 @@ class FirstReleaseReplayTest {
             null,
             null,
             0,
+            null,
             null));
   }
 

@@ -86,6 +86,7 @@ public interface SourceConnection {
    * @param positions the positions of every submission that has been appended, by any primary
    * @param messageHashes the latest message hashes of those submissions, oldest first
    * @param restoreEpoch that of the cluster; the positions may be from before its restore
+   * @param isRestored whether the ingestor had a source at the cut of that restore
    * @param output takes submissions on any thread, and appends them in that order, without gaps
    */
   record Context(
@@ -97,6 +98,7 @@ public interface SourceConnection {
       Map<String, Long> positions,
       long[] messageHashes,
       RestoreEpoch restoreEpoch,
+      boolean isRestored,
       Consumer<Submission> output) {}
 
   /**

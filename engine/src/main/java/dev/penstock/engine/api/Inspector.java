@@ -266,10 +266,12 @@ public interface Inspector {
    * Dead letters in append order, and the offset at which to continue.
    *
    * @param endOffset the end of the committed letters; null from a server of release 0.2.0
+   * @param letterCount the number of the node's letters below {@code endOffset}
    */
-  record DeadLetterPage(List<RecordFailure> records, long nextOffset, @Nullable Long endOffset) {
+  record DeadLetterPage(
+      List<RecordFailure> records, long nextOffset, @Nullable Long endOffset, long letterCount) {
     public DeadLetterPage(List<RecordFailure> records, long nextOffset) {
-      this(records, nextOffset, null);
+      this(records, nextOffset, null, 0);
     }
   }
 

@@ -129,19 +129,25 @@ public final class DeadLetterStore {
   /** Reads a page of a node's committed letters. The page is empty only at their end. */
   public void readLetters(
       String nodeId, long position, Consumer<Inspector.DeadLetterPage> callback) {
-    readPage(
-        nodeId,
-        position,
-        new ArrayList<>(),
-        page ->
-            callback.accept(
-                new Inspector.DeadLetterPage(
-                    page.records(), page.nextOffset(), getCommittedEnd(nodeId))));
+    readPage(nodeId, position, new ArrayList<>(), page -> completePage(nodeId, page, callback));
   }
 
-  private long getCommittedEnd(String nodeId) {
+  /** Adds the end and the count of one moment, and passes the page once they are committed. */
+  private void completePage(
+      String nodeId, Inspector.DeadLetterPage page, Consumer<Inspector.DeadLetterPage> callback) {
     LetterExtent last = table.findLastExtent(nodeId);
-    return last == null ? 0 : Math.min(last.endPosition(), writer.getLog().getCommitOffset());
+    long endPosition = last == null ? 0 : last.endPosition();
+    long letterCount = table.getExtents(nodeId).stream().mapToLong(LetterExtent::letterCount).sum();
+    Runnable answer =
+        () ->
+            callback.accept(
+                new Inspector.DeadLetterPage(
+                    page.records(), page.nextOffset(), endPosition, letterCount));
+    if (endPosition <= writer.getLog().getCommitOffset()) {
+      answer.run();
+    } else {
+      writer.runAfterCommit(answer);
+    }
   }
 
   void close() {

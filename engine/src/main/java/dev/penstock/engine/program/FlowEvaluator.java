@@ -7,7 +7,6 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
-import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
@@ -17,6 +16,7 @@ import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.RestoreContext;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.UndoLog;
 import dev.penstock.operator.step.JunctionCompiler;
@@ -398,7 +398,7 @@ public final class FlowEvaluator implements AutoCloseable {
             0,
             lineage,
             InputAvailability.NONE,
-            RestoreEpoch.NONE,
+            RestoreContext.NONE,
             List.of());
     return restoreWindowIds(
         node, runWithUndoLog(store, () -> junction.process(input.records(), state)));

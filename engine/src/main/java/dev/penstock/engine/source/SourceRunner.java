@@ -184,6 +184,7 @@ final class SourceRunner {
             writer.getState().getPartition().getSource().copyPositions(),
             writer.getState().getPartition().getSource().getMessages().copyHashes(),
             RestoreEpoch.fromGeneration(writer.getGeneration()),
+            log.getItem().hasRestoredSource(),
             submission ->
                 loop.execute(() -> {
                   if (number == connectionNumber) {

@@ -184,6 +184,19 @@ final class InputWatermark {
             lane -> lane.hasInput() && FlowNode.getNodeKey(lane.getPartitionId()) != ingestorKey);
   }
 
+  /** Returns whether another ingestor has a lane that need not wait for {@code input}. */
+  boolean hasConcurrentIngestor(Origin input) {
+    long ingestorKey = FlowNode.getNodeKey(input.partitionId());
+    Set<Long> waitingKeys =
+        successors.findWaitingIngestors(
+            ingestorKey, state.getStream(input.partitionId()).openRevision());
+    return lanes.stream()
+        .filter(Lane::hasInput)
+        .filter(lane -> findConnection(lane, state.getStream(lane.getPartitionId())).revision() > 0)
+        .map(lane -> FlowNode.getNodeKey(lane.getPartitionId()))
+        .anyMatch(key -> key != ingestorKey && !waitingKeys.contains(key));
+  }
+
   private long findSlowestOtherNanos(
       Origin input, IngestorRanking ranking, ToLongFunction<StreamState> progress) {
     long ingestorKey = FlowNode.getNodeKey(input.partitionId());

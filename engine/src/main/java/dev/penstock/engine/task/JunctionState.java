@@ -16,6 +16,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.RestoreContext;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -38,7 +39,7 @@ final class JunctionState {
   private final InputWatermark watermark;
   private final StateHandover handover;
   private final Runnable onProgramReady;
-  private final RestoreEpoch restoreEpoch;
+  private RestoreContext restores;
 
   /** Usable only in a store task, or while there is none. */
   private final StateStore store;
@@ -54,7 +55,11 @@ final class JunctionState {
     programs = context.programs();
     state = log.getWriter().getState();
     store = state.getStore();
-    restoreEpoch = RestoreEpoch.fromGeneration(log.getWriter().getGeneration());
+    restores =
+        new RestoreContext(
+            RestoreEpoch.fromGeneration(log.getWriter().getGeneration()),
+            log.getItem().restoreGaps(),
+            false);
     onProgramReady = () -> context.loop().execute(this::dropUnusedTables);
   }
 
@@ -76,6 +81,11 @@ final class JunctionState {
             input.firstRecordNumber(),
             input.revision(),
             Math.max(input.ingestTimeNanos(), rowNanos));
+    if (restores.epoch().isRestored()
+        && !restores.hasInterleavedIngestors()
+        && watermark.hasConcurrentIngestor(input)) {
+      restores = new RestoreContext(restores.epoch(), restores.gaps(), true);
+    }
     return isSnapshot ->
         new Junction.StateContext(
             store,
@@ -88,7 +98,7 @@ final class JunctionState {
             log.getLogId(),
             watermark.getLineage(),
             watermark.getAvailability(program, input),
-            restoreEpoch,
+            restores,
             watermark.getHeldTimes().listHeldInputs(header));
   }
 
@@ -105,7 +115,7 @@ final class JunctionState {
         log.getLogId(),
         InputLineage.NONE,
         InputAvailability.NONE,
-        restoreEpoch,
+        restores,
         List.of());
   }
 

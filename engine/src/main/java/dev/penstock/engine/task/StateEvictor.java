@@ -1,6 +1,5 @@
 package dev.penstock.engine.task;
 
-import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
@@ -8,6 +7,7 @@ import dev.penstock.engine.state.LogState;
 import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.RestoreContext;
 import dev.penstock.runtime.EventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -73,7 +73,7 @@ final class StateEvictor {
             log.getLogId(),
             InputLineage.NONE,
             InputAvailability.NONE,
-            RestoreEpoch.NONE,
+            RestoreContext.NONE,
             List.of());
     Junction junction = Objects.requireNonNull(program.getJunction());
     state.callStore(

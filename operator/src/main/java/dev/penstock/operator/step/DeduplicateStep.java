@@ -3,7 +3,9 @@ package dev.penstock.operator.step;
 import com.google.common.math.LongMath;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
+import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.expression.AllocationBudget;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +109,30 @@ record DeduplicateStep(
       }
       declaration.evictEntries(attempt.getState(), input.getRowCount(), cutoffNanos);
     });
-    return Rows.retainRows(input, rows, count);
+    Records passed = Rows.retainRows(input, rows, count);
+    return attempt.getState().restores().epoch().isRestored()
+        ? tagUnorderedRows(passed, attempt)
+        : passed;
+  }
+
+  /**
+   * The order of the inputs decides which copy passes, and so every total downstream. Copies with
+   * different keys can be in any two partitions.
+   */
+  private Records tagUnorderedRows(Records passed, Attempt attempt) {
+    return attempt.getState().inputPartitionIds().size() > 1 && !comparesKey(passed)
+        ? RestoreTags.tagInput(passed, attempt)
+        : RestoreTags.tagUnorderedRows(passed, attempt);
+  }
+
+  private boolean comparesKey(Records records) {
+    Column keys = records.keys();
+    return fieldIndexes.stream()
+        .map(records.batch().columns()::get)
+        .filter(keys.getClass()::isInstance)
+        .anyMatch(field ->
+            IntStream.range(0, records.getRowCount())
+                .allMatch(row -> Keys.hashKey(field, row) == Keys.hashKey(keys, row)));
   }
 
   @Override

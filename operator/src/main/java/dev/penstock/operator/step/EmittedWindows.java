@@ -173,7 +173,8 @@ final class EmittedWindows {
     // A sort changes no content.
     return step.timing().isSort()
         ? records
-        : RestoreTags.tagRows(records, state.restoreEpoch(), i -> rows.get(i).window.recordNumber);
+        : RestoreTags.tagRows(
+            records, state.restores().epoch(), i -> rows.get(i).window.recordNumber);
   }
 
   /** Returns the times of {@code rows}, which have {@link #SCHEMA}. */

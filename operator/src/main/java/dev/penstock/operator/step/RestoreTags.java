@@ -20,9 +20,17 @@ final class RestoreTags {
    */
   static Records tagUnorderedRows(Records input, Attempt attempt) {
     Junction.StateContext state = attempt.getState();
-    return input.provenance() == null && state.otherIngestorsNanos() == Long.MAX_VALUE
+    return input.provenance() == null
+            && state.otherIngestorsNanos() == Long.MAX_VALUE
+            && !state.restores().hasInterleavedIngestors()
         ? input
-        : tagRows(input, state.restoreEpoch(), row -> attempt.getRecordNumber(input, row));
+        : tagInput(input, attempt);
+  }
+
+  /** Tags every row of {@code input} that has the id of a record from before the restore. */
+  static Records tagInput(Records input, Attempt attempt) {
+    return tagRows(
+        input, attempt.getState().restores().epoch(), row -> attempt.getRecordNumber(input, row));
   }
 
   /** Appends {@link RestoreEpoch#formatTag} to each id. */

@@ -270,10 +270,19 @@ final class WindowCloser {
     if (timing.isSort()) {
       removed.addAll(
           removeOverdueRecords(
-              entry, Math.min(untilNanos, idleFromNanos - 1) - timing.maxHoldNanos()));
+              entry,
+              state
+                  .restores()
+                  .subtractUptime(Math.min(untilNanos, idleFromNanos - 1), timing.maxHoldNanos())));
     }
     if (untilNanos >= idleFromNanos) {
-      removed.addAll(setLaggingInputs(entry, entry.splitWindows(this::isEmittable, timing)));
+      // After a restore, the source has yet to send again what the original had accepted in time.
+      removed.addAll(
+          setLaggingInputs(
+              entry,
+              timing.isSort() && state.restores().hasGapBetween(lastNanos, idleFromNanos)
+                  ? entry.drainRecords(this::isEmittable)
+                  : entry.splitWindows(this::isEmittable, timing)));
     }
     return removed;
   }
@@ -282,7 +291,9 @@ final class WindowCloser {
    * Returns the ingest time from which a key is idle whose latest record came at {@code lastNanos}.
    */
   long getIdleFromNanos(long lastNanos) {
-    return lastNanos + step.timing().idleNanos();
+    return step.timing().isSort()
+        ? state.restores().addUptime(lastNanos, step.timing().idleNanos())
+        : lastNanos + step.timing().idleNanos();
   }
 
   /** Removes the held records that arrived until {@code arrivalNanos}, and all that precede one. */
@@ -368,7 +379,11 @@ final class WindowCloser {
         }
         if (step.timing().isSort()) {
           dueNanos =
-              Math.min(dueNanos, entry.getOldestArrivalNanos() + step.timing().maxHoldNanos());
+              Math.min(
+                  dueNanos,
+                  state
+                      .restores()
+                      .addUptime(entry.getOldestArrivalNanos(), step.timing().maxHoldNanos()));
         }
         if (dueNanos < nowNanos + MAX_DEFERRAL_NANOS) {
           deferred.addKey(entry.partitionId, key.get(), dueNanos);
@@ -420,7 +435,7 @@ final class WindowCloser {
         // A sort would fail the later records of that source, and maxHoldTime ends its wait.
         long activeNanos =
             step.timing().isSort() ? source.lastNanos : source.getActiveNanos(idleNanos);
-        completionNanos = Math.max(completionNanos, activeNanos + idleNanos);
+        completionNanos = Math.max(completionNanos, getIdleFromNanos(activeNanos));
       }
     }
     // An aggregate without a value may belong to an ingestor that has yet to send the key.

@@ -34,9 +34,12 @@ public final class BackupEndpoints {
   private final ControlClient control;
   private final BackupPeers peers;
   private final TableService tables;
+  private final String clusterId;
   private final Semaphore permits = new Semaphore(1);
 
-  public BackupEndpoints(ControlClient control, BackupPeers peers, TableService tables) {
+  public BackupEndpoints(
+      ControlClient control, BackupPeers peers, TableService tables, String clusterId) {
+    this.clusterId = clusterId;
     this.control = control;
     this.peers = peers;
     this.tables = tables;
@@ -71,7 +74,7 @@ public final class BackupEndpoints {
       throw new HttpProblem(
           400, "Expected a positive maxPause of at most 10s, but found '" + maxPause + "'");
     }
-    try (Backup backup = new Backup(control, peers, tables)) {
+    try (Backup backup = new Backup(control, peers, tables, clusterId)) {
       ArchivePart.Manifest manifest;
       try {
         manifest = backup.cutCluster(maxPauseNanos);

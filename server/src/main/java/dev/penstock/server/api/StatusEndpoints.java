@@ -201,7 +201,7 @@ final class StatusEndpoints {
           .putRawValue("data", new RawValue(failure.dataJson()));
     }
     if (page.endOffset() != null) {
-      document.put("end", page.endOffset().toString());
+      document.put("end", page.endOffset().toString()).put("count", page.letterCount());
     }
     call.sendJson(document.put("next", Long.toString(page.nextOffset())));
   }

@@ -3,17 +3,24 @@ package dev.penstock.server.backup;
 import dev.penstock.log.LogCut;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One frame of an archive: the manifest, then tables, then each log's entries, then the end. */
 public sealed interface ArchivePart {
   /**
    * What the backup holds.
    *
-   * @param cutNanos the wall clock just before the logs were cut
+   * @param cutNanos the coordinating server's wall clock while every log held its commits
    * @param logs in the order of their entries in the archive
+   * @param clusterId null before release 0.5.0
    */
   record Manifest(
-      String release, long cutNanos, long revision, List<LogCut> logs, byte[] controlState)
+      String release,
+      long cutNanos,
+      long revision,
+      List<LogCut> logs,
+      byte[] controlState,
+      @Nullable String clusterId)
       implements ArchivePart {
     public Instant getCutTime() {
       return Instant.EPOCH.plusNanos(cutNanos);

@@ -58,6 +58,8 @@ public final class ArchiveSummary {
             .createObjectNode()
             .put("revision", manifest.revision())
             .put("time", manifest.getCutTime().toString());
+    ArrayNode tokens = document.putArray("tokens");
+    ArchivedSnapshot.readTokens(manifest.controlState()).forEach(token -> tokens.add(token.name()));
     ArrayNode ingestors = document.putArray("ingestors");
     headsByIngestorId.forEach((id, heads) -> {
       ArrayNode nextIds =

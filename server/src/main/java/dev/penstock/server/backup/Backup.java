@@ -29,12 +29,14 @@ import java.util.stream.Collectors;
 public final class Backup implements AutoCloseable {
   private static final int MAX_ATTEMPT_COUNT = 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final long MILLI_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long RENEWAL_INTERVAL_NANOS = LogExporter.LEASE_NANOS / 4;
 
   private final ControlClient control;
   private final BackupPeers peers;
   private final TableResolver tables;
   private final BackupRuntime runtime;
+  private final String clusterId;
   private final long id;
   private final Map<Long, String> serversByLogId = new HashMap<>();
   private volatile boolean isClosed;
@@ -44,7 +46,8 @@ public final class Backup implements AutoCloseable {
 
   private List<String> tableHashes = List.of();
 
-  public Backup(ControlClient control, BackupPeers peers, TableResolver tables) {
+  public Backup(ControlClient control, BackupPeers peers, TableResolver tables, String clusterId) {
+    this.clusterId = clusterId;
     this.control = control;
     this.peers = peers;
     this.tables = tables;
@@ -108,10 +111,14 @@ public final class Backup implements AutoCloseable {
       throws IOException {
     // This opens the connections, so that the hold does not wait for handshakes.
     peers.runStep(servers, id, new BackupStep.RenewBackup());
-    long cutNanos =
-        TimeUnit.MILLISECONDS.toNanos(TimeUnit.NANOSECONDS.toMillis(peers.loop.getEpochNanos()));
     peers.runStep(servers, id, new BackupStep.CutLogs(maxHoldNanos));
+    // All logs hold their commits during the whole millisecond cutNanos. So every delivery that a
+    // cut cursor has passed precedes it, and every delivery of a later record follows it.
+    long cutNanos = Math.ceilDiv(peers.loop.getEpochNanos(), MILLI_NANOS) * MILLI_NANOS;
     CapturedState state = runtime.awaitReply(control.getBackups().captureState(id));
+    runtime.sleepFor(
+        Duration.ofNanos(
+            Math.clamp(cutNanos + MILLI_NANOS - peers.loop.getEpochNanos(), 0, 2 * MILLI_NANOS)));
     List<BackupMessage.Reply> replies = peers.runStep(servers, id, new BackupStep.ResumeCommits());
     List<Map<Long, LogCut>> cutsByServer =
         replies.stream()
@@ -134,7 +141,12 @@ public final class Backup implements AutoCloseable {
     ArchivedState archived = runtime.awaitReply(control.getBackups().readCapturedState(id));
     tableHashes = archived.tableHashes();
     return new ArchivePart.Manifest(
-        Release.CURRENT.version(), cutNanos, state.revision(), logs, archived.snapshot());
+        Release.CURRENT.version(),
+        cutNanos,
+        state.revision(),
+        logs,
+        archived.snapshot(),
+        clusterId);
   }
 
   private void copyLog(LogCut log, ArchiveWriter writer) throws IOException {

@@ -3,12 +3,14 @@ package dev.penstock.server.backup;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.RestoredInstance;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.log.LogCut;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,9 +71,16 @@ public final class Restore {
       throw e;
     }
     // After a failure here the outcome is unknown, so the imported logs must stay.
+    RestoreGap gap =
+        new RestoreGap(
+            archive.getManifest().cutNanos(),
+            peers.loop.getEpochNanos(),
+            Objects.requireNonNullElse(archive.getManifest().clusterId(), ""));
     var _ =
         runtime.awaitReply(
-            control.getBackups().finishRestore(id, author, state, List.copyOf(instances.values())));
+            control
+                .getBackups()
+                .finishRestore(id, author, state, List.copyOf(instances.values()), gap));
     return summary.createDocument();
   }
 

@@ -35,11 +35,13 @@ public record DeadLetterReader(ControlClient control, Inspector inspector) {
   /** Returns a page that ends with the newest letter, by an exponential search from the end. */
   public Inspector.DeadLetterPage readLatestPage(String nodeId) {
     String server = locateLetters(nodeId);
-    Long endOffset =
-        awaitResult(inspector.readDeadLetters(server, nodeId, Long.MAX_VALUE)).endOffset();
+    Inspector.DeadLetterPage end =
+        awaitResult(inspector.readDeadLetters(server, nodeId, Long.MAX_VALUE));
+    Long endOffset = end.endOffset();
     long low = 0;
     long high = endOffset == null ? 0 : endOffset;
-    Inspector.DeadLetterPage latest = new Inspector.DeadLetterPage(List.of(), high, endOffset);
+    Inspector.DeadLetterPage latest =
+        new Inspector.DeadLetterPage(List.of(), high, endOffset, end.letterCount());
     for (long distance = 1; low < high; distance = Math.min(high, 4 * distance)) {
       long offset = Math.max((low + high) >>> 1, high - distance);
       Inspector.DeadLetterPage page = readPage(server, nodeId, offset);

@@ -104,7 +104,8 @@ final class ApiFixture implements AutoCloseable {
         new BackupEndpoints(
             createProxy(ControlClient.class),
             new BackupPeers(loop, createProxy(Network.class), null, BackupRuntime.SYSTEM),
-            null));
+            null,
+            "cluster"));
     port = server.start("127.0.0.1", 0, null);
   }
 

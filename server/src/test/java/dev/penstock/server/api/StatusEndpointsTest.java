@@ -481,11 +481,12 @@ class StatusEndpointsTest {
         arguments -> {
           long offset = (long) arguments[2];
           return offset > latestOffset
-              ? new Inspector.DeadLetterPage(List.of(), 1_000_000, 1_000_000L)
+              ? new Inspector.DeadLetterPage(List.of(), 1_000_000, 1_000_000L, 7)
               : new Inspector.DeadLetterPage(
                   List.of(new RecordFailure("id-" + offset, 1, "failed", "{}")),
                   offset + 1,
-                  1_000_000L);
+                  1_000_000L,
+                  7);
         });
 
     assertThat(api.get("/v1/dead-letters?node=p.x&latest=true").format("/records/0/id"))

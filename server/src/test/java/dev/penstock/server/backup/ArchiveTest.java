@@ -15,7 +15,12 @@ import org.junit.jupiter.api.Test;
 final class ArchiveTest {
   private static final ArchivePart MANIFEST =
       new ArchivePart.Manifest(
-          "0.2.0", 1, 7, List.of(new LogCut(1024, 1, 10, 12, OffsetRanges.EMPTY)), new byte[] {1});
+          "0.2.0",
+          1,
+          7,
+          List.of(new LogCut(1024, 1, 10, 12, OffsetRanges.EMPTY)),
+          new byte[] {1},
+          "cluster");
   private static final ArchivePart TABLE = new ArchivePart.Table(new byte[] {2, 3});
   private static final ArchivePart ENTRIES =
       new ArchivePart.Entries(1024, 10, List.of(new byte[0], new byte[] {4}));

@@ -401,6 +401,7 @@ class ConnectorBenchmark {
                   Map.of(),
                   new long[0],
                   RestoreEpoch.NONE,
+                  false,
                   output));
       assertThat(done.await(1, TimeUnit.MINUTES)).as("remainingCount=" + remainingCount).isTrue();
       connection.close();

@@ -731,6 +731,7 @@ final class KafkaOffsetsTest {
             Map.copyOf(positions),
             new long[0],
             RestoreEpoch.NONE,
+            false,
             submission -> applySubmission(generation, submission, positions, numbers)));
   }
 

@@ -6,16 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.cli.local.LocalCluster;
 import dev.penstock.testing.repair.RecordingSink;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** A backup to S3 while a Kafka source reads and its server is killed, and its restore. */
@@ -110,6 +118,76 @@ final class KafkaRestoreTest {
       assertThat(sink.getValues("out", "number").stream().skip(originalRowCount))
           .containsAll(LongStream.range(0, publishedCount).boxed().toList());
     }
+  }
+
+  @Test
+  void readsAllMessagesIfTheSourceHadStoredNothingAtTheCut(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    Path original = directory.resolve("original");
+    Path restored = directory.resolve("restored");
+    Path archive = directory.resolve("archive");
+    LocalCluster.start(original, 1, 1);
+    LocalCluster.stop(original);
+    Files.writeString(
+        original.resolve("servers/data-1/server.yaml"),
+        "diskBudgetMiB: 64\n",
+        StandardOpenOption.APPEND);
+    try (KafkaBroker kafka =
+            new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+        RecordingSink sink = new RecordingSink()) {
+      kafka.createTopic(TOPIC, 1 << 20);
+      Map<String, Object> nodes = new HashMap<>(createNodes(kafka, sink));
+      ObjectNode ingestor = (ObjectNode) nodes.get("p.in");
+      ingestor.withObject("schema").put("padding", "string?");
+      nodes.put("p.in", ingestor.deepCopy().without("source"));
+      nodes.put(
+          "p.count", parseNode("kind: junction, inputs: [in], steps: [{filter: 'number >= 0'}]"));
+      try (ClusterApi cluster = new ClusterApi(original)) {
+        cluster.applyChange(nodes);
+        runOn(original, "pause p.out --yes");
+        assertThat(
+                runOn(
+                    original,
+                    "send p.in --retry-seconds 3 --state-dir %s %s"
+                        .formatted(directory, writeLargeFile(directory))))
+            .contains("disk limit");
+        cluster.applyChange(Map.of("p.in", ingestor));
+        assertThat(runOn(original, "backup --max-pause 5s " + archive))
+            .contains("Backed up revision 2");
+        runOn(original, "resume p.out --yes");
+        publishBatch(kafka);
+        waitForLastReading(sink, 0);
+        removePipeline(cluster, kafka);
+      }
+      int originalRowCount = sink.getRecords("out").size();
+
+      LocalCluster.start(restored, 1, 1);
+      try {
+        assertThat(runOn(restored, "restore --yes " + archive)).contains("Restored revision 2");
+        runOn(restored, "resume p.out --yes");
+        publishBatch(kafka);
+        waitForLastReading(sink, originalRowCount);
+      } finally {
+        LocalCluster.stop(restored);
+      }
+
+      assertThat(sink.getValues("out", "number").stream().skip(originalRowCount))
+          .containsAll(LongStream.range(0, publishedCount).boxed().toList());
+    }
+  }
+
+  /** Writes 100 MB of incompressible readings whose number is negative. */
+  private static Path writeLargeFile(Path directory) throws IOException {
+    Random random = new Random(1);
+    Stream<String> rows =
+        Stream.generate(() -> {
+          byte[] padding = new byte[10_000];
+          random.nextBytes(padding);
+          return "m,-1," + Base64.getEncoder().encodeToString(padding);
+        });
+    return Files.write(
+        directory.resolve("large.csv"),
+        Stream.concat(Stream.of("meter,number,padding"), rows.limit(10_000)).toList());
   }
 
   private static void removePipeline(ClusterApi cluster, KafkaBroker kafka) throws Exception {

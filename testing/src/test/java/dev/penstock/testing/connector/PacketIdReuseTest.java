@@ -71,7 +71,16 @@ class PacketIdReuseTest {
     Schema schema = Schema.of(new Field("state", FieldType.INT, false));
     return new SourceWriter<>(
         new SourceConnection.Context(
-            "p.in", SETTINGS, schema, "state", 1, Map.of(), hashes, RestoreEpoch.NONE, output),
+            "p.in",
+            SETTINGS,
+            schema,
+            "state",
+            1,
+            Map.of(),
+            hashes,
+            RestoreEpoch.NONE,
+            false,
+            output),
         List.of("state"),
         PacketIdReuseTest::createPayload,
         _ -> "topic",

@@ -104,6 +104,14 @@ final class BackupTest {
       int originalRowCount = sink.getRows("totals").size();
       sink.acceptAll();
 
+      TestCluster.runPenstock(
+          "token",
+          "create",
+          "responder",
+          "--role",
+          "viewer",
+          "--cluster",
+          restored.directory.toString());
       assertRefusesDamagedArchive(restored, archive);
       killDuringRestore(restored, archive);
       String output = runOn(restored, "restore", backups, "--yes", "--output", "json");
@@ -112,6 +120,10 @@ final class BackupTest {
           JsonMapper.shared().readTree(output.substring(output.lastIndexOf("\n{") + 1));
       assertThat(runOn(restored, "restore", backups, "--dry-run", "--output", "json").strip())
           .isEqualTo(output.substring(output.lastIndexOf("\n{") + 1).strip());
+      assertThat(output).containsIgnoringWhitespaces("\"tokens\": [\"viewer\"]");
+      assertThat(runOn(restored, "restore", backups, "--dry-run"))
+          .contains("revoke those again: viewer");
+      assertThat(restored.getDocument("/v1/audit").toString()).contains("responder", "viewer");
       restored.killServer("data-3");
       assertThat(postArchive(restored, Files.readAllBytes(archive)).body())
           .contains("needs a new cluster");
@@ -444,7 +456,7 @@ final class BackupTest {
     return sequence * (sequence + 1) / 2;
   }
 
-  private static String runOn(TestCluster cluster, Object... words) {
+  static String runOn(TestCluster cluster, Object... words) {
     return runPenstock(
         Stream.concat(Arrays.stream(words), Stream.of("--cluster", cluster.directory))
             .map(Object::toString)

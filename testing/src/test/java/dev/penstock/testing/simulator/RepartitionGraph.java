@@ -22,6 +22,7 @@ final class RepartitionGraph {
   final boolean hasWindow;
   private final RandomGenerator random;
   private final int[] partitionCounts;
+  boolean hasHadUnkeyedStep;
   private int version;
 
   RepartitionGraph(RandomGenerator random, boolean hasOwnEventTimes) {
@@ -93,6 +94,7 @@ final class RepartitionGraph {
 
   /** A second step without the key merges the junction's logs into one. */
   private Operation putDeduplicate(boolean hasUnkeyedStep) {
+    hasHadUnkeyedStep |= hasUnkeyedStep;
     return put(
         "p.unique",
         "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'index > -%d'}, {'deduplicate': {'fields': ['code', 'index', 'key'], 'within': '30d'}}%s]"

@@ -376,10 +376,16 @@ final class RepartitionRun {
     }
   }
 
-  /** Only a record of the backup may have a tag, and only where several ingestors meet. */
+  /**
+   * Only a record of the backup may have a tag, and only where several ingestors meet or a {@code
+   * deduplicate} ignores the key.
+   */
   private String removeRestoreTag(String id) {
     String recordId = id.replaceFirst("/@\\w+$", "");
-    return graph.listIngestorIds().size() > 1 && originalIds.contains(recordId) ? recordId : id;
+    return (graph.listIngestorIds().size() > 1 || graph.hasHadUnkeyedStep)
+            && originalIds.contains(recordId)
+        ? recordId
+        : id;
   }
 
   private void checkCorrections(Map<Object, List<Map<String, Object>>> intervalsByKey) {

@@ -10,12 +10,12 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
-import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.RestoreContext;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayDeque;
@@ -139,7 +139,7 @@ class SilenceReferenceTest {
         9,
         InputLineage.NONE,
         availability,
-        RestoreEpoch.NONE,
+        RestoreContext.NONE,
         List.of());
   }
 

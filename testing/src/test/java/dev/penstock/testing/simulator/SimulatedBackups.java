@@ -42,7 +42,7 @@ final class SimulatedBackups implements BackupRuntime {
   private static final int MAX_CALL_COUNT = 100;
   private static final Duration MAX_PAUSE = Duration.ofMillis(80);
 
-  /** {@code earlierOutputs} are those that the sinks had received at the cut. */
+  /** {@code earlierOutputs} are those that the sinks had received at the time of the manifest. */
   @SuppressWarnings("ArrayRecordComponent")
   record Archive(byte[] bytes, long revision, List<RunHistory.Output> earlierOutputs) {}
 
@@ -54,7 +54,9 @@ final class SimulatedBackups implements BackupRuntime {
   private final List<String> log;
   private final Map<String, Coordinator> coordinatorsByServer = new HashMap<>();
   private Coordinator coordinator;
-  private int cutOutputCount;
+
+  /** The coordinator's wall clock less the simulated time, when it read the time of the cut. */
+  private long cutClockOffsetNanos;
 
   /** Must be created before the servers start. {@code log} receives the outcome of each call. */
   SimulatedBackups(SimulatedCluster cluster, List<String> log) {
@@ -81,7 +83,8 @@ final class SimulatedBackups implements BackupRuntime {
     selectCoordinator();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (Backup backup =
-        new Backup(coordinator.control.get(), coordinator.peers, LookupTables::readTable)) {
+        new Backup(
+            coordinator.control.get(), coordinator.peers, LookupTables::readTable, "cluster")) {
       backup.writeArchive(backup.cutCluster(MAX_PAUSE.toNanos()), output);
       byte[] bytes = output.toByteArray();
       ArchivePart.Manifest manifest =
@@ -90,7 +93,9 @@ final class SimulatedBackups implements BackupRuntime {
       return new Archive(
           bytes,
           manifest.revision(),
-          List.copyOf(cluster.history.outputs.subList(0, cutOutputCount)));
+          cluster.history.outputs.stream()
+              .takeWhile(sent -> sent.timeNanos() <= manifest.cutNanos() - cutClockOffsetNanos)
+              .toList());
     } catch (IOException e) {
       logOutcome("backup failed: " + e.getMessage());
       return null;
@@ -157,14 +162,14 @@ final class SimulatedBackups implements BackupRuntime {
   @Override
   public <T> T awaitReply(CompletableFuture<T> reply) throws IOException {
     SimulatedProcess process = coordinator.process;
+    long clockOffsetNanos = process.getEpochNanos() - simulation.getNowNanos();
     simulation.tryRunUntil(() -> reply.isDone() || !process.isAlive(), REPLY_TIMEOUT);
     if (!reply.isDone() || !process.isAlive()) {
       throw new IOException("No reply: isAlive=" + process.isAlive());
     }
     T result = PendingReplies.awaitReply(reply);
-    // Every log of a successful attempt holds its commits at this moment.
     if (result instanceof CapturedState) {
-      cutOutputCount = cluster.history.outputs.size();
+      cutClockOffsetNanos = clockOffsetNanos;
     }
     // Faults and changes then also fall between the steps.
     if (simulation.getRandom().nextInt(8) == 0) {
