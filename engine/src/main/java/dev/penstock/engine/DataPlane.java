@@ -58,6 +58,7 @@ public final class DataPlane implements SliceConsumer {
   private final StandbyWarmer warmer;
   private final LocalPartitions partitions;
   private final LocalTasks tasks;
+  private final EndedActivities endedActivities = new EndedActivities();
   private final StateExchange stateExchange;
   private final TaskHandovers handovers;
   private final Network.Endpoint<LogResponse> responses;
@@ -108,7 +109,8 @@ public final class DataPlane implements SliceConsumer {
             reports,
             limits,
             storeWorker,
-            stateExchange);
+            stateExchange,
+            endedActivities::addActivity);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
     preparations = new Preparations(loop, programs, logs, connectors, handovers, tasks, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);
@@ -233,7 +235,10 @@ public final class DataPlane implements SliceConsumer {
             sampler.sampleAll(
                 logs.getServingLogs(),
                 this::takeLogActivity,
-                () -> callback.accept(sampler.getActivities())));
+                () -> {
+                  endedActivities.drainInto(sampler.getActivities());
+                  callback.accept(sampler.getActivities());
+                }));
   }
 
   private void takeLogActivity(ServingLog log, Consumer<NodeActivity> output) {
@@ -381,7 +386,10 @@ public final class DataPlane implements SliceConsumer {
     public void onDeposed(ServingLog log) {
       sources.onDeposed(log.getLogId());
       switch (log.getItem().kind()) {
-        case PARTITION -> partitions.onDeposed(log);
+        case PARTITION -> {
+          log.takeActivity(endedActivities::addActivity);
+          partitions.onDeposed(log);
+        }
         case NODE -> tasks.stopTask(log.getLogId());
         case DEAD_LETTERS -> {}
       }

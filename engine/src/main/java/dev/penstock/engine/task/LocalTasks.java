@@ -44,6 +44,7 @@ public final class LocalTasks {
   private final PreparedSinks preparedSinks;
   private final LocalLogs logs;
   private final TaskHandovers handovers;
+  private final Consumer<NodeActivity> endedActivities;
   private final SinkWindows sinkWindows;
   private final RollBuffers rollBuffers;
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
@@ -63,7 +64,9 @@ public final class LocalTasks {
       Consumer<Report> reports,
       EngineLimits limits,
       StoreWorker storeWorker,
-      StateExchange stateExchange) {
+      StateExchange stateExchange,
+      Consumer<NodeActivity> endedActivities) {
+    this.endedActivities = endedActivities;
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes(), loop.getShard());
     this.rollBuffers = new RollBuffers(loop, HeapBudget.ROLL_BUFFER_BYTES);
     this.context =
@@ -98,6 +101,7 @@ public final class LocalTasks {
     updateItem(itemsByNodeKey, FlowNode.getNodeKey(taskId), taskId, null);
     Task task = tasks.remove(taskId);
     if (task != null) {
+      endedActivities.accept(task.takeActivity());
       handovers.closeTask(task);
     }
   }
@@ -167,6 +171,7 @@ public final class LocalTasks {
   public void stopTask(long taskId) {
     Task task = tasks.remove(taskId);
     if (task != null) {
+      endedActivities.accept(task.takeActivity());
       task.close();
     }
   }
