@@ -911,6 +911,7 @@ components:
         keepWindows: {type: boolean}
         redirectBacklog: {type: boolean}
         allowReorder: {type: boolean}
+        allowKeyMoves: {type: boolean}
         guard: {type: object, required: [duration], properties: {duration: {type: string}, maxOutputDrop: {type: number, minimum: 0, maximum: 1, default: 0.2}}}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
     Operation:

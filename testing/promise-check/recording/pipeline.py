@@ -33,6 +33,7 @@ class Pipeline:
         operations: list[Json] = [{"op": "delete", "node": f"{self.name}.{node}"} for node in deletes]
         operations += [put | {"node": f"{self.name}.{node}", "definition": each} for node, each in puts.items()]
         request: Json = {"id": f"{self.name}-{next(self._change_numbers)}", "operations": operations}
+        request["allowKeyMoves"] = True  # The reference evaluation also keeps state for each junction.
         if redirect_backlog:
             request["redirectBacklog"] = True
         self._used_node_names.update(puts)

@@ -235,6 +235,8 @@ export class Editor {
     const request = {
       ...draft,
       guard: readGuardControls(),
+      // The plan lists the key moves, and applying it then needs the override.
+      allowKeyMoves: true,
       ...(redirectBacklog ? { redirectBacklog: redirectBacklog === "true" } : {}),
       ...Object.fromEntries(FLAG_NAMES.map((name) => [name, getControl(name).checked])),
     };
@@ -273,7 +275,7 @@ export class Editor {
       /** @type {Preview | string} */
       const preview = await fetchExactJson("/v1/previews", JSON.stringify(request)).catch(getErrorMessage);
       return () => {
-        this.#request = request;
+        this.#request = { ...request, allowKeyMoves: plan.keyMoves.length > 0 };
         this.#needsOverride = needsOverride(preview) || plan.keyMoves.length > 0;
         this.#showReview(plan, [
           createRefusals(preview),

@@ -223,6 +223,8 @@ final class ChangeRunner {
       request = JsonNodeFactory.instance.objectNode().put("id", id);
       // The sinks are separate systems, so a moved emitter leaves its backlog with the old one.
       request.put("redirectBacklog", false);
+      // The reference evaluator also keeps state for each junction.
+      request.put("allowKeyMoves", true);
       ArrayNode items = request.putArray("operations");
       for (Operation operation : operations) {
         ObjectNode item =

@@ -55,13 +55,6 @@ public final class ApplyCommand extends FileChangeCommand {
               + plan.path("deletedHistories").path(0).asString()
               + " deletes the records within its retention. Pass --force to commit anyway");
     }
-    if (!force && !plan.path("keyMoves").isEmpty()) {
-      printPlan(terminal, plan);
-      throw new IOException(
-          "Nothing was changed, because "
-              + StateEffectPrinter.formatKeyMove(plan.path("keyMoves").path(0))
-              + ". Select the keys inside one junction, or pass --force to commit anyway");
-    }
     return commitPlan(api, terminal, request, plan, options);
   }
 

@@ -65,6 +65,8 @@ abstract class ChangeCommand extends ApiCommand {
     if (allowReorder || isForced()) {
       request.put("allowReorder", true);
     }
+    // The plan lists the key moves, and commitPlan decides whether they are accepted.
+    request.put("allowKeyMoves", true);
     if (keepWindows) {
       request.put("keepWindows", true);
     }
@@ -117,6 +119,16 @@ abstract class ChangeCommand extends ApiCommand {
     if (plan.path("diff").isEmpty()) {
       printPlan(terminal, plan);
       return 0;
+    }
+    if (!isForced() && !plan.path("keyMoves").isEmpty()) {
+      printPlan(terminal, plan);
+      throw new IOException(
+          "Nothing was changed, because "
+              + StateEffectPrinter.formatKeyMove(plan.path("keyMoves").path(0))
+              + ". Select the keys inside one junction, or pass --force to commit anyway");
+    }
+    if (!isForced()) {
+      request.remove("allowKeyMoves");
     }
     if (!isJson()) {
       printPlan(terminal, plan);

@@ -25,7 +25,10 @@ public abstract class UndoCommand extends ChangeCommand {
   @Option(names = "--dry-run", description = "Show the plan, and change nothing.")
   private boolean dryRun;
 
-  @Option(names = "--force", description = "Commit although the change may reorder keys.")
+  @Option(
+      names = "--force",
+      description =
+          "Commit although the change may reorder keys, or move them without their state.")
   private boolean force;
 
   private UndoCommand(String action) {

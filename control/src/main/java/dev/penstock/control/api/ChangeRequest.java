@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiresOrder whether to refuse a change after which emitters of one sink cannot keep the
  *     order of a key
  * @param keepsBacklog whether it states that backlogs stay with the sinks that emitters leave
+ * @param requiresKeyState whether to refuse a change that can move keys away from their state
  */
 public record ChangeRequest(
     String id,
@@ -30,8 +31,9 @@ public record ChangeRequest(
     List<String> scopes,
     boolean requiresOrder,
     boolean keepsBacklog,
+    boolean requiresKeyState,
     @Nullable Guard guard) {
-  /** Creates a request without a guard. */
+  /** Creates a request without a guard, which may move keys. */
   public ChangeRequest(
       String id,
       String author,
@@ -56,6 +58,7 @@ public record ChangeRequest(
         scopes,
         requiresOrder,
         keepsBacklog,
+        false,
         null);
   }
 

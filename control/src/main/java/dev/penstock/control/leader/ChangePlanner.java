@@ -178,6 +178,9 @@ final class ChangePlanner {
         if (planConflict == null) {
           planConflict = findOrderConflict(request, graph, plan);
         }
+        if (planConflict == null) {
+          planConflict = findKeyMoveConflict(request, plan.summary());
+        }
         if (planConflict != null) {
           yield createConflict(planConflict);
         }
@@ -213,6 +216,13 @@ final class ChangePlanner {
   private static @Nullable String findOrderConflict(
       ChangeRequest request, Graph graph, PlanResult.Plan plan) {
     return request.requiresOrder() ? SortBypasses.findConflict(graph, plan) : null;
+  }
+
+  private static @Nullable String findKeyMoveConflict(ChangeRequest request, PlanSummary plan) {
+    return !request.requiresKeyState() || plan.keyMoves().isEmpty()
+        ? null
+        : "Keys can move from %s to %s without their state. Select the keys inside one junction, or submit the change with a new id and allowKeyMoves=true (--force)"
+            .formatted(plan.keyMoves().getFirst().fromNode(), plan.keyMoves().getFirst().toNode());
   }
 
   static Refused createInvalid(List<NodeProblem> problems) {

@@ -99,6 +99,7 @@ final class ChangeEndpoints {
             "keepWindows",
             "redirectBacklog",
             "allowReorder",
+            "allowKeyMoves",
             "guard",
             "operations");
     String id =
@@ -149,6 +150,7 @@ final class ChangeEndpoints {
         call.token().scopes(),
         !body.getFlag("allowReorder"),
         body.has("redirectBacklog") && !body.getFlag("redirectBacklog"),
+        !body.getFlag("allowKeyMoves"),
         GuardDocuments.readGuard(body, call.token().scopes()));
   }
 

@@ -71,7 +71,9 @@ class ChangeEndpointsTest {
                 List.of(new Operation.Put("p.x", "{\"z\":0.0,\"a\":1}", true)),
                 List.of(),
                 true,
-                false));
+                false,
+                true,
+                null));
     assertThat(response.format("/state") + response.format("/planHash") + response.format("/scope"))
         .isEqualTo("'planned''h'{'gates':[{'node':'p.x','ingestors':['p.in']}],'pipelines':['p']}");
   }

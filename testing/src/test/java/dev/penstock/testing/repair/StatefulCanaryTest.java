@@ -2,14 +2,17 @@ package dev.penstock.testing.repair;
 
 import static dev.penstock.testing.repair.RepairFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.penstock.cli.api.ApiClient;
 import dev.penstock.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 final class StatefulCanaryTest {
   private static final String GRAPH =
@@ -42,7 +45,12 @@ final class StatefulCanaryTest {
       waitUntil(() -> assertThat(sink.getRecords("canary").toString()).contains("\"count\":2"));
 
       pipeline.runJson("apply", "--yes", "--force", "-f", file.toString());
-      assertThat(pipeline.runJson("revert", "2", "--yes").path("keyMoves")).hasSize(2);
+      ObjectNode revert = api.get("/v1/revisions/2/revert").asObject().put("id", "revert");
+      for (String path : List.of("/v1/changes?dryRun=true", "/v1/changes")) {
+        assertThatThrownBy(() -> api.post(path, revert)).hasMessageContaining("allowKeyMoves=true");
+      }
+      assertThat(pipeline.runCommand("revert", "2", "--yes").err()).contains("without their state");
+      assertThat(pipeline.runJson("revert", "2", "--yes", "--force").path("keyMoves")).hasSize(2);
     } finally {
       LocalCluster.stop(directory);
     }

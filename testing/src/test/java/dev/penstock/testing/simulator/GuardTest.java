@@ -279,6 +279,7 @@ class GuardTest {
             List.of(),
             false,
             false,
+            false,
             Guard.createWatching(duration, 0.2, List.of()));
     ChangeView change = cluster.members.await(member -> member.control().submitChange(request));
     assertThat(change.refusal()).isNull();
