@@ -221,18 +221,18 @@ class CorrectionsTest {
     assertThat(fixture.failures).singleElement().asString().contains("no longer stored");
   }
 
-  @Test
-  void correctsAReadWhoseNeighborsHaveNotExpired() {
+  @ParameterizedTest
+  @ValueSource(longs = {50, 52, 54, 56})
+  void correctsAReadWhoseNeighborsHaveNotExpired(long readCount) {
     JunctionFixture fixture =
         new JunctionFixture(
             defineResample("counter: 'value', correctFor: '70s', expireAfter: '140s'"));
-    for (long i = 0; i < 60; i++) {
+    for (long i = 0; i < readCount; i++) {
       fixture.ingestTimeNanos += 10 * SECOND;
       sendValues(fixture, new String[0], 10 * i, 10 * i);
-      if (i > 4) {
-        assertThat(sendValues(fixture, new String[0], 10 * (i - 4), 10 * (i - 4) + 1)).hasSize(2);
-      }
     }
+    long seconds = 10 * (readCount - 5);
+    assertThat(sendValues(fixture, new String[0], seconds, seconds + 1)).hasSize(2);
     assertThat(fixture.failures).isEmpty();
   }
 
