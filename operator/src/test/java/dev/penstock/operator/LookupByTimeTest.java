@@ -65,14 +65,31 @@ class LookupByTimeTest {
             "The key 'a' has the same time in data rows 3 and 5 of column 'since'");
   }
 
+  @Test
+  void joinsDateAndTimeOnlyIfValidFromNamesOneOfThem() {
+    String table =
+        "meter,Date,Time,feeder,built\na,1969-01-01,00:00,old,2000-01-01\na,1970-01-01,00:01,new,2000-01-01\n";
+    String properties = "asOf: 'time', options: {timeZone: 'UTC'}, validFrom: ";
+    JunctionFixture fixture = createFixture(table, ", built: 'timestamp'", properties + "'Date'");
+    assertThat(fixture.processRows(List.of(JunctionFixture.createReading("a", 30, 0)), "feeder"))
+        .containsExactly("1-0 default old");
+    assertThatThrownBy(() -> createFixture(table, properties + "'since'"))
+        .hasMessageContaining("no column 'since'");
+  }
+
   private static JunctionFixture createFixture(String table, String properties) {
+    return createFixture(table, "", properties);
+  }
+
+  private static JunctionFixture createFixture(
+      String table, String otherFields, String properties) {
     JunctionFixture fixture = new JunctionFixture("{}");
     fixture.junction =
         new JunctionCompiler(_ -> table.getBytes(StandardCharsets.UTF_8))
             .compileForPlan(
                 JunctionFixture.parseJson(
-                    "{steps: [{lookup: {table: 'sha256:%064d', key: 'meter', fields: {feeder: 'string'}, %s}}]}"
-                        .formatted(0, properties)),
+                    "{steps: [{lookup: {table: 'sha256:%064d', key: 'meter', fields: {feeder: 'string'%s}, %s}}]}"
+                        .formatted(0, otherFields, properties)),
                 JunctionFixture.SCHEMA);
     return fixture;
   }

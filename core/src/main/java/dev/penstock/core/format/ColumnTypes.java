@@ -91,7 +91,7 @@ final class ColumnTypes {
       }
       return FieldType.DOUBLE;
     }
-    if (values.stream().anyMatch(JsonNode::isNumber)) {
+    if (values.stream().anyMatch(value -> value.isNumber() || value.isBoolean())) {
       options.put("numbersAsStrings", "true");
     }
     return FieldType.STRING;

@@ -350,7 +350,8 @@ final class JsonObjectReader {
     boolean string = token == JsonToken.VALUE_STRING;
     boolean matches =
         switch (field.type()) {
-          case STRING -> string || (token.isNumeric() && target.getOptions().numbersAsStrings());
+          case STRING ->
+              string || (token.isScalarValue() && target.getOptions().numbersAsStrings());
           case BYTES -> string;
           case BOOL -> token.isBoolean();
           case INT, DOUBLE, TIMESTAMP -> token.isNumeric() || string;
@@ -415,8 +416,9 @@ final class JsonObjectReader {
               ? ", and nestedAsStrings keeps all of it as text"
               : "");
     }
-    return token.isNumeric() && field.type() == FieldType.STRING
-        ? "; the option numbersAsStrings keeps its digits as text"
+    return field.type() == FieldType.STRING
+        ? "; the option numbersAsStrings keeps its %s as text"
+            .formatted(token.isNumeric() ? "digits" : "word")
         : "";
   }
 

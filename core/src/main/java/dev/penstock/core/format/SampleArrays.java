@@ -76,6 +76,7 @@ final class SampleArrays {
       throw new FormatException("The sample has no array at " + FormatException.quote(path));
     }
     List<JsonNode> records = new ArrayList<>();
+    List<ObjectNode> emptyParents = new ArrayList<>();
     for (int index = 0; index < objects.size(); index++) {
       ObjectNode parent = objects.get(index).asObject();
       JsonNode array = arrays.get(index);
@@ -83,12 +84,24 @@ final class SampleArrays {
         records.add(parent);
         continue;
       }
+      if (array.isEmpty() && !array.isObject()) {
+        emptyParents.add(parent);
+      }
       for (JsonNode element : array.isObject() ? List.of(array) : array.values()) {
         ObjectNode merged = parent.objectNode().setAll(parent);
         element.forEachEntry((name, value) ->
-            merged.set(parentNames.contains(name) ? path + "." + name : name, value));
+            merged.set(
+                parentNames.contains(name)
+                        || parentNames.contains(path.replace('.', '_') + "_" + name)
+                    ? path + "." + name
+                    : name,
+                value));
         records.add(element.isObject() ? merged : merged.set(path, element));
       }
+    }
+    // The decoder also checks the members of an object without elements.
+    for (ObjectNode parent : records.isEmpty() ? List.<ObjectNode>of() : emptyParents) {
+      records.add(parent.objectNode().setAll(records.getFirst().asObject()).setAll(parent));
     }
     return records;
   }

@@ -71,6 +71,22 @@ class JsonArraysTest {
         .isEqualTo("[7] b");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"id":"a","r":[{"v":1},{"v":2}]} {"id":"b","error":"timeout","r":[]} | a 1 null; a 2 null
+          {"id":"a","r":[{"v":1},{"v":2}]} {"id":"b","r":[{"v":3}]} {"id":"c","r":null} | a 1; a 2; b 3
+          {"id":"a","r_t":"x","r":[{"t":"y"}]} {"id":"b","r_t":"x","r":[]} | a x y
+          {"id":"a","closed":true} {"id":"b","closed":"unknown"} | a true; b unknown
+          """)
+  void infersASchemaThatReadsItsSample(String sample, String expected) {
+    SchemaDraft draft =
+        SchemaInference.inferSchema(Formats.JSON, sample.getBytes(StandardCharsets.UTF_8), true);
+    assertThat(decodeRows(draft.schema(), draft.options(), sample)).isEqualTo(expected);
+  }
+
   @Test
   void readsTheNonFiniteNumbersOfPrintf() {
     Schema schema =

@@ -6,6 +6,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.CsvTable;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.operator.InvalidDefinitionException;
@@ -82,30 +83,37 @@ record LookupStep(
     columns.addFirst(new Field(keyColumn, key.getType(), false));
     Property validFrom = property.getChild("validFrom");
     int validFromIndex = validFrom.isPresent() ? addValidFromColumn(validFrom, columns) : -1;
-    DecodeOptions options = parseOptions(property.getChild("options"));
-    Function<DecodeOptions.Rules, TableCache.Handle> finder =
-        rules ->
+    DecodeOptions options = parseOptions(property.getChild("options"), Map.of());
+    Function<DecodeOptions, TableCache.Handle> finder =
+        tableOptions ->
             tables.findTable(
                 property.getChild("table"),
                 new Schema(columns),
                 validFromIndex,
-                options.withRules(rules),
+                tableOptions,
                 compilation.getPipeline());
     TableCache.Handle handle;
     LookupTables.Table table;
     try {
       handle =
           finder.apply(
-              compilation.isInitialVersion()
-                  ? DecodeOptions.Rules.INITIAL
-                  : DecodeOptions.Rules.CURRENT);
+              options.withRules(
+                  compilation.isInitialVersion()
+                      ? DecodeOptions.Rules.INITIAL
+                      : DecodeOptions.Rules.CURRENT));
       table = handle.loadTable();
+      Map<String, String> pair = findValidFromPair(validFrom, table.file(), options, isPlanned);
+      if (!pair.isEmpty()) {
+        handle = finder.apply(parseOptions(property.getChild("options"), pair));
+        table = handle.loadTable();
+      }
     } catch (InvalidDefinitionException e) {
       if (isPlanned || compilation.isInitialVersion()) {
         throw e;
       }
-      // The release that planned this junction may have accepted more offsets.
-      handle = finder.apply(DecodeOptions.Rules.WITHOUT_INTERVALS);
+      // The release that planned this junction may have accepted more offsets, or read a date
+      // alone.
+      handle = finder.apply(options.withRules(DecodeOptions.Rules.WITHOUT_INTERVALS));
       table = handle.loadTable();
     }
     // Stored revisions may have such a field, which is null in all their outputs.
@@ -148,8 +156,32 @@ record LookupStep(
     return index;
   }
 
-  private static DecodeOptions parseOptions(Property property) {
+  /**
+   * Returns the option that gives {@code validFrom} its time of day. Without one, CSV joins {@code
+   * Date} and {@code Time} for a schema's only timestamp, whatever its name is, and for no other.
+   */
+  private static Map<String, String> findValidFromPair(
+      Property validFrom, CsvTable file, DecodeOptions options, boolean isPlanned) {
+    if (!validFrom.isPresent()
+        || options.columns().containsKey(validFrom.getText())
+        || options.constants().containsKey(validFrom.getText())) {
+      return Map.of();
+    }
+    String name = validFrom.getText();
+    if (isPlanned && !file.hasColumn(name)) {
+      throw validFrom.createError(LookupTables.describeMissingColumn(file, name));
+    }
+    long timestampCount =
+        file.rows().schema().fields().stream()
+            .filter(field -> field.type() == FieldType.TIMESTAMP)
+            .count();
+    String pair = timestampCount > 1 ? file.findDateTimePair(name) : null;
+    return pair == null ? Map.of() : Map.of("column." + name, pair);
+  }
+
+  private static DecodeOptions parseOptions(Property property, Map<String, String> implied) {
     Map<String, String> options = new HashMap<>(Map.of("ignoreUnknown", "true", "headerLine", "1"));
+    options.putAll(implied);
     for (String name : property.isPresent() ? property.getNames() : List.<String>of()) {
       Property option = property.getChild(name);
       if (!option.value().isValueNode() || option.value().isNull()) {
