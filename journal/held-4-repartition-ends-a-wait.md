@@ -16,6 +16,8 @@ A key waits for the source until each successor has sent it (`SourceSuccession`)
 
 **Rejected.** Waiting for all children after a doubling: a feeder with one meter in a partition would always wait for `idleTimeout`. Marking the windows partial instead of waiting: the missing reads would be late.
 
+**Failed attempt.** The last row first applied only to a relay directly behind its ingestors. Seed 45 of `replays`, which has junctions between them, then waited for `idleTimeout`.
+
 **Tests.** `WindowSourcesTest.waitsForTheSuccessorsOfEachPartition`. `RekeyRun` repartitions, but its meters advance together, so no partition was a window behind at an edit.
 
 **Cost.** After an edit such as 4 to 6, a key that some overlapping partition never sends is delayed once, by up to `idleTimeout`. Each source change stays in the junction's state, at about 50 bytes.

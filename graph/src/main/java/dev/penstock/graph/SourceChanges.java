@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -79,10 +80,12 @@ final class SourceChanges {
     if (!stream.isKeyedRelay()) {
       return new SourceNode(stream.nodeKey(), 1, false);
     }
+    String key = ingestor.keyFields().getFirst().name();
+    Flow flow = Objects.requireNonNull(version.findFlow(stream.nodeKey(), ingestor.nodeKey()));
     boolean keepsKey =
-        ingestor.keyFields().getFirst().name().equals(stream.getLogic().relayKey())
-            && stream.inputs().stream()
-                .allMatch(edge -> version.getNode(edge.nodeId()).kind() == NodeKind.INGESTOR);
+        key.equals(stream.getLogic().relayKey())
+            && flow.getLinks().stream()
+                .allMatch(link -> link.source().getKeyFields().names().contains(key));
     return new SourceNode(ingestor.nodeKey(), keepsKey ? 1 : ingestor.partitionCount(), true);
   }
 

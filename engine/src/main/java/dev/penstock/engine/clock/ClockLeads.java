@@ -32,6 +32,9 @@ public final class ClockLeads {
   /** The offset of a correct clock. */
   private long baseOffsetNanos;
 
+  /** How far the fastest partition is ahead of the local clock. */
+  private long maxLeadNanos;
+
   public ClockLeads(EventLoop loop) {
     this.loop = loop;
   }
@@ -57,6 +60,16 @@ public final class ClockLeads {
         Math.max(
             localNanos,
             samples.values().stream().mapToLong(Sample::offsetNanos).min().orElse(localNanos));
+    maxLeadNanos =
+        samples.values().stream().mapToLong(Sample::offsetNanos).reduce(localNanos, Math::max)
+            - localNanos;
+  }
+
+  /**
+   * Returns the local time at which the fastest partition has the ingest time {@code timeNanos}.
+   */
+  public long toLocalTime(long timeNanos) {
+    return maxLeadNanos > TOLERANCE_NANOS ? timeNanos - maxLeadNanos : timeNanos;
   }
 
   /** Returns the partition's ingest time {@code timeNanos} without its lead. */

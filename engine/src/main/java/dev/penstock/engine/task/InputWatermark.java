@@ -324,6 +324,13 @@ final class InputWatermark {
     }
   }
 
+  /**
+   * Requests heartbeats when the inputs can have {@code dueNanos}, whatever the local clock says.
+   */
+  void requestTime(long dueNanos) {
+    heartbeats.requestTime(dueNanos == Long.MAX_VALUE ? dueNanos : leads.toLocalTime(dueNanos));
+  }
+
   HeartbeatScheduler getHeartbeats() {
     return heartbeats;
   }

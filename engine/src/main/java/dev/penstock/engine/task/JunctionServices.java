@@ -12,6 +12,6 @@ record JunctionServices(
     StateHandover handover) {
   /** Has the inputs asked for their time when the next window is due. Call it after each result. */
   void requestDueTime() {
-    watermark.getHeartbeats().requestTime(state.getEarliestDueNanos());
+    watermark.requestTime(state.getEarliestDueNanos());
   }
 }

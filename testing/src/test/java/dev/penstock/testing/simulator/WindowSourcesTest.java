@@ -96,6 +96,20 @@ final class WindowSourcesTest {
   }
 
   @Test
+  void waitsForOneSuccessorIfTheRelayKeepsTheKey() {
+    feeder.startGraph(
+        createIngestor("a", "feeder", ", 'partitions': 2"),
+        createJunction("clean", "'a'", "{'filter': true}"),
+        createRelay("'clean'"),
+        createTotals("'byFeeder'", "1h"));
+    feeder.sendMinutes("a", "f", 0);
+    feeder.applyChange(createIngestor("a", "feeder", ", 'partitions': 3"));
+    feeder.sendMinutes("a", "f", 1);
+
+    assertThat(feeder.awaitWindows()).containsExactly("0 1 false");
+  }
+
+  @Test
   void followsItsSourcesThroughTheInsertionAndRemovalOfASort() {
     feeder.startGraph(createMeters(1), createRelay("'a'"), createTotals("'byFeeder'", "1h"));
     feeder.sendMinutes("a", "m", 0);

@@ -6,6 +6,8 @@ import static dev.penstock.testing.simulator.FeederCluster.createTotals;
 import static dev.penstock.testing.simulator.FeederCluster.findMeter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.graph.Operation;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,21 @@ final class WindowWaitTest {
     feeder.sendMinutes("a", FIRST_METER, 200);
     assertThat(feeder.awaitWindows()).contains("119 1 false");
     assertThat(findWarning()).isNull();
+  }
+
+  @Test
+  void completesAWindowPromptlyOnAServerWhoseClockIsBehind() {
+    Operation.Put totals = (Operation.Put) createTotals("'b', 'c'", "1h");
+    feeder.applyChange(
+        Operation.delete("p.byFeeder"),
+        Operation.delete("p.a"),
+        createIngestor("b", "feeder", ""),
+        createIngestor("c", "feeder", ""),
+        new Operation.Put(totals.nodeId(), totals.definitionJson(), true));
+    feeder.cluster.simulation.getServer("data-3").stepClock(Duration.ofMinutes(-30));
+    feeder.sendMinutes("b", "m", 0, 1);
+
+    assertThat(feeder.awaitWindows()).hasSize(1);
   }
 
   private String findWarning() {
