@@ -10,4 +10,4 @@
 
 **Cost.** The pause of a backup can be 2 ms longer. Archives of earlier releases keep their early time.
 
-**Why no generator reached it.** The simulated sinks were reconciled at a moment of the test's choice. They now use the time in the archive.
+**Why no generator reached it.** The simulated sinks were reconciled at a moment of the test's choice. They now use the time in the archive. Six seeds lost nothing with the early time, so the run also checks that it is within the hold.

@@ -58,6 +58,9 @@ final class SimulatedBackups implements BackupRuntime {
   /** The coordinator's wall clock less the simulated time, when it read the time of the cut. */
   private long cutClockOffsetNanos;
 
+  /** The coordinator's wall clock once it knew that all logs held their commits. */
+  private long holdStartNanos;
+
   /** Must be created before the servers start. {@code log} receives the outcome of each call. */
   SimulatedBackups(SimulatedCluster cluster, List<String> log) {
     this.cluster = cluster;
@@ -89,6 +92,11 @@ final class SimulatedBackups implements BackupRuntime {
       byte[] bytes = output.toByteArray();
       ArchivePart.Manifest manifest =
           ArchiveReader.verifyArchive(new ByteArrayInputStream(bytes), _ -> {});
+      if (manifest.cutNanos() < holdStartNanos) {
+        throw new AssertionError(
+            "cutNanos=%d precedes holdStartNanos=%d"
+                .formatted(manifest.cutNanos(), holdStartNanos));
+      }
       logOutcome("backup of revision=" + manifest.revision());
       return new Archive(
           bytes,
@@ -162,7 +170,8 @@ final class SimulatedBackups implements BackupRuntime {
   @Override
   public <T> T awaitReply(CompletableFuture<T> reply) throws IOException {
     SimulatedProcess process = coordinator.process;
-    long clockOffsetNanos = process.getEpochNanos() - simulation.getNowNanos();
+    long startNanos = process.getEpochNanos();
+    long clockOffsetNanos = startNanos - simulation.getNowNanos();
     simulation.tryRunUntil(() -> reply.isDone() || !process.isAlive(), REPLY_TIMEOUT);
     if (!reply.isDone() || !process.isAlive()) {
       throw new IOException("No reply: isAlive=" + process.isAlive());
@@ -170,6 +179,7 @@ final class SimulatedBackups implements BackupRuntime {
     T result = PendingReplies.awaitReply(reply);
     if (result instanceof CapturedState) {
       cutClockOffsetNanos = clockOffsetNanos;
+      holdStartNanos = startNanos;
     }
     // Faults and changes then also fall between the steps.
     if (simulation.getRandom().nextInt(8) == 0) {
