@@ -107,6 +107,36 @@ test("shows the latest dead letter, pages through the others, and replays and pu
   await waitForElement("#node-content h2", /^0 dead letters/);
 });
 
+test("purges exactly the dead letters that the dialog has counted", async () => {
+  await createPipeline("counted", "1 / (n - n) > 0");
+  const waitForLetters = async (/** @type {number} */ count) => {
+    const path = "/v1/dead-letters?node=counted.clean";
+    while (JSON.parse(await cluster.callApi(path)).records.length < count) {
+      await setTimeout(100);
+    }
+  };
+  await sendReadings("counted", 0, 10);
+  await openPage("node/counted.clean?tab=dead-letters");
+  await waitForElement("#node-content h2", /^10 dead letters/);
+  // These are written after the last poll, and before the bound of the purge is read.
+  await page.route(
+    (url) => url.pathname === "/v1/dead-letters" && url.search === "?node=counted.clean",
+    async (route) => {
+      await sendReadings("counted", 10, 5);
+      await waitForLetters(15);
+      await route.continue();
+    },
+    { times: 1 },
+  );
+  await page.click("text=Purge…");
+  await waitForElement("#dialog .notice.error", "Deletes");
+  assert.match(await page.innerText("#dialog"), /Deletes 15 dead letters/);
+  await sendReadings("counted", 15, 3);
+  await waitForLetters(18);
+  await page.click("#confirm");
+  await waitForElement("#node-content h2", /^3 dead letters/);
+});
+
 test("names a change upstream as the last one, and scrolls another node's panel to its top", async () => {
   // The comparison of rates needs a whole step before the change.
   const path = "/v1/nodes/north.out/metrics";
@@ -198,7 +228,7 @@ test("finds a bad change in a chart, reverts it, and replays what it has dropped
 
 test("says when a drained server is safe to stop, and why a drain cannot finish", async () => {
   await openPage("servers");
-  for (const expectedText of ["is safe to stop", "The replicas cannot move"]) {
+  for (const expectedText of ["is safe to stop", "Not all replicas can move"]) {
     await page.getByRole("button", { name: "Drain…", exact: true }).first().click();
     await page.click("#confirm");
     await waitForElement(".server .notice", expectedText);

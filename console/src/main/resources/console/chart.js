@@ -2,8 +2,8 @@ import { applyStyle, createElement, createLink, patchChildren } from "./dom.js";
 import { formatDuration, formatNumber, formatRate, formatTime } from "./format.js";
 import { createHistoryUrl } from "./routes.js";
 
-/** A marker that is closer to the previous label than this has none. */
-const MIN_LABEL_DISTANCE_PIXELS = 40;
+/** A marker that is closer to the previous label than this shares that label. */
+const MIN_LABEL_DISTANCE_PIXELS = 64;
 const AXIS_STYLE = { stroke: "#5d6b7e", grid: { stroke: "#eaeef3", width: 1 }, ticks: { show: false } };
 const formatSeconds = (/** @type {number} */ seconds) => formatDuration(seconds * 1000);
 
@@ -112,21 +112,23 @@ export class Chart {
 
   #drawMarkers() {
     const { min = 0, max = 0 } = this.#plot.scales.x;
-    let labelOffset = -Infinity;
+    const changes = this.#changes
+      .filter(({ time }) => this.#series && time >= min && time <= max)
+      .toReversed()
+      .map((change) => ({ ...change, offset: Math.round(this.#plot.valToPos(change.time, "x")), label: "" }));
+    let labelled = changes[0];
+    for (const change of changes) {
+      labelled = change.offset - labelled.offset < MIN_LABEL_DISTANCE_PIXELS ? labelled : change;
+      labelled.label = `#${labelled.revision}${change === labelled ? "" : `–${change.revision}`}`;
+    }
     patchChildren(
       this.#markers,
-      this.#changes
-        .filter(({ time }) => this.#series && time >= min && time <= max)
-        .toReversed()
-        .map(({ revision, message, author, committedAt, time }) => {
-          const offset = Math.round(this.#plot.valToPos(time, "x"));
-          const hasLabel = offset - labelOffset >= MIN_LABEL_DISTANCE_PIXELS;
-          labelOffset = hasLabel ? offset : labelOffset;
-          const url = createHistoryUrl(String(revision), {});
-          const marker = createLink(".marker", url, false, hasLabel && `#${revision}`);
-          marker.title = `#${revision} ${message}\n${author}, ${formatTime(committedAt)}`;
-          return applyStyle(marker, { left: `${offset}px` });
-        }),
+      changes.map(({ revision, message, author, committedAt, offset, label }) => {
+        const url = createHistoryUrl(String(revision), {});
+        const marker = createLink(".marker", url, false, label !== "" && label);
+        marker.title = `#${revision} ${message}\n${author}, ${formatTime(committedAt)}`;
+        return applyStyle(marker, { left: `${offset}px` });
+      }),
     );
   }
 }

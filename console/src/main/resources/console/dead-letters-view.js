@@ -1,17 +1,18 @@
 import { createCommandId, fetchExactJson, fetchJson, getErrorMessage } from "./api.js";
 import { confirmCommand } from "./dialog.js";
 import { createCommandButton, createElement, createField, createLink, createTable } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatTime } from "./format.js";
 import { createRecord } from "./records-view.js";
 import { createDetailsUrl, getPipeline } from "./routes.js";
 import { SuffixFields } from "./suffix-fields.js";
 
 const PAGE_SIZE = 50;
-const MAX_ERROR_COUNT = 10;
+const STATEFUL_STEPS = ["state", "deduplicate", "window", "sort", "silence", "resample"];
 
 /** @typedef {import("./section-loader.js").SectionLoader} SectionLoader */
+/** @typedef {Pick<NodeStatus, "id" | "deadLetterCount">} LetterOwner a node, which may have left the graph */
 
-/** @param {SectionLoader} sections @param {NodeStatus} status @returns {Child[]} */
+/** @param {SectionLoader} sections @param {LetterOwner} status @returns {Child[]} */
 export function createLatestDeadLetter(sections, { id, deadLetterCount }) {
   const { value, error } = sections.loadSection("latest dead letter", id, deadLetterCount, () =>
     fetchExactJson(`/v1/dead-letters?node=${id}&latest=true`),
@@ -41,7 +42,7 @@ export class DeadLettersView {
   }
 
   /**
-   * @param {NodeStatus} status
+   * @param {LetterOwner} status
    * @param {Record<string, string>} parameters `after` selects a page of the API, and `index` a part of that
    * @returns {Child[]}
    */
@@ -62,7 +63,10 @@ export class DeadLettersView {
       this.#state.mayEdit(getPipeline(id)) &&
       this.#state.isCurrent() &&
       Boolean(deadLetterCount) &&
+      value !== undefined &&
       outcome?.className !== "neutral";
+    const obstacle = this.#findReplayObstacle(id);
+    const errors = shown.map((record) => record.error.replace(record.id, "…"));
     const createPageLink = (/** @type {string} */ label, /** @type {Record<string, string>} */ parameters) =>
       createLink(".button", createDetailsUrl(id, "dead-letters", parameters), false, label);
     return [
@@ -73,8 +77,9 @@ export class DeadLettersView {
           deadLetterCount === undefined ? "Dead letters" : formatCount(deadLetterCount, "dead letter"),
         ),
         mayRepair && createCommandButton("purge", "Purge…"),
-        mayRepair && createCommandButton("replay", "Replay…", ".primary"),
+        mayRepair && !obstacle && createCommandButton("replay", "Replay…", ".primary"),
       ),
+      mayRepair && obstacle && createElement("p.muted", `They cannot be replayed here: ${obstacle}`),
       outcome && createElement(`p.notice.${outcome.className}`, outcome.text),
       ...createLatestDeadLetter(this.#sections, status),
       createElement("h3", "Oldest first"),
@@ -89,28 +94,40 @@ export class DeadLettersView {
         ? createElement("p.muted", error ?? (value ? "There are none on this page." : "Loading…"))
         : createTable(
             ["Error", "On this page"],
-            [...new Set(shown.map((record) => record.error))]
-              .slice(0, MAX_ERROR_COUNT)
-              .map((text) => [text, String(shown.filter((record) => record.error === text).length)]),
+            [...new Set(errors)].map((text) => [
+              text,
+              String(errors.filter((other) => other === text).length),
+            ]),
           ),
       createElement("div.dead-letters", ...shown.map(createRecord)),
     ];
   }
 
-  /** @param {string} command @param {NodeStatus} status */
+  /** Returns why the cluster would refuse a replay of the node's dead letters, if it would. @param {string} nodeId */
+  #findReplayObstacle(nodeId) {
+    const ids = new Set([nodeId]);
+    for (const id of ids) {
+      const node = this.#state.graph.get(id);
+      if (!node) {
+        return `the graph has no node ${id}.`;
+      }
+      if (!this.#state.mayEdit(node.pipeline)) {
+        return `they would reach ${id}, which your token may not edit.`;
+      }
+      if (node.definition.steps?.some((step) => STATEFUL_STEPS.some((name) => name in step))) {
+        return `${id} is stateful. Use Replay in the panel of an emitter downstream.`;
+      }
+      node.consumerIds.forEach((consumerId) => ids.add(consumerId));
+    }
+    return undefined;
+  }
+
+  /** @param {string} command @param {LetterOwner} status */
   runCommand(command, { id: nodeId, deadLetterCount = 0 }) {
     const id = createCommandId();
     const count = formatCount(deadLetterCount, "dead letter");
     if (command === "purge") {
-      // The bound spares the dead letters that are written while the dialog is open.
-      const bounds = fetchJson(`/v1/dead-letters?node=${nodeId}`);
-      bounds.catch(() => {}); // The dialog shows the failure.
-      return confirmCommand(
-        `Purge the dead letters of ${nodeId}?`,
-        "Purge",
-        [createElement("p.notice.error", `Deletes ${count}. That cannot be undone.`)],
-        async () => purgeDeadLetters(nodeId, id, (await bounds).end),
-      );
+      return this.#confirmPurge(nodeId, id);
     }
     const purge = createField("Purge them afterwards, if none fails again", { type: "checkbox" });
     const suffixes = new SuffixFields();
@@ -128,6 +145,24 @@ export class DeadLettersView {
           this.#showOutcome(nodeId, "error", `The replay has stopped: ${getErrorMessage(error)}`);
           throw error;
         }),
+    );
+  }
+
+  /** Takes the count and the bound from one response. @param {string} nodeId @param {string} id */
+  async #confirmPurge(nodeId, id) {
+    let page;
+    try {
+      page = await fetchJson(`/v1/dead-letters?node=${nodeId}`);
+    } catch (error) {
+      this.#showOutcome(nodeId, "error", `Cannot count the dead letters: ${getErrorMessage(error)}`);
+      return;
+    }
+    const count = formatCount(page.count, "dead letter");
+    await confirmCommand(
+      `Purge the dead letters of ${nodeId}?`,
+      "Purge",
+      [createElement("p.notice.error", `Deletes ${count}. That cannot be undone.`)],
+      () => purgeDeadLetters(nodeId, id, page.end),
     );
   }
 
@@ -164,13 +199,15 @@ export class DeadLettersView {
     this.#showOutcome(
       nodeId,
       "ok",
-      shouldPurge ? `${summary}, and purged them.` : `${summary}. They stay until you purge them.`,
+      shouldPurge
+        ? `${summary}, and purged them. Any that are listed here are newer.`
+        : `${summary}. They stay until you purge them.`,
     );
   }
 
   /** @param {string} nodeId @param {string} className @param {string} text */
   #showOutcome(nodeId, className, text) {
-    this.#outcomes.set(nodeId, { className, text });
+    this.#outcomes.set(nodeId, { className, text: `${formatTime(new Date().toISOString())}: ${text}` });
     this.#requestRender();
   }
 }

@@ -2,7 +2,7 @@ import { ApiError, fetchExactJson, fetchJson, fetchText, getErrorMessage } from 
 import { createDiff, createScope, createStateEffects } from "./change-view.js";
 import { cancelQuestion, requestConfirmation } from "./dialog.js";
 import { createButton, createElement, createPagedList, getControl, getElement } from "./dom.js";
-import { readGuardControls } from "./guard-view.js";
+import { DEFAULT_GUARD_DROP, readGuardControls } from "./guard-view.js";
 import { createBacklogEffects, createPreview, createRefusals, needsOverride } from "./preview-view.js";
 import { getPipeline } from "./routes.js";
 
@@ -199,6 +199,7 @@ export class Editor {
     getControl("message").value = "";
     FLAG_NAMES.forEach((name) => (getControl(name).checked = false));
     getControl("redirectBacklog").value = getControl("guard-duration").value = "";
+    getControl("guard-drop").value = DEFAULT_GUARD_DROP;
     this.#setOpen(true);
   }
 

@@ -5,6 +5,8 @@ import { createHistoryUrl } from "./routes.js";
 /** @type {Record<string, string>} */
 const STATE_CLASSES = { watching: "gated", passed: "ok", reverted: "error", failed: "error" };
 
+export const DEFAULT_GUARD_DROP = "0.2";
+
 /** Returns the guard that the editor's controls describe, if any. */
 export function readGuardControls() {
   const duration = getControl("guard-duration").value;
@@ -32,12 +34,16 @@ export function createGuard({ guard }) {
     emitters = [],
   } = guard;
   const period = endsAt ? `until ${formatTime(endsAt)}` : `for ${duration}`;
+  const dropCondition =
+    maxOutputDrop < 1
+      ? `an emitter loses more than ${formatPercent(maxOutputDrop)} of its outputs, or if `
+      : "";
   return [
     createElement("h3", `Guard: ${state}`),
     createElement(
       `p.notice.guard.${STATE_CLASSES[state]}`,
       reason ??
-        `The cluster watches this change ${period}. It reverts it if an emitter loses more than ${formatPercent(maxOutputDrop)} of its outputs, or if new failures appear.`,
+        `The cluster watches this change ${period}. It reverts it if ${dropCondition}new failures appear.`,
       revertRevision !== undefined &&
         createLink(
           "",

@@ -106,7 +106,7 @@ export class Inspector {
       createElement("p.muted", node.definition.description ?? status.kind),
       health && createElement(`p.notice.${health.severity}`, health.detail),
       createLastChange(changes[0], node.pipeline),
-      createElement("div.commands", ...createTabLinks(nodeId)),
+      createElement("div.commands", ...createTabLinks(state, nodeId)),
       createStatistics({
         Input: formatRate(rates.input),
         Output: formatRate(rates.output),

@@ -1,3 +1,4 @@
+import { fetchJson } from "./api.js";
 import { Chart, CHARTS } from "./chart.js";
 import { DeadLettersView } from "./dead-letters-view.js";
 import {
@@ -12,7 +13,7 @@ import {
 import { formatPercent, formatRate, formatTime } from "./format.js";
 import { compareOutputRates, DAY_SECONDS, loadNodeHistory } from "./node-history.js";
 import { createLiveRecords } from "./records-view.js";
-import { createDetailsUrl, createHistoryUrl, createNodeUrl, readRoute } from "./routes.js";
+import { createDetailsUrl, createHistoryUrl, createNodeUrl, getPipeline, readRoute } from "./routes.js";
 import { SectionLoader } from "./section-loader.js";
 
 const TAB_TITLES = { charts: "Charts", records: "Live records", "dead-letters": "Dead letters" };
@@ -20,14 +21,18 @@ const TAB_TITLES = { charts: "Charts", records: "Live records", "dead-letters": 
 const RANGE_SECONDS = { "15m": 900, "1h": 3600, "6h": 21_600, "24h": DAY_SECONDS };
 const CHART_HEIGHT_PIXELS = 170;
 const RECORD_COUNT = 30;
+const MAX_SEARCHED_CHANGE_COUNT = 100;
 /** An output rate that is lower by this share after a change is highlighted. */
 const MIN_HIGHLIGHTED_DROP = 0.2;
 
-/** Returns a link to each tab of a node's page. @param {string} nodeId @param {string} [currentTab] */
-export function createTabLinks(nodeId, currentTab) {
-  return Object.entries(TAB_TITLES).map(([tab, title]) =>
-    createLink(".button", createDetailsUrl(nodeId, tab), tab === currentTab, title),
-  );
+/**
+ * Returns a link to each tab of a node's page that the token may read.
+ * @param {import("./cluster-state.js").ClusterState} state @param {string} nodeId @param {string} [currentTab]
+ */
+export function createTabLinks(state, nodeId, currentTab) {
+  return Object.entries(TAB_TITLES)
+    .filter(([tab]) => tab === "charts" || state.mayReadRecords(getPipeline(nodeId)))
+    .map(([tab, title]) => createLink(".button", createDetailsUrl(nodeId, tab), tab === currentTab, title));
 }
 
 /** One node's charts, live records and dead letters. */
@@ -39,6 +44,7 @@ export class NodePage {
   #charts;
   /** The poll at which the shown records were requested. @type {unknown} */
   #recordsVersion;
+  #shownNodeId = "";
 
   /** @param {import("./cluster-state.js").ClusterState} state */
   constructor(state) {
@@ -46,8 +52,8 @@ export class NodePage {
     this.#deadLetters = new DeadLettersView(state, this.#sections, () => this.render());
     getElement("record-filter").addEventListener("change", () => this.render());
     addCommandListener("node-content", (command) => {
-      const sample = state.getSamples(readRoute().subject).at(-1);
-      return sample && this.#deadLetters.runCommand(command, sample.status);
+      const id = readRoute().subject;
+      return this.#deadLetters.runCommand(command, state.getSamples(id).at(-1)?.status ?? { id });
     });
   }
 
@@ -56,11 +62,15 @@ export class NodePage {
     if (page !== "node") {
       return;
     }
+    if (nodeId !== this.#shownNodeId) {
+      this.#shownNodeId = nodeId;
+      getControl("record-key").value = "";
+    }
     const sample = this.#state.getSamples(nodeId).at(-1);
     const tab = Object.hasOwn(TAB_TITLES, parameters.tab) ? parameters.tab : "charts";
     patchChildren(getElement("node-header"), [
       createElement("h2", nodeId),
-      ...createTabLinks(nodeId, tab),
+      ...createTabLinks(this.#state, nodeId, tab),
       createLink(".button", createNodeUrl(nodeId), false, "Show in graph"),
     ]);
     getElement("node-charts").hidden = !sample || tab !== "charts";
@@ -70,6 +80,9 @@ export class NodePage {
     if (!sample) {
       patchChildren(content, [
         createElement("p.muted", this.#state.isLoaded() ? "The graph has no such node." : "Loading…"),
+        ...(this.#state.isLoaded() && tab === "dead-letters"
+          ? this.#createFormerLetters(nodeId, parameters)
+          : []),
       ]);
     } else if (tab === "charts") {
       patchChildren(
@@ -83,8 +96,39 @@ export class NodePage {
         createLiveRecords(this.#sections, nodeId, this.#recordsVersion, RECORD_COUNT, key),
       );
     } else {
-      patchChildren(content, this.#deadLetters.createContent(sample.status, parameters));
+      patchChildren(content, [
+        ...this.#createFormerNameLinks(nodeId),
+        ...this.#deadLetters.createContent(sample.status, parameters),
+      ]);
     }
+  }
+
+  /** Dead letters outlive their node and its name. @param {string} id @param {Record<string, string>} parameters */
+  #createFormerLetters(id, parameters) {
+    const { value } = this.#sections.loadSection("letter count", id, this.#state.status, () =>
+      fetchJson(`/v1/dead-letters?node=${id}`),
+    );
+    return value ? this.#deadLetters.createContent({ id, deadLetterCount: value.count }, parameters) : [];
+  }
+
+  /** @param {string} nodeId */
+  #createFormerNameLinks(nodeId) {
+    const { value } = this.#sections.loadSection("former names", nodeId, this.#state.status.revision, () =>
+      fetchJson(`/v1/changes?node=${nodeId}&limit=${MAX_SEARCHED_CHANGE_COUNT}`),
+    );
+    /** @type {Change[]} */
+    const changes = value?.changes ?? [];
+    const formerIds = changes.flatMap(
+      ({ diff }) => diff.find(({ node }) => node === nodeId)?.renamedFrom ?? [],
+    );
+    return [...new Set(formerIds)].map((id) =>
+      createElement(
+        "p.muted",
+        "Earlier dead letters are under its former name, ",
+        createLink("", createDetailsUrl(id, "dead-letters"), false, id),
+        ".",
+      ),
+    );
   }
 
   /** Returns the table of the changes that the charts mark. @param {string} nodeId @param {string} range */

@@ -24,6 +24,11 @@ export function createLiveRecords(sections, nodeId, version, limit, key) {
     return [createElement("p.muted", error ?? "Loading…")];
   }
   return value.records.length === 0
-    ? [createElement("p.muted", "The sample has no output since the node's last change.")]
+    ? [
+        createElement(
+          "p.muted",
+          `The sample has no output ${key ? `with the key ${key}` : "since the node's last change"}.`,
+        ),
+      ]
     : value.records.toReversed().map(createRecord);
 }

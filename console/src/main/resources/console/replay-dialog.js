@@ -14,26 +14,52 @@ const PAGE_SIZE = 8;
  * is also compared with the earlier edits of its nodes.
  * @param {Change} change @returns {Promise<number | undefined>}
  */
-export async function findUndoneRevision({ revision, message, diff }) {
-  const [, action, number] = /^(Revert|Roll back to) revision (\d+)/.exec(message) ?? [];
-  const statedRevision = Number(number) + (action === "Revert" ? 0 : 1);
-  if (statedRevision < revision) {
+export async function findUndoneRevision(change) {
+  if (change.guard?.state === "reverted") {
+    return undefined;
+  }
+  const statedRevision = readStatedRevision(change);
+  if (statedRevision !== undefined) {
     return statedRevision;
   }
-  const edits = diff.slice(0, MAX_COMPARED_NODE_COUNT);
+  const edits = change.diff.slice(0, MAX_COMPARED_NODE_COUNT);
   const nodes = new URLSearchParams(edits.map(({ node }) => ["node", node]));
   /** @type {{changes: Change[]}} */
   const { changes } = await fetchExactJson(
-    `/v1/changes?before=${revision}&limit=${MAX_COMPARED_CHANGE_COUNT}&${nodes}`,
+    `/v1/changes?before=${change.revision}&limit=${MAX_COMPARED_CHANGE_COUNT}&${nodes}`,
   );
-  const revisions = edits.flatMap(
-    ({ node, after }) =>
-      changes.find((earlier) =>
-        earlier.diff.some(
-          (edit) => edit.node === node && JSON.stringify(edit.before) === JSON.stringify(after),
-        ),
-      )?.revision ?? [],
+  return inferUndoneRevision(change, changes);
+}
+
+/** @param {Change} change */
+function readStatedRevision({ revision, message }) {
+  const [, action, number] = /^(Revert|Roll back to) revision (\d+)/.exec(message) ?? [];
+  const statedRevision = Number(number) + (action === "Revert" ? 0 : 1);
+  return statedRevision < revision ? statedRevision : undefined;
+}
+
+/**
+ * An earlier change is undone if `change` gives all its nodes their definitions from before it, unless it was itself
+ * an undo: `change` then repeats the mistake.
+ * @param {Change} change @param {Change[]} history newest first @returns {number | undefined}
+ */
+function inferUndoneRevision({ revision, diff }, history) {
+  const definitions = new Map(diff.map(({ node, after }) => [node, JSON.stringify(after)]));
+  const restored = history.filter(
+    (earlier) =>
+      earlier.revision < revision &&
+      earlier.diff.every(
+        ({ node, before }) => definitions.has(node) && definitions.get(node) === JSON.stringify(before),
+      ),
   );
+  const undone = new Set(
+    diff.flatMap(
+      ({ node }) => restored.find((earlier) => earlier.diff.some((edit) => edit.node === node)) ?? [],
+    ),
+  );
+  const revisions = [...undone]
+    .filter((earlier) => (readStatedRevision(earlier) ?? inferUndoneRevision(earlier, history)) === undefined)
+    .map((earlier) => earlier.revision);
   return revisions.length > 0 ? Math.min(...revisions) : undefined;
 }
 
@@ -63,6 +89,10 @@ export async function requestReplay(emitterIds, fromRevision, beforeRevision) {
   /** @type {Child} */
   let failure = false;
   while (await requestConfirmation(title, "Count the records", failure, ...form)) {
+    if (fields.fromRevision.input.value === "") {
+      failure = createElement("p.notice.error", "Enter the revision from which to replay.");
+      continue;
+    }
     try {
       const properties = Object.entries(fields).map(([name, { input }]) => [name, readInput(input)]);
       const request = { ...Object.fromEntries(properties), ...suffixes.getProperties(), rebuildState: true };

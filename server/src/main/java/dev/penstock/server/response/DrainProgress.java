@@ -32,7 +32,7 @@ record DrainProgress(State state, String detail) {
           ? new DrainProgress(State.MOVING, remainder)
           : new DrainProgress(
               State.BLOCKED,
-              "%s. The replicas cannot move: a log needs %d data servers, and %d others are up and not draining. Add or start a data server"
+              "%s. Not all replicas can move: a log needs %d data servers, and %d others are up and not draining. Add or start a data server"
                   .formatted(remainder, requiredCount, targetCount));
     }
     long controlCount = cluster.servers().stream().filter(peer -> peer.info().control()).count();
