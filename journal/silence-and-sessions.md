@@ -71,8 +71,8 @@ A key that returned while another ingestor lagged lost both events, so a `silenc
 3 of 16 fresh seeds of `outages` failed before these rules, two of them at the sessions. A forward step is idle time for a window, which splits a session into
 partial ones, and a time from a clock that was ahead delays it (history-43). The checker expected neither. After a step, it now requires that the parts add up to each session.
 
-## A backlog before a failover (new4-5, open)
+## A backlog before a failover (new4-5)
 
 The third rule reads availability when the junction processes an entry, and a primary knows only the period since it started. So all of a backlog before a move counts
 as an outage: a paused junction emitted 0 of 16 alerts. A partition that becomes full has the same effect, which has no test. Counting that time as available would bring back the false alerts, since a failover is when partitions are unavailable.
-The fix to try is that each partition stores its periods of unavailability in its replicated state, and reports them instead of one duration.
+[Each partition now stores its outages](new4-5-outages-are-not-stored.md).

@@ -286,6 +286,12 @@ public final class DataPlane implements SliceConsumer {
                       partition.readAvailability(
                           read, response -> responses.send(server, Network.Lane.LIVE, response)),
                   () -> logs.handleRequest(server, request));
+      case LogRequest.ReadOutages read ->
+          Optional.ofNullable(partitions.findPartition(read.logId()))
+              .ifPresentOrElse(
+                  partition ->
+                      responses.send(server, Network.Lane.LIVE, partition.readOutages(read)),
+                  () -> logs.handleRequest(server, request));
       case LogRequest.ReadIngestTime(long logId, long requestId) ->
           findPartitionWriter(logId)
               .ifPresentOrElse(

@@ -1,17 +1,18 @@
 package dev.penstock.operator;
 
+import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
- * What is known of the ingestor of an entry, in the ingest time of the entry's partition. All its
- * partitions accepted requests from {@code fromNanos} to {@code untilNanos}, which can be an empty
- * period. With a single partition, that period is unbounded, since the entries show the outages.
+ * What the partition of an entry has recorded of its whole ingestor, in its own ingest time.
  *
  * @param connectedNanos when the entry's partition was connected
  * @param hasPartition tests whether a partition belongs to the ingestor
+ * @param outages the periods up to {@code untilNanos} in which a partition accepted no request
+ * @param untilNanos {@link Long#MAX_VALUE} for a single partition, whose entries show its outages
  */
 public record InputAvailability(
-    long connectedNanos, LongPredicate hasPartition, long fromNanos, long untilNanos) {
+    long connectedNanos, LongPredicate hasPartition, List<Outage> outages, long untilNanos) {
   public static final InputAvailability NONE =
-      new InputAvailability(0, _ -> false, 0, Long.MAX_VALUE);
+      new InputAvailability(0, _ -> false, List.of(), Long.MAX_VALUE);
 }

@@ -54,6 +54,7 @@ public sealed interface SliceItem {
       List<SharedSink> sharedSinks,
       List<ForcedDeletion> forcedDeletions,
       StreamConversion conversion,
+      SilenceWatch silenceWatch,
       List<RestoreGap> restoreGaps,
       boolean hasRestoredSource)
       implements SliceItem {
@@ -70,6 +71,7 @@ public sealed interface SliceItem {
           sharedSinks,
           forcedDeletions,
           conversion,
+          silenceWatch,
           restoreGaps,
           hasRestoredSource);
     }
@@ -82,6 +84,15 @@ public sealed interface SliceItem {
     public String getKey() {
       return createKey(assignment.logId());
     }
+  }
+
+  /**
+   * Asks a partition to record the outages of its ingestor.
+   *
+   * @param intervalNanos the shortest heartbeat interval of a {@code silence} downstream, or 0
+   */
+  record SilenceWatch(long intervalNanos, int partitionCount) {
+    public static final SilenceWatch NONE = new SilenceWatch(0, 0);
   }
 
   /** A deleted ingestor whose barrier of {@code revision} an operator has forced. */

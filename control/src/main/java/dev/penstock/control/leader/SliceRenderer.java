@@ -48,6 +48,7 @@ final class SliceRenderer {
   private final FlowRenderer flows;
   private final Map<Long, Overlay> overlays = new HashMap<>();
   private final HeldFlows heldFlows;
+  private final SilenceWatches silenceWatches = new SilenceWatches();
   private final Map<Long, BarrierHolds.Recipients> recipientsByRevision = new HashMap<>();
 
   SliceRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
@@ -285,6 +286,7 @@ final class SliceRenderer {
           List.of(),
           List.of(),
           StreamConversion.NONE,
+          SliceItem.SilenceWatch.NONE,
           List.of(),
           false);
     }
@@ -305,6 +307,7 @@ final class SliceRenderer {
                     holder.getKey(), holder.instanceCount(), holder.activeRevision()))
             .toList(),
         state.getStreamConversions().getOrDefault(node.getKey(), StreamConversion.NONE),
+        silenceWatches.findWatch(state.getGraph(), node.definition()),
         state.getRestoreGaps(),
         state.hasRestoredSource(node.definition()));
   }

@@ -2,6 +2,7 @@ package dev.penstock.engine.entry;
 
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.Outage;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
@@ -327,6 +328,14 @@ public sealed interface StateUpdate {
 
   /** The barrier of {@code revision} has deleted the partition's ingestor. */
   record Deleted(long revision) implements StateUpdate {}
+
+  /**
+   * The periods in which a partition of the ingestor accepted no request are known up to {@code
+   * untilNanos}.
+   *
+   * @param outages replace the stored ones, unless they are empty
+   */
+  record Availability(long untilNanos, List<Outage> outages) implements StateUpdate {}
 
   /** Stored by release 0.3.0, and ignored. */
   record WindowCuts() implements StateUpdate {}

@@ -109,6 +109,7 @@ public final class LogLink {
       case LogResponse.RowsGranted granted -> dispatch(granted.sessionId(), response);
       case LogResponse.LeasesRenewed renewed -> dispatch(renewed.requestId(), response);
       case LogResponse.Head head -> dispatch(head.requestId(), response);
+      case LogResponse.Outages outages -> dispatch(outages.requestId(), response);
       case LogResponse.Availability period -> dispatch(period.requestId(), response);
       case LogResponse.IngestTime time -> dispatch(time.requestId(), response);
       case LogResponse.LettersAppended appended -> dispatch(appended.requestId(), response);

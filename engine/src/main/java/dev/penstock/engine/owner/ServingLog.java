@@ -290,6 +290,7 @@ public final class ServingLog {
           LogRequest.PaceEntries _,
           LogRequest.ReadHead _,
           LogRequest.ReadAvailability _,
+          LogRequest.ReadOutages _,
           LogRequest.ReadIngestTime _ -> {}
       case LogRequest.AppendLetters append ->
           deadLetters.appendLetters(

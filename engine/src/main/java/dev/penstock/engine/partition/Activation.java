@@ -123,6 +123,9 @@ public final class Activation {
   /** Applies the active revision and the lost or forced barriers in a partition's slice item. */
   public void onItemChanged(long partitionId) {
     Partition partition = partitions.get(partitionId);
+    if (partition != null) {
+      partition.getOutageRecorder().onItemChanged();
+    }
     if (partition != null && partition.getLog().getItem().activeRevision() > 0) {
       partition.appendMissingBarriers();
       long revision = partition.getLog().getItem().activeRevision();

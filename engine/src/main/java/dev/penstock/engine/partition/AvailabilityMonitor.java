@@ -54,14 +54,16 @@ final class AvailabilityMonitor {
   }
 
   /**
-   * Passes the duration for {@code request} to {@code callback}. It is measured after this call.
+   * Passes the duration to {@code callback}. It is measured after this call.
+   *
+   * @param askedCount see {@link LogRequest.ReadAvailability#partitionCount}
    */
-  void readDuration(LogRequest.ReadAvailability request, LongConsumer callback) {
-    if (request.partitionCount() == 1) {
+  void readDuration(int askedCount, LongConsumer callback) {
+    if (askedCount == 1) {
       callback.accept(loop.getMonotonicNanos() - ownSinceNanos);
       return;
     }
-    partitionCount = request.partitionCount();
+    partitionCount = askedCount;
     nextWaiters.add(callback);
     if (waiters.isEmpty() && nextWaiters.size() == 1) {
       scheduleRound();

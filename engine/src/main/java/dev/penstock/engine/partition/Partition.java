@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class Partition {
 
   private final CommitMonitor commits;
   private final AvailabilityMonitor availability;
+  private final OutageRecorder outages;
   private final HeldRequests requestsAwaitingBarrier;
   private final HeldRequests requestsAwaitingCommit;
 
@@ -94,6 +96,7 @@ public final class Partition {
     availability = new AvailabilityMonitor(links, partitionId);
     commits = new CommitMonitor(loop, writer, this::resumeAfterStall);
     entries = new PartitionWriter(loop, log, failures, outbox, receipts, commits);
+    outages = new OutageRecorder(loop, log, entries, this::readAvailableDuration);
     durableRevision = getRevision();
   }
 
@@ -308,6 +311,7 @@ public final class Partition {
   }
 
   void close() {
+    outages.close();
     availability.close();
     entries.close(
         Stream.of(requestsAwaitingBarrier, requestsAwaitingCommit)
@@ -433,20 +437,26 @@ public final class Partition {
   /** Answers {@code request}, unless the partition is closed first. */
   public void readAvailability(
       LogRequest.ReadAvailability request, Consumer<LogResponse> callback) {
+    readAvailableDuration(
+        request.partitionCount(),
+        durationNanos ->
+            callback.accept(
+                new LogResponse.Availability(partitionId, request.requestId(), durationNanos)));
+  }
+
+  public LogResponse readOutages(LogRequest.ReadOutages request) {
+    return outages.readOutages(request);
+  }
+
+  OutageRecorder getOutageRecorder() {
+    return outages;
+  }
+
+  private void readAvailableDuration(int partitionCount, LongConsumer callback) {
     if (isOutOfCapacity() || commits.isStalled() || failures.isFull()) {
       availability.markUnavailable();
     }
-    long requestNanos = entries.getIngestTimeNanos();
-    availability.readDuration(
-        request,
-        durationNanos ->
-            callback.accept(
-                new LogResponse.Availability(
-                    partitionId,
-                    request.requestId(),
-                    requestNanos,
-                    entries.getIngestTimeNanos(),
-                    durationNanos)));
+    availability.readDuration(partitionCount, callback);
   }
 
   /** Returns whether the log takes no records, and notes that for {@link #readAvailability}. */

@@ -73,6 +73,9 @@ public sealed interface LogRequest {
    */
   record ReadAvailability(long logId, long requestId, int partitionCount) implements LogRequest {}
 
+  /** Asks a partition for the outages of its ingestor that it has recorded. */
+  record ReadOutages(long logId, long requestId) implements LogRequest {}
+
   /** Asks a partition for its current ingest time. */
   record ReadIngestTime(long logId, long requestId) implements LogRequest {}
 

@@ -1,6 +1,7 @@
 package dev.penstock.engine.protocol;
 
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.operator.Outage;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,14 +56,15 @@ public sealed interface LogResponse {
   record RowsGranted(long logId, long sessionId, List<Long> rowIds, long deferredRevision)
       implements LogResponse {}
 
+  /** Answers {@link LogRequest.ReadAvailability}. The duration ends at the response. */
+  record Availability(long logId, long requestId, long durationNanos) implements LogResponse {}
+
   /**
-   * Answers {@link LogRequest.ReadAvailability}, in the partition's ingest time.
-   *
-   * @param durationNanos for how long before {@code responseNanos} requests have been accepted;
-   *     that is known only up to {@code requestNanos}
+   * Answers {@link LogRequest.ReadOutages} with all outages up to {@code untilNanos}, in the
+   * partition's ingest time.
    */
-  record Availability(
-      long logId, long requestId, long requestNanos, long responseNanos, long durationNanos)
+  record Outages(
+      long logId, long requestId, long responseNanos, long untilNanos, List<Outage> outages)
       implements LogResponse {}
 
   /** The ingest time that a new entry of the partition would have. It is not logged. */

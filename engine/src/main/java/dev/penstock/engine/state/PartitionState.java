@@ -1,6 +1,7 @@
 package dev.penstock.engine.state;
 
 import dev.penstock.engine.entry.StateUpdate;
+import dev.penstock.operator.Outage;
 import dev.penstock.slice.Barrier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class PartitionState {
   private Barrier.@Nullable IngestorLogic logic;
   private long drainingRevision;
   private long deletedRevision;
+  private StateUpdate.Availability availability = new StateUpdate.Availability(0, List.of());
 
   public ProducerTable getProducers() {
     return producers;
@@ -40,6 +42,11 @@ public final class PartitionState {
     return deletedRevision;
   }
 
+  /** Returns all recorded outages of the ingestor. */
+  public StateUpdate.Availability getAvailability() {
+    return availability;
+  }
+
   /**
    * Applies {@code update}, at the log's latest ingest time. Returns false if it is of another
    * kind.
@@ -49,6 +56,10 @@ public final class PartitionState {
       case StateUpdate.Logic newLogic -> logic = newLogic.logic();
       case StateUpdate.Draining draining -> drainingRevision = draining.revision();
       case StateUpdate.Deleted deleted -> deletedRevision = deleted.revision();
+      case StateUpdate.Availability(long untilNanos, List<Outage> outages) ->
+          availability =
+              new StateUpdate.Availability(
+                  untilNanos, outages.isEmpty() ? availability.outages() : outages);
       case StateUpdate.ReceiptSchema schema -> producers.putSchema(schema);
       case StateUpdate.ReceiptOrigin origin -> producers.putOrigin(origin);
       case StateUpdate.ReceiptLayout layout -> producers.putLayout(layout);
@@ -82,6 +93,9 @@ public final class PartitionState {
     source.capturePositions(updates);
     updates.add(new StateUpdate.Draining(drainingRevision));
     updates.add(new StateUpdate.Logic(logic));
+    if (availability.untilNanos() > 0) {
+      updates.add(availability);
+    }
     if (deletedRevision > 0) {
       updates.add(new StateUpdate.Deleted(deletedRevision));
     }

@@ -141,6 +141,15 @@ final class InputWatermark {
         : InputAvailability.NONE;
   }
 
+  /** See {@link AvailabilityReader#awaitsReading}. */
+  boolean awaitsAvailability(Program program, Origin input, Runnable wakeLanes) {
+    return program.getNode().getLogic().hasSilence()
+        && availability.awaitsReading(
+            input,
+            HeartbeatScheduler.getIntervalNanos(Objects.requireNonNull(program.getJunction())),
+            wakeLanes);
+  }
+
   /** Returns the partitions that had input at the latest {@link #getOldestPendingNanos}. */
   Set<Long> getInputPartitionIds() {
     return inputPartitionIds;

@@ -389,7 +389,8 @@ final class LogOutput implements TaskOutput {
 
   private boolean admitsHeldEntry(Program program, StreamHeader header) {
     Origin entry = header.origin();
-    if (!ownStream.admitsRecords(entry.partitionId())) {
+    if (!ownStream.admitsRecords(entry.partitionId())
+        || watermark.awaitsAvailability(program, entry, wakeLanes)) {
       return false;
     }
     if (times.admitsConnection(entry.partitionId())

@@ -132,6 +132,13 @@ final class IdleSweep {
     }
     if (dueNanos <= origin.ingestTimeNanos()) {
       table.getDeferredKeys().addKey(origin.partitionId(), key, dueNanos);
+    } else if (!entry.windows.isEmpty()
+        && entry.partitionId != origin.partitionId()
+        && state.inputPartitionIds().contains(entry.partitionId)) {
+      long idleFromNanos = closer.getIdleFromNanos(entry.windows.getFirst().arrivalNanos);
+      if (idleFromNanos <= origin.ingestTimeNanos()) {
+        table.getDeferredKeys().addKey(entry.partitionId, key, idleFromNanos);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import dev.penstock.core.data.Origin;
 import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.Outage;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.StateTable;
@@ -16,12 +17,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * Stores the outages of each input partition of a {@code silence}, in its own ingest time. One is a
  * period without an entry, not even a heartbeat: a partition that cannot commit appends none, and a
- * forward step of its clock looks the same. Another is a period for which {@link InputAvailability}
- * has not confirmed the rest of the ingestor.
+ * forward step of its clock looks the same. The others are those of the whole ingestor, from {@link
+ * InputAvailability}.
  */
 final class InputOutages {
-  record Outage(long startNanos, long endNanos) {}
-
   private static final byte OUTAGES_SUFFIX = 1;
   private static final byte SWEEP_SUFFIX = 2;
   private static final byte CONFIRMED_SUFFIX = 3;
@@ -29,19 +28,15 @@ final class InputOutages {
   /** A clock is stored at most this often. */
   private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A partition that has just become idle gets its first heartbeat after two intervals. */
-  private static final int MAX_INTERVAL_COUNT = 3;
-
   /** Beyond this count, a partition's two oldest outages and the time between them become one. */
   private static final int MAX_OUTAGE_COUNT = 64;
 
   private final StateTable table;
-  private final long maxGapNanos;
+  private final long intervalNanos;
 
   InputOutages(WindowStep step, Junction.StateContext state) {
     table = step.declaration().openHorizonTable(state);
-    maxGapNanos =
-        MAX_INTERVAL_COUNT * Junction.getHeartbeatIntervalNanos(step.timing().idleNanos());
+    intervalNanos = Junction.getHeartbeatIntervalNanos(step.timing().idleNanos());
   }
 
   /** Stores the time of the clock {@code key}, and returns by how much that has advanced it. */
@@ -60,12 +55,24 @@ final class InputOutages {
   void observeEntry(Origin origin, InputAvailability availability) {
     long partitionId = origin.partitionId();
     long nowNanos = origin.ingestTimeNanos();
-    addOutage(
-        partitionId, nowNanos - advanceClock(Longs.toByteArray(partitionId), nowNanos), nowNanos);
-    long untilNanos = availability.untilNanos();
-    if (untilNanos != Long.MAX_VALUE && availability.fromNanos() < untilNanos) {
-      long elapsedNanos = advanceClock(createKey(partitionId, CONFIRMED_SUFFIX), untilNanos);
-      addOutage(partitionId, untilNanos - elapsedNanos, availability.fromNanos());
+    Outage gap =
+        new Outage(nowNanos - advanceClock(Longs.toByteArray(partitionId), nowNanos), nowNanos);
+    if (gap.exceedsHeartbeatGap(intervalNanos)) {
+      addOutage(partitionId, gap);
+    }
+    if (availability.untilNanos() == Long.MAX_VALUE) {
+      return;
+    }
+    // The later outages of a backlog would displace those that its keys still need.
+    long untilNanos = Math.min(availability.untilNanos(), nowNanos);
+    long fromNanos =
+        untilNanos - advanceClock(createKey(partitionId, CONFIRMED_SUFFIX), untilNanos);
+    for (Outage outage : availability.outages()) {
+      if (Math.max(fromNanos, outage.startNanos()) < Math.min(untilNanos, outage.endNanos())
+          && outage.exceedsHeartbeatGap(intervalNanos)) {
+        addOutage(
+            partitionId, new Outage(Math.max(fromNanos, outage.startNanos()), outage.endNanos()));
+      }
     }
   }
 
@@ -98,26 +105,30 @@ final class InputOutages {
     return outages;
   }
 
-  private void addOutage(long partitionId, long startNanos, long endNanos) {
-    if (endNanos - startNanos <= maxGapNanos) {
+  private void addOutage(long partitionId, Outage added) {
+    List<Outage> outages = listOutages(partitionId);
+    if (outages.stream()
+        .anyMatch(known ->
+            known.startNanos() <= added.startNanos() && added.endNanos() <= known.endNanos())) {
       return;
     }
-    List<Outage> outages = listOutages(partitionId);
-    outages.add(new Outage(startNanos, endNanos));
+    outages.add(added);
     outages.sort(Comparator.comparingLong(Outage::startNanos));
     if (outages.size() > MAX_OUTAGE_COUNT) {
       Outage first = outages.removeFirst();
       outages.set(
-          0, new Outage(first.startNanos, Math.max(first.endNanos, outages.getFirst().endNanos)));
+          0,
+          new Outage(
+              first.startNanos(), Math.max(first.endNanos(), outages.getFirst().endNanos())));
     }
     ByteWriter value = new ByteWriter(2 * Long.BYTES * outages.size());
     value.writeVarint(outages.size());
     for (Outage outage : outages) {
-      value.writeLong(outage.startNanos);
-      value.writeLong(outage.endNanos);
+      value.writeLong(outage.startNanos());
+      value.writeLong(outage.endNanos());
     }
     byte[] key = createKey(partitionId, OUTAGES_SUFFIX);
-    table.putEntry(table.findAddress(key), key, endNanos, value);
+    table.putEntry(table.findAddress(key), key, added.endNanos(), value);
   }
 
   private static byte[] createKey(long partitionId, byte suffix) {

@@ -15,6 +15,7 @@ import dev.penstock.operator.Holder;
 import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.Outage;
 import dev.penstock.operator.RestoreContext;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.step.JunctionCompiler;
@@ -84,7 +85,8 @@ class SilenceReferenceTest {
     ListMultimap<Long, Long> timesByKey = ArrayListMultimap.create();
     ListMultimap<Object, ReferenceSilence.Event> eventsByKey = ArrayListMultimap.create();
     Deque<InputAvailability> readings = new ArrayDeque<>();
-    InputAvailability reading = new InputAvailability(0, _ -> true, 0, 0);
+    InputAvailability reading = new InputAvailability(0, _ -> true, List.of(), 0);
+    List<Outage> otherOutages = new ArrayList<>();
     long ownOutageEnd = 100;
     long otherOutageEnd = 0;
     long observedNanos = 0;
@@ -92,9 +94,11 @@ class SilenceReferenceTest {
       boolean hasLoad = second < 1900;
       observedNanos += second > Math.max(ownOutageEnd, otherOutageEnd) ? SECOND : 0;
       if (second > otherOutageEnd) {
-        readings.add(new InputAvailability(0, _ -> true, otherOutageEnd * SECOND, second * SECOND));
+        readings.add(
+            new InputAvailability(0, _ -> true, List.copyOf(otherOutages), second * SECOND));
         if (hasLoad && random.nextInt(50) == 0) {
           otherOutageEnd = second + random.nextInt(4, 20);
+          otherOutages.add(new Outage(second * SECOND, otherOutageEnd * SECOND));
         }
       }
       if (second < ownOutageEnd) {

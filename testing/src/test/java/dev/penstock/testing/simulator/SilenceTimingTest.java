@@ -9,7 +9,6 @@ import dev.penstock.core.data.Keys;
 import dev.penstock.engine.api.Partitions.AppendRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.SimulatedServer;
-import dev.penstock.testing.KnownBugs;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a {@code silence} emits, on a cluster whose keys report every second. */
 final class SilenceTimingTest {
@@ -73,9 +74,10 @@ final class SilenceTimingTest {
     cluster.simulation.runFor(Duration.ofMinutes(1));
     cluster.simulation.startAll();
 
-    cluster.simulation.runFor(Duration.ofSeconds(6));
+    // Of the 6 s, 2 have passed between the change and the outage.
+    cluster.simulation.runFor(Duration.ofSeconds(4));
     assertThat(listEvents()).isEmpty();
-    cluster.simulation.runFor(Duration.ofSeconds(15));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
     assertThat(listEvents()).hasSize(KEYS.size());
   }
 
@@ -165,12 +167,46 @@ final class SilenceTimingTest {
     cluster.setPaused("p.silence", false);
     sendHeartbeats(keys, 5);
 
-    KnownBugs.expectFailure(
-        "new4-5",
-        () ->
-            assertThat(listEvents())
-                .filteredOn(event -> keys.contains(event.split(" ", 2)[0]))
-                .containsExactly(keys.getFirst() + " true", keys.getFirst() + " false"));
+    assertThat(listEvents())
+        .filteredOn(event -> keys.contains(event.split(" ", 2)[0]))
+        .containsExactly(keys.getFirst() + " true", keys.getFirst() + " false");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, none", "3, none", "1, restart", "3, restart", "3, full", "3, repartition"})
+  void emitsTheSameAlertsAfterAPauseWithSparseRecords(int partitionCount, String event) {
+    String ingestor = ScriptedCluster.INGESTOR + ", 'maxBacklog': '1MiB', 'partitions': ";
+    cluster.applyChange(List.of(createNode("p.in", "data-1", ingestor + partitionCount)));
+    List<String> keys = listKeysOfFirstPartition().subList(0, 3);
+    sendHeartbeats(keys, 3);
+    cluster.setPaused("p.silence", true);
+    for (int round = 0; round < 6; round++) {
+      cluster.appendRecords("p.in", keys.subList(round == 5 ? 0 : 1, round < 2 ? 3 : 2));
+      cluster.simulation.runFor(Duration.ofSeconds(round == 5 ? 0 : 4));
+    }
+    switch (event) {
+      case "restart" -> {
+        cluster.simulation.getServers().forEach(SimulatedServer::kill);
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        cluster.simulation.startAll();
+        cluster.simulation.runFor(Duration.ofSeconds(4));
+      }
+      case "full" -> {
+        submitWithoutWaiting(cluster.getNode("p.in").nodeKey() + 1, "x".repeat(2 << 20));
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+      }
+      case "repartition" ->
+          cluster.applyChange(List.of(createNode("p.in", "data-1", ingestor + 1)));
+      default -> {}
+    }
+
+    cluster.setPaused("p.silence", false);
+    sendHeartbeats(keys.subList(0, 2), 5);
+
+    assertThat(listEvents())
+        .filteredOn(alert -> keys.contains(alert.split(" ", 2)[0]))
+        .containsExactlyInAnyOrder(
+            keys.getFirst() + " true", keys.getFirst() + " false", keys.getLast() + " true");
   }
 
   private List<String> listKeysOfFirstPartition() {
