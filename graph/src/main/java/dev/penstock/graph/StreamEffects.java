@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
@@ -67,7 +68,13 @@ final class StreamEffects {
             .toList();
     changes.forEach(change ->
         addSiblingGates(change, ingestorKeysByNode.getOrDefault(change.nodeKey(), Set.of())));
-    changes.forEach(change -> addBarrier(change.ingestorKey()));
+    for (FlowChange change : changes) {
+      // The consumers of a stream would wait forever for a barrier that no input carries.
+      Preconditions.checkState(
+          addBarrier(change.ingestorKey()),
+          "No input carries the barrier: stream=%s",
+          change.ingestorId());
+    }
     Set<Long> parentKeys =
         transition.streamChanges().stream()
             .filter(change -> change.oldNode() == null)
@@ -191,12 +198,25 @@ final class StreamEffects {
   }
 
   /**
-   * Returns whether a new input is behind the junction in the old graph, and so awaits its barrier.
+   * Returns whether a new input can await the barrier of the stream {@code key}, which then must
+   * not await the input's. Only an old stream omits an input: it has its old ones to carry the
+   * barrier, and every cycle of old and new edges has a new edge into an old stream.
    */
   private boolean isReversed(long inputKey, long key) {
-    return !oldGraph.getExecutedFlows(key).inputs().containsKey(inputKey)
+    return oldGraph.startsStream(key)
+        && !oldGraph.getExecutedFlows(key).inputs().containsKey(inputKey)
         && Iterables.contains(
-            Traverser.<Long>forGraph(this::findInputKeys).breadthFirst(inputKey), key);
+            Traverser.<Long>forGraph(this::findAwaitedKeys).breadthFirst(inputKey), key);
+  }
+
+  /** Returns the streams whose barriers can precede that of {@code key}: inputs, and its parent. */
+  private Set<Long> findAwaitedKeys(long key) {
+    Set<Long> keys = findInputKeys(key);
+    GraphNode node = graph.findNodeByKey(key);
+    if (node != null && oldGraph.startsStream(node.getParentKey())) {
+      keys.add(node.getParentKey());
+    }
+    return keys;
   }
 
   private void addDrains(FlowChange change, Set<Long> parentKeys) {

@@ -134,7 +134,17 @@ final class StreamEditGenerator {
                                 : input)
                         .toList()));
           }
+          if (random.nextInt(3) == 0) {
+            insertHolder(graph.nodes.get(first.index()));
+          }
         });
+  }
+
+  private void insertHolder(StreamNode consumer) {
+    int index = allocateIndex(consumer.inputs(), consumer.index());
+    putNode(
+        StreamNode.createJunction(index, consumer.inputs(), EMPTY_LOGIC.withHolder(pickHolder())));
+    putNode(consumer.withInputs(createInputs(index)));
   }
 
   private void insertReplicatedRelay(StreamNode consumer) {

@@ -41,14 +41,15 @@ enum StreamFeature {
   /** Changes replace ingestors while their sources are idle. */
   INGESTOR_REPLACEMENT(25),
   /**
-   * Relays shuffle the records by their key. Only {@link StreamRun#runSeedWithKeyedRelays} has it.
+   * Relays shuffle the records by their key. {@link StreamRun#runSeedWithKeyedRelays} and half of
+   * the runs with {@link #SWAPS} have it.
    */
   KEYED_RELAYS(0),
   /** Sinks have a {@code rollAfter}. Only {@link StreamRun#runSeedWithRollingSinks} has it. */
   ROLLING_SINKS(0),
   /**
-   * Changes swap two nodes, reverse edges and reorder inputs, among more replicated relays. Only
-   * {@link StreamRun#runSeedWithSwaps} has it.
+   * Changes swap two nodes, insert a holder between them, reverse edges and reorder inputs, among
+   * more replicated relays. Only {@link StreamRun#runSeedWithSwaps} has it.
    */
   SWAPS(0),
   /** Operators pause and resume emitters and junctions. */

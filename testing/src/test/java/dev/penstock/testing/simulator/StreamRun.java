@@ -83,7 +83,11 @@ final class StreamRun {
   }
 
   static ClusterRun.Summary runSeedWithSwaps(long seed) {
-    return runSeed(seed, Set.of(StreamFeature.SWAPS));
+    return runSeed(
+        seed,
+        seed % 2 == 0
+            ? Set.of(StreamFeature.SWAPS)
+            : Set.of(StreamFeature.SWAPS, StreamFeature.KEYED_RELAYS));
   }
 
   private ClusterRun.Summary runPhases() {

@@ -6,20 +6,29 @@ import static dev.penstock.testing.simulator.StreamNode.createInputs;
 import static dev.penstock.testing.simulator.StreamNode.createJunction;
 import static dev.penstock.testing.simulator.StreamNode.createReplicatedRelay;
 
+import com.google.common.collect.Collections2;
+import com.google.common.primitives.Ints;
 import dev.penstock.simulation.Simulation;
 import dev.penstock.testing.simulator.StreamNode.Holder;
+import dev.penstock.testing.simulator.StreamNode.Kind;
+import dev.penstock.testing.simulator.StreamNode.Logic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Replicated relays change their position on a path while a sort holds records. */
+/** Relays change their position on a path while a junction holds records. */
 final class SwappedRelayTest {
   private static final int SORT = 10;
   private static final int FIRST_RELAY = 11;
   private static final int SECOND_RELAY = 12;
+  private static final int KEYED_RELAY = 13;
+  private static final int WINDOW = 14;
 
   @Test
   void deliversAfterARelayMovesBeforeTheSort() {
@@ -46,6 +55,19 @@ final class SwappedRelayTest {
         createChain(SORT, FIRST_RELAY, SECOND_RELAY),
         createChain(FIRST_RELAY, SECOND_RELAY, SORT),
         createChain(SORT, SECOND_RELAY, FIRST_RELAY));
+  }
+
+  /** Each order of two streams becomes each order of all three. */
+  @ParameterizedTest
+  @MethodSource("listStreamOrders")
+  void deliversAfterAStreamIsAddedAmongReorderedOnes(List<Integer> order) {
+    for (List<Integer> newOrder : listStreamOrders()) {
+      checkGraphs(createChain(order.get(0), order.get(1)), createChain(Ints.toArray(newOrder)));
+    }
+  }
+
+  static Collection<List<Integer>> listStreamOrders() {
+    return Collections2.orderedPermutations(List.of(SORT, KEYED_RELAY, WINDOW));
   }
 
   /** Sends two readings under each graph. The sort holds the last four. */
@@ -77,9 +99,12 @@ final class SwappedRelayTest {
     for (int index : indexes) {
       List<NodeSpec.Input> inputs = createInputs(nodes.getLast().index());
       nodes.add(
-          index == SORT
-              ? createJunction(index, inputs, StreamNode.Logic.EMPTY.withHolder(Holder.SORT_4))
-              : createReplicatedRelay(index, inputs));
+          switch (index) {
+            case SORT -> createJunction(index, inputs, Logic.EMPTY.withHolder(Holder.SORT_4));
+            case WINDOW -> createJunction(index, inputs, Logic.EMPTY.withHolder(Holder.WINDOW_4));
+            case KEYED_RELAY -> new StreamNode(index, Kind.KEYED_RELAY, inputs, 2, Logic.EMPTY, "");
+            default -> createReplicatedRelay(index, inputs);
+          });
     }
     nodes.add(createEmitter(1000, createInputs(nodes.getLast().index()), 1));
     return new StreamGraph(nodes);
