@@ -1155,6 +1155,7 @@ class MosquittoTest {
                 storedHashes,
                 RestoreEpoch.NONE,
                 false,
+                List.of(),
                 output));
     resources.add(source::close);
     latestSource = source;

@@ -91,7 +91,8 @@ final class FinalOffsets {
               names.putIfAbsent(partition, group.metadata());
             }
           });
-      var offsets = positions.createGroupOffsets(names, FINAL_SUFFIX);
+      var offsets =
+          positions.createGroupOffsets(names, " " + System.currentTimeMillis() + FINAL_SUFFIX);
       if (!offsets.isEmpty()) {
         session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
       }

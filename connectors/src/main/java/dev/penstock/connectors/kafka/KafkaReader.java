@@ -8,6 +8,7 @@ import dev.penstock.connectors.session.SourceMemory;
 import dev.penstock.connectors.session.SourceWriter;
 import dev.penstock.core.connector.EpochPosition;
 import dev.penstock.core.connector.SourceConnection;
+import dev.penstock.core.data.RestoreGap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +45,10 @@ final class KafkaReader implements SessionThread.Body {
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   static final int REQUEST_TIMEOUT_MILLIS = 10_000;
 
-  /** Ends the metadata of a group offset that its ingestor will not read beyond. */
+  /**
+   * Ends the metadata of a group offset that its ingestor will not read beyond, after the epoch
+   * milliseconds of its commit.
+   */
   static final String FINAL_SUFFIX = " final";
 
   private static final byte[] NO_BYTES = {};
@@ -67,6 +71,7 @@ final class KafkaReader implements SessionThread.Body {
   private final PollSizeLimit pollLimit = new PollSizeLimit();
   private final Map<String, Long> settingsUpdate;
   private final long restoreEpoch;
+  private final List<RestoreGap> restoreGaps;
 
   /** Whether the group may have offsets that the original of a restored cluster has committed. */
   private boolean isGroupFromBeforeRestore;
@@ -87,6 +92,7 @@ final class KafkaReader implements SessionThread.Body {
             settings, context.ingestor().path("source"), context.positions());
     this.settings = settings;
     restoreEpoch = context.restoreEpoch().value();
+    restoreGaps = context.restoreGaps();
     isGroupFromBeforeRestore =
         context.positions().getOrDefault(RESTORE_POSITION, 0L) < restoreEpoch;
     isStartedBeforeRestore = context.isRestored();
@@ -272,6 +278,7 @@ final class KafkaReader implements SessionThread.Body {
                 topic ->
                     isGroupFromBeforeRestore
                         && (isStartedBeforeRestore || submittedOffsets.hasTopic(topic)),
+                restoreGaps,
                 this::addGap);
         seekToOffsets(finder.findStartOffsets(consumer, reachable), true);
         if (hasNewPartition || isGroupFromBeforeRestore) {

@@ -1,11 +1,16 @@
 package dev.penstock.connectors.kafka;
 
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.core.data.RestoreGap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
@@ -29,7 +34,11 @@ record StartOffsetFinder(
     KafkaPositions submittedOffsets,
     Map<TopicPartition, String> positionNames,
     Predicate<String> isTopicFromBeforeRestore,
+    List<RestoreGap> restoreGaps,
     GapListener gaps) {
+  private static final Pattern TIMED_MARK =
+      Pattern.compile(" (\\d{1,18})" + KafkaReader.FINAL_SUFFIX);
+
   /** Learns of messages that Kafka has lost. */
   interface GapListener {
     void addGap(TopicPartition partition, long expectedOffset, long nextOffset);
@@ -105,6 +114,14 @@ record StartOffsetFinder(
     return offsets;
   }
 
+  /** A final mark of release 0.4.0 has no time. */
+  private boolean isMarkedInRestoreGap(OffsetAndMetadata group) {
+    Matcher mark = TIMED_MARK.matcher(group.metadata());
+    long timeNanos = mark.find() ? TimeUnit.MILLISECONDS.toNanos(Long.parseLong(mark.group(1))) : 0;
+    return restoreGaps.stream()
+        .anyMatch(gap -> timeNanos > gap.cutNanos() && timeNanos < gap.restoreNanos());
+  }
+
   /** Returns the ingestor's own offset or else the group's, or null if neither applies. */
   private @Nullable OffsetAndMetadata findKnownOffset(
       TopicPartition partition, @Nullable OffsetAndMetadata group) {
@@ -113,9 +130,9 @@ record StartOffsetFinder(
     if (group == null) {
       return own;
     }
-    boolean isOfThisLog =
-        KafkaPositions.isSameLog(name, group.metadata().replace(KafkaReader.FINAL_SUFFIX, ""));
-    if (isOfThisLog && isTopicFromBeforeRestore.test(partition.topic())) {
+    boolean isOfThisLog = KafkaPositions.isSameLog(name, group.metadata().replaceFirst(" .*", ""));
+    if (isOfThisLog
+        && (isTopicFromBeforeRestore.test(partition.topic()) || isMarkedInRestoreGap(group))) {
       // The original cluster read beyond the cut, perhaps in partitions that were added since.
       return own;
     }

@@ -196,6 +196,7 @@ class SourceWriterTest {
             new long[0],
             RestoreEpoch.NONE,
             false,
+            List.of(),
             output),
         List.of("f0"),
         message -> message.getBytes(StandardCharsets.UTF_8),
@@ -259,6 +260,7 @@ class SourceWriterTest {
                 new long[0],
                 RestoreEpoch.NONE,
                 false,
+                List.of(),
                 submission -> {
                   partCounts.add(submission.parts().size());
                   submission.onDurable().run();
@@ -306,6 +308,7 @@ class SourceWriterTest {
                 storedHashes,
                 RestoreEpoch.NONE,
                 false,
+                List.of(),
                 submitted::complete),
             List.of("a", "b"),
             index -> messages[index].replace('\'', '"').getBytes(StandardCharsets.UTF_8),

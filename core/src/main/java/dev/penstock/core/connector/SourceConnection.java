@@ -4,6 +4,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RestoreEpoch;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Locale;
@@ -99,6 +100,7 @@ public interface SourceConnection {
       long[] messageHashes,
       RestoreEpoch restoreEpoch,
       boolean isRestored,
+      List<RestoreGap> restoreGaps,
       Consumer<Submission> output) {}
 
   /**

@@ -185,6 +185,7 @@ final class SourceRunner {
             writer.getState().getPartition().getSource().getMessages().copyHashes(),
             RestoreEpoch.fromGeneration(writer.getGeneration()),
             log.getItem().hasRestoredSource(),
+            log.getItem().restoreGaps(),
             submission ->
                 loop.execute(() -> {
                   if (number == connectionNumber) {

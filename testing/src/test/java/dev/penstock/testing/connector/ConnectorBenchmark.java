@@ -402,6 +402,7 @@ class ConnectorBenchmark {
                   new long[0],
                   RestoreEpoch.NONE,
                   false,
+                  List.of(),
                   output));
       assertThat(done.await(1, TimeUnit.MINUTES)).as("remainingCount=" + remainingCount).isTrue();
       connection.close();

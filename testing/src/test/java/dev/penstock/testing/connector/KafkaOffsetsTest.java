@@ -303,7 +303,7 @@ final class KafkaOffsetsTest {
     var offsets = kafka.admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
     offsets.replaceAll((_, offset) ->
         new OffsetAndMetadata(
-            offset.offset(), offset.leaderEpoch(), offset.metadata().replace(" final", "")));
+            offset.offset(), offset.leaderEpoch(), offset.metadata().replaceFirst(" .*final", "")));
     kafka.admin.alterConsumerGroupOffsets(topic, offsets).all().get();
     defineSource(List.of(topic), "earliest");
     readAndFinish("p.in", positions, 1);
@@ -732,6 +732,7 @@ final class KafkaOffsetsTest {
             new long[0],
             RestoreEpoch.NONE,
             false,
+            List.of(),
             submission -> applySubmission(generation, submission, positions, numbers)));
   }
 

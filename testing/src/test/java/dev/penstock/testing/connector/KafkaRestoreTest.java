@@ -176,6 +176,39 @@ final class KafkaRestoreTest {
     }
   }
 
+  @Test
+  void readsAllMessagesOfASourceThatTheOriginalHadOnlyAfterTheCut(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    Path original = directory.resolve("original");
+    Path restored = directory.resolve("restored");
+    Path archive = directory.resolve("archive");
+    try (KafkaBroker kafka =
+            new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+        RecordingSink sink = new RecordingSink()) {
+      kafka.createTopic(TOPIC, 1 << 20);
+      try (ClusterApi cluster = new ClusterApi(original)) {
+        cluster.applyChange(
+            Map.of("q.in", parseNode("kind: ingestor, key: id, schema: {id: int}")));
+        assertThat(runOn(original, "backup --max-pause 5s " + archive)).contains("Backed up");
+        cluster.applyChange(createNodes(kafka, sink));
+        publishBatch(kafka);
+        waitForLastReading(sink, 0);
+        removePipeline(cluster, kafka);
+      }
+      int originalRowCount = sink.getRecords("out").size();
+
+      try (ClusterApi cluster = new ClusterApi(restored)) {
+        assertThat(runOn(restored, "restore --yes " + archive)).contains("Restored revision 1");
+        cluster.applyChange(createNodes(kafka, sink));
+        publishBatch(kafka);
+        waitForLastReading(sink, originalRowCount);
+      }
+
+      assertThat(sink.getValues("out", "number").stream().skip(originalRowCount))
+          .containsAll(LongStream.range(0, publishedCount).boxed().toList());
+    }
+  }
+
   /** Writes 100 MB of incompressible readings whose number is negative. */
   private static Path writeLargeFile(Path directory) throws IOException {
     Random random = new Random(1);

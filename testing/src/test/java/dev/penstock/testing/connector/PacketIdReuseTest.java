@@ -80,6 +80,7 @@ class PacketIdReuseTest {
             hashes,
             RestoreEpoch.NONE,
             false,
+            List.of(),
             output),
         List.of("state"),
         PacketIdReuseTest::createPayload,
