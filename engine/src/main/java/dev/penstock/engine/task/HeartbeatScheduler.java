@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import com.google.common.math.LongMath;
 import dev.penstock.engine.clock.InputCuts;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.owner.ServingLog;
@@ -51,6 +52,12 @@ final class HeartbeatScheduler {
   /** When {@link #timer} fires, in monotonic time. */
   private long timerNanos;
 
+  /**
+   * Limits the interval, and doubles with each round. Only a sweep shows a new primary the windows
+   * that its predecessor has deferred.
+   */
+  private long maxIntervalNanos;
+
   private long nextRoundNanos;
   private long stateId;
   private EventLoop.@Nullable Timer timer;
@@ -71,6 +78,8 @@ final class HeartbeatScheduler {
     account = log.getStateAccount();
     ownStreamId = log.getLogId();
     nextRoundNanos = loop.getMonotonicNanos();
+    maxIntervalNanos =
+        state.getStream(ownStreamId).barrierRevision() > 0 ? MIN_INTERVAL_NANOS : Long.MAX_VALUE;
     retries = new HeartbeatRetries(links, this::listClocklessLanes, progress);
   }
 
@@ -142,7 +151,7 @@ final class HeartbeatScheduler {
     long intervalNanos =
         state.getStream(ownStreamId).holdsOlderRows()
             ? MIN_INTERVAL_NANOS
-            : getIntervalNanos(current);
+            : Math.min(maxIntervalNanos, getIntervalNanos(current));
     setTimer(
         dueNanos == Long.MAX_VALUE ? intervalNanos : Math.min(intervalNanos, getDueDelayNanos()));
   }
@@ -207,6 +216,7 @@ final class HeartbeatScheduler {
       retries.start();
     }
     cuts.requestCuts();
+    maxIntervalNanos = LongMath.saturatedMultiply(maxIntervalNanos, 2);
     scheduleRequests(junction);
   }
 }

@@ -214,19 +214,19 @@ class ReplayHistoryTest extends ReplayFixture {
   @Test
   void releasesTheRowsOfASortBeforeItsReset() throws IOException {
     String sort = TIME + "{sort: {time: time, lateness: 50s, idleTimeout: 1h}}";
-    String graph =
-        """
-        pipelines:
-          drained:
-            nodes:
-              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
-              step: {kind: junction, inputs: [source], steps: [%s]}
-              totals: {kind: junction, inputs: [step], steps: [%s]}
-              out: {kind: emitter, inputs: [totals], sink: {type: http, url: "%s"}}
-        """;
     Graph drained = new Graph("drained", TOTAL);
     String revision =
-        drained.pipeline.applyText(graph.formatted(sort, TOTAL, sink.getUrl("drained")));
+        drained.pipeline.applyText(
+            """
+            pipelines:
+              drained:
+                nodes:
+                  source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+                  step: {kind: junction, inputs: [source], steps: [%s]}
+                  totals: {kind: junction, inputs: [step], steps: [%s]}
+                  out: {kind: emitter, inputs: [totals], sink: {type: http, url: "%s"}}
+            """
+                .formatted(sort, TOTAL, sink.getUrl("drained")));
     drained.sendValues("source", 1, 100);
     resetStep("drained", sort);
     drained.sendValues("source", 200, 300);

@@ -55,7 +55,7 @@ final class ClusterSimulationTest {
 
   @Test
   void repairsBadChangesExactlyThroughFaults() throws InterruptedException {
-    checkSeeds(ReplayRun::runSeed, 12);
+    checkSeeds(ReplayRun::runSeed, 16);
   }
 
   @Test

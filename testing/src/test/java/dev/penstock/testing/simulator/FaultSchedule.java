@@ -23,9 +23,6 @@ final class FaultSchedule {
   /** False if a check needs the order of ingest times on different servers. */
   boolean stepsClocks = true;
 
-  /** False if a check needs the retained records, which a full disk evicts. */
-  boolean fillsDisks = true;
-
   private long firstClockStepNanos = Long.MAX_VALUE;
 
   private final SimulatedCluster cluster;
@@ -212,11 +209,7 @@ final class FaultSchedule {
       default ->
           inject(
               "fill disk " + name,
-              () ->
-                  server
-                      .getDisk()
-                      .setCapacityBytes(
-                          fillsDisks ? server.getDisk().getUsedBytes() : Long.MAX_VALUE / 2),
+              () -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes()),
               () -> server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2));
     }
   }

@@ -30,7 +30,7 @@ final class RepartitionSource {
   /** The id of the first copy of each row. */
   final Map<Row, String> idsByRow = new LinkedHashMap<>();
 
-  private final Map<Row, Long> revisionsByRow = new HashMap<>();
+  final Map<Row, Long> revisionsByRow = new HashMap<>();
   private SimulatedCluster cluster;
   private final String ingestorId;
   private final String producerId;

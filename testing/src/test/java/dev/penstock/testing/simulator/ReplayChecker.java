@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ final class ReplayChecker {
   private final int destination;
   private final ReplayGraph.Stage stage;
   private final boolean hasVersions;
+  private final boolean isRepaired;
+  private final Set<Object> completeKeys;
 
   /** By the identity of an output. */
   private final Map<List<Object>, List<Object>> expectedValues = new LinkedHashMap<>();
@@ -25,7 +28,13 @@ final class ReplayChecker {
   private final Map<List<Object>, String> expectedIds = new HashMap<>();
 
   ReplayChecker(
-      RunHistory history, ReplayGraph graph, int stageIndex, List<RepartitionSource> sources) {
+      RunHistory history,
+      ReplayGraph graph,
+      int stageIndex,
+      List<RepartitionSource> sources,
+      boolean isRepaired) {
+    this.isRepaired = isRepaired;
+    completeKeys = graph.listKeysWithCompleteWindows(sources);
     this.history = history;
     destination = stageIndex;
     stage = graph.job.stages.get(stageIndex);
@@ -44,7 +53,7 @@ final class ReplayChecker {
 
   /** Returns the first difference, or null. Later deliveries can remove one. */
   @Nullable String findViolation() {
-    if (expectedValues.isEmpty()) {
+    if (expectedValues.isEmpty() && isRepaired) {
       return "The reference evaluator has no output";
     }
     Map<String, RunHistory.Output> outputsById = new LinkedHashMap<>();
@@ -69,6 +78,9 @@ final class ReplayChecker {
         outputsById.put(output.id(), output);
       }
     }
+    if (!isRepaired) {
+      return null;
+    }
     Map<List<Object>, List<RunHistory.Output>> outputsByIdentity =
         outputsById.values().stream()
             .collect(Collectors.groupingBy(output -> getIdentity(output.fields())));
@@ -80,6 +92,8 @@ final class ReplayChecker {
       if ((kept.size() != 1 && !stage.hasParts())
           || !(stage.hasParts() ? sumValues(kept) : getValues(kept.getFirst().fields()))
               .equals(expected.getValue())
+          || (completeKeys.contains(expected.getKey().getFirst())
+              && !Boolean.FALSE.equals(kept.getFirst().fields().get("partial")))
           || (id != null && !id.equals(kept.getFirst().id()))) {
         return "Expected one output for %s with values=%s, id=%s, but the sink has %s"
             .formatted(expected.getKey(), expected.getValue(), id, outputs);

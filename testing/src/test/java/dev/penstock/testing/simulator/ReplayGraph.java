@@ -7,10 +7,14 @@ import dev.penstock.graph.Operation;
 import dev.penstock.testing.simulator.RepartitionSource.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
@@ -102,6 +106,19 @@ final class ReplayGraph {
   private final String idleTimeout;
   private final boolean hasKeyedRelay;
 
+  /** Whether the second ingestor has a junction of its own, so that no change has it in scope. */
+  private final boolean bypassesChanges;
+
+  /**
+   * By the first revision of the records, the factor that their values must have after the replays.
+   */
+  private final TreeMap<Long, Integer> factors = new TreeMap<>(Map.of(0L, 1));
+
+  /** By the revisions that have edited {@code clean}, the indexes that it passes. */
+  private final TreeMap<Long, LongPredicate> liveFilters = new TreeMap<>();
+
+  private LongPredicate badFilter = _ -> true;
+
   ReplayGraph(RandomGenerator random) {
     this.random = random;
     job = Job.values()[random.nextInt(Job.values().length)];
@@ -110,6 +127,12 @@ final class ReplayGraph {
     hasKeyedRelay = job == Job.BILLING && random.nextInt(3) == 0;
     addsLastStageLater = job == Job.BILLING && random.nextInt(4) == 0;
     idleTimeout = random.nextBoolean() ? "300ms" : "7d";
+    // A split without the barrier of each ingestor is refused.
+    bypassesChanges =
+        partitionCounts.length > 1
+            && job != Job.SPLIT_WINDOW
+            && job != Job.WINDOW_OF_TOTALS
+            && random.nextBoolean();
   }
 
   private static Stage createTotal() {
@@ -138,7 +161,10 @@ final class ReplayGraph {
   List<Operation> createNodes() {
     List<Operation> nodes = new ArrayList<>();
     IntStream.range(0, partitionCounts.length).forEach(index -> nodes.add(repartition(index)));
-    nodes.add(createRevert());
+    nodes.add(putClean("index > 0", 1));
+    if (bypassesChanges) {
+      nodes.add(putFilter("p.other", List.of("p.in1"), "index > 0", 1));
+    }
     if (hasKeyedRelay) {
       nodes.add(
           put("p.relay", "'kind': 'relay', 'inputs': ['stage0'], 'key': 'key', 'partitions': 2"));
@@ -154,15 +180,44 @@ final class ReplayGraph {
 
   /** Drops some or all records, or alters their values. */
   Operation createBadChange() {
-    return switch (random.nextInt(3)) {
-      case 0 -> putClean("index < 0", 1);
-      case 1 -> putClean("index % 3 == 1", 1);
+    int kind = random.nextInt(3);
+    badFilter = index -> kind == 2 || (kind == 1 && index % 3 == 1);
+    int factor = factors.lastEntry().getValue();
+    return switch (kind) {
+      case 0 -> putClean("index < 0", factor);
+      case 1 -> putClean("index % 3 == 1", factor);
       default -> putClean("index > 0", 10);
     };
   }
 
-  Operation createRevert() {
-    return putClean("index > 0", 1);
+  /** Reverts the bad change, or gives its records and all later ones a new factor. */
+  Operation createFix(long badRevision) {
+    if (job != Job.RESAMPLE && random.nextInt(3) == 0) {
+      factors.put(badRevision, factors.lastEntry().getValue() + 1);
+    }
+    return putClean("index > 0", factors.lastEntry().getValue());
+  }
+
+  void addCleanRevision(long revision, boolean isBad) {
+    liveFilters.put(revision, isBad ? badFilter : _ -> true);
+  }
+
+  /**
+   * Returns the keys whose windows no change makes partial, because each has seen a record of them.
+   */
+  Set<Object> listKeysWithCompleteWindows(List<RepartitionSource> sources) {
+    Map<Object, Set<Long>> revisionsByKey = new HashMap<>();
+    for (RepartitionSource source :
+        job == Job.KEPT_WINDOW && !bypassesChanges ? sources : List.<RepartitionSource>of()) {
+      source.revisionsByRow.forEach((row, revision) -> {
+        Map.Entry<Long, LongPredicate> filter = liveFilters.floorEntry(revision);
+        if (filter.getValue().test(row.number())) {
+          revisionsByKey.computeIfAbsent(row.key(), _ -> new HashSet<>()).add(filter.getKey());
+        }
+      });
+    }
+    revisionsByKey.values().removeIf(revisions -> revisions.size() < liveFilters.size());
+    return revisionsByKey.keySet();
   }
 
   Operation createRepartitioning() {
@@ -185,7 +240,7 @@ final class ReplayGraph {
    */
   Map<String, List<Map<String, Object>>> computeOutputs(
       int stageIndex, List<RepartitionSource> sources) {
-    List<ReferenceSteps> chain = new ArrayList<>(List.of(createReference(createRevert())));
+    List<ReferenceSteps> chain = new ArrayList<>();
     // A sort changes no record.
     IntStream.rangeClosed(0, job == Job.SORT ? -1 : stageIndex)
         .forEach(index -> chain.add(createReference(putStage(index))));
@@ -201,8 +256,21 @@ final class ReplayGraph {
         if (job == Job.SORT && lastNumbers.getOrDefault(row.key(), 0L) == row.number()) {
           return;
         }
+        int factor =
+            bypassesChanges && source == sources.getLast()
+                ? 1
+                : factors.floorEntry(source.revisionsByRow.get(row)).getValue();
         List<Map<String, Object>> records =
-            List.of(Map.of("key", row.key(), "index", row.number(), "time", row.timeNanos()));
+            List.of(
+                Map.of(
+                    "key",
+                    row.key(),
+                    "index",
+                    row.number(),
+                    "time",
+                    row.timeNanos(),
+                    "value",
+                    row.number() * row.number() * factor));
         for (ReferenceSteps steps : chain) {
           records =
               records.stream()
@@ -221,10 +289,19 @@ final class ReplayGraph {
   }
 
   private Operation putClean(String filter, int factor) {
-    return put(
+    return putFilter(
         "p.clean",
+        listIngestorIds().subList(0, bypassesChanges ? 1 : partitionCounts.length),
+        filter,
+        factor);
+  }
+
+  private static Operation putFilter(
+      String nodeId, List<String> inputs, String filter, int factor) {
+    return put(
+        nodeId,
         "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': '%s'}, {'set': {'value': 'index * index * %d'}}]"
-            .formatted(String.join("', '", listIngestorIds()), filter, factor));
+            .formatted(String.join("', '", inputs), filter, factor));
   }
 
   private Operation putStage(int index) {
@@ -232,7 +309,9 @@ final class ReplayGraph {
         "p.stage" + index,
         "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]"
             .formatted(
-                index == 0 ? "clean" : hasKeyedRelay ? "relay" : "stage" + (index - 1),
+                index == 0
+                    ? (bypassesChanges ? "clean', 'other" : "clean")
+                    : hasKeyedRelay ? "relay" : "stage" + (index - 1),
                 job.stages.get(index).steps().replace("IDLE", idleTimeout)));
   }
 

@@ -23,15 +23,18 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * One seed of bad changes, their reverts and replays, under load and faults. A replay is repeated
- * only if it reports held rows. Afterwards, the sinks must satisfy {@link ReplayChecker}.
+ * One seed of bad changes, their reverts or forward fixes, and replays, under load and faults. A
+ * replay may be refused only for held rows, or for records that a full disk has evicted.
+ * Afterwards, the sinks must satisfy {@link ReplayChecker}.
  */
 final class ReplayRun {
   private static final Schema SCHEMA =
@@ -43,8 +46,18 @@ final class ReplayRun {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final int KEY_COUNT = 6;
 
-  /** Faults can restart a replay so often that it never ends, so they stop at this time. */
-  private static final Duration FAULT_END = Duration.ofSeconds(45);
+  private static final Duration SINK_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The documented failures after which a replay can be resumed. */
+  private static final Pattern RESUMABLE_ERROR =
+      Pattern.compile("Cannot deliver to the sink|has a backlog that does not advance");
+
+  private static final Pattern EVICTION_ERROR = Pattern.compile("log of p\\.in\\d no longer holds");
+
+  /** A full disk has evicted records that a replay needs, and the replay has said so. */
+  private static final class EvictionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private static final int MAX_ATTEMPT_COUNT = 20;
 
@@ -63,14 +76,12 @@ final class ReplayRun {
   private int changeCount;
   private int replayCount;
   private boolean isStopped;
-  private boolean isHealed;
 
   private ReplayRun(long seed) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
     faults = new FaultSchedule(cluster);
-    faults.fillsDisks = false;
     graph = new ReplayGraph(random);
   }
 
@@ -97,7 +108,7 @@ final class ReplayRun {
   private ClusterRun.Summary runPhases() {
     simulation.startAll();
     simulation.runFor(Duration.ofSeconds(5));
-    applyChange(graph.createNodes());
+    graph.addCleanRevision(applyChange(graph.createNodes()), false);
     for (String ingestorId : graph.listIngestorIds()) {
       sources.add(new RepartitionSource(cluster, ingestorId, "source" + sources.size(), SCHEMA));
     }
@@ -106,6 +117,31 @@ final class ReplayRun {
     if (random.nextInt(4) > 0) {
       faults.start();
     }
+    boolean isRepaired = true;
+    try {
+      runRepairs();
+    } catch (EvictionException _) {
+      isRepaired = false;
+      cluster.deadDestinations.clear();
+    }
+    runLoad();
+    isStopped = true;
+    faults.heal();
+    simulation.runUntil(() -> runningSourceCount == 0, TIMEOUT);
+    alignClocks();
+    sendFinalRows();
+    for (int stageIndex = 0; stageIndex < graph.job.stages.size(); stageIndex++) {
+      checkSink(stageIndex, isRepaired);
+    }
+    return new ClusterRun.Summary(
+        simulation.getTraceHash(),
+        sources.stream().mapToInt(source -> source.idsByRow.size()).sum(),
+        cluster.history.outputs.size(),
+        changeCount,
+        faults.getLog().size());
+  }
+
+  private void runRepairs() {
     if (graph.addsLastStageLater) {
       int stageIndex = graph.job.stages.size() - 1;
       runLoad();
@@ -116,24 +152,12 @@ final class ReplayRun {
     for (int round = random.nextInt(1, 3); round > 0; round--) {
       repairBadChange();
     }
-    runLoad();
-    isStopped = true;
-    faults.heal();
-    simulation.runUntil(() -> runningSourceCount == 0, TIMEOUT);
-    alignClocks();
-    sendFinalRows();
-    IntStream.range(0, graph.job.stages.size()).forEach(this::checkSink);
-    return new ClusterRun.Summary(
-        simulation.getTraceHash(),
-        sources.stream().mapToInt(source -> source.idsByRow.size()).sum(),
-        cluster.history.outputs.size(),
-        changeCount,
-        faults.getLog().size());
   }
 
   private void repairBadChange() {
     runLoad();
     long badRevision = applyChange(List.of(graph.createBadChange()));
+    graph.addCleanRevision(badRevision, true);
     // The emitters then have a backlog with wrong values when the replay starts.
     List<Integer> destinations = IntStream.range(0, graph.job.stages.size()).boxed().toList();
     boolean stallsSinks = random.nextInt(4) == 0;
@@ -141,13 +165,17 @@ final class ReplayRun {
       cluster.deadDestinations.addAll(destinations);
     }
     runLoad();
-    long revertRevision = applyChange(List.of(graph.createRevert()));
+    long revertRevision = applyChange(List.of(graph.createFix(badRevision)));
+    graph.addCleanRevision(revertRevision, false);
     runLoad();
     if (graph.job == ReplayGraph.Job.KEPT_WINDOW && random.nextBoolean()) {
       sendClosingRows();
     }
     simulation.schedule(Duration.ofMillis(random.nextInt(3000)), cluster.deadDestinations::clear);
     List<Integer> stageIndexes = new ArrayList<>(destinations);
+    if (random.nextInt(4) == 0) {
+      stageIndexes.add(random.nextInt(destinations.size()));
+    }
     Collections.shuffle(stageIndexes, new Random(random.nextLong()));
     boolean hasEnd = !graph.job.installsState;
     for (int stageIndex : stageIndexes) {
@@ -208,15 +236,14 @@ final class ReplayRun {
     ReplayJob replay = cluster.await(member -> member.control().getJobs().startReplay(planned));
     for (long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
         replay.state() != ReplayJob.State.DONE && !replay.isRefused(); ) {
+      List<String> errors = listErrors(replay);
       if (simulation.getNowNanos() > deadlineNanos
-          || (replay.state() == ReplayJob.State.FAILED && faults.getLog().isEmpty())) {
+          || (replay.state() == ReplayJob.State.FAILED
+              && (faults.getLog().isEmpty()
+                  || !errors.stream().allMatch(RESUMABLE_ERROR.asPredicate())))) {
         throw new AssertionError("The replay has not finished: " + replay);
       }
       simulation.runFor(Duration.ofMillis(200));
-      if (!isHealed && simulation.getNowNanos() > FAULT_END.toNanos()) {
-        isHealed = true;
-        faults.heal();
-      }
       String requestId = Long.toString(simulation.getNowNanos());
       if (!graph.job.installsState && random.nextInt(10) == 0) {
         cluster.runOn(
@@ -230,7 +257,7 @@ final class ReplayRun {
             });
       }
       if (replay.state() == ReplayJob.State.FAILED || replay.state() == ReplayJob.State.CANCELLED) {
-        logAction("resume after " + replay.parts().stream().map(ReplayPart::error).toList());
+        logAction("resume after " + errors);
         replay =
             cluster.await(member ->
                 member
@@ -242,6 +269,10 @@ final class ReplayRun {
       }
     }
     logAction(replay);
+    RunChecker.requireEqual(
+        "Only held rows permit a refusal: " + listErrors(replay),
+        true,
+        listErrors(replay).stream().allMatch(error -> error.contains("Replay again once")));
     for (ReplayPart part : replay.parts()) {
       RunChecker.requireEqual("Failures of " + replayId, List.of(), part.counts().samples());
     }
@@ -256,6 +287,22 @@ final class ReplayRun {
           cluster.history.correctionIndexes.cardinality());
     }
     return !replay.isRefused();
+  }
+
+  private List<String> listErrors(ReplayJob replay) {
+    List<String> errors =
+        replay.parts().stream().map(ReplayPart::error).filter(Objects::nonNull).toList();
+    errors.forEach(this::checkEviction);
+    return errors;
+  }
+
+  /** Ends the replays of the run if {@code error} names an eviction that a fault explains. */
+  private void checkEviction(String error) {
+    if (EVICTION_ERROR.matcher(error).find()
+        && faults.getLog().stream().anyMatch(fault -> fault.contains("fill disk"))) {
+      logAction(error);
+      throw new EvictionException();
+    }
   }
 
   /** Repeats {@code call} on a thread of a random server while it fails with status 503. */
@@ -273,6 +320,7 @@ final class ReplayRun {
         }
         Throwable failure = results.getFirst().exceptionNow();
         if (!(failure instanceof HttpProblem problem) || problem.getStatus() != 503) {
+          checkEviction(failure.toString());
           throw new AssertionError("The replay is refused: " + failure, failure);
         }
         simulation.runFor(Duration.ofMillis(200));
@@ -359,18 +407,16 @@ final class ReplayRun {
     simulation.runUntil(() -> runningSourceCount == 0, TIMEOUT);
   }
 
-  private void checkSink(int stageIndex) {
-    ReplayChecker checker = new ReplayChecker(cluster.history, graph, stageIndex, sources);
+  /** Unless the sink {@code isRepaired}, only the replayed outputs must be right. */
+  private void checkSink(int stageIndex, boolean isRepaired) {
+    ReplayChecker checker =
+        new ReplayChecker(cluster.history, graph, stageIndex, sources, isRepaired);
     // A redelivery of a wrong value could follow the right one.
     simulation.runFor(Duration.ofSeconds(5));
     for (int seconds = 0;
-        seconds < TIMEOUT.toSeconds() && checker.findViolation() != null;
+        seconds < SINK_TIMEOUT.toSeconds() && checker.findViolation() != null;
         seconds += 5) {
       simulation.runFor(Duration.ofSeconds(5));
-      if (seconds == 30 && graph.job.holdsRange() && sources.size() > 1) {
-        // After a step of the clocks, a live window of several ingestors can be minutes late.
-        simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
-      }
     }
     String violation = checker.findViolation();
     if (violation != null) {

@@ -1,0 +1,111 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.server.response.Futures.awaitResult;
+import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.control.api.NodeFlows;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.graph.Operation;
+import dev.penstock.server.replay.ReplayContext;
+import dev.penstock.server.replay.ReplayPlanner;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The server of a replay is paused while the replay is superseded by a correct one. */
+final class ReplayLeaseTest {
+  private static final int RECORD_COUNT = 400;
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+
+  @ParameterizedTest
+  @CsvSource({"data-1, true", "data-2, true", "data-2, false"})
+  void deliversNothingAfterItsCorrections(String emitterServer, boolean cancels) {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createJunction(1),
+            createNode(
+                "p.out",
+                emitterServer,
+                "'kind': 'emitter', 'inputs': ['step'], 'sink': {'destination': 0}")));
+    cluster.appendRecords(
+        "p.in", IntStream.range(0, RECORD_COUNT).mapToObj(index -> "k" + index).toList());
+    cluster.applyChange(List.of(createJunction(2)));
+    startReplay("first", 100);
+    cluster.simulation.runUntil(
+        () -> !cluster.members.history.correctionIndexes.isEmpty(), Duration.ofSeconds(5));
+    cluster.simulation.runFor(Duration.ofMillis(100));
+
+    cluster.simulation.getServer("data-1").pause();
+    if (cancels) {
+      cluster.members.awaitAt(
+          () -> "data-4",
+          member ->
+              member.control().getJobs().setReplayRunning("cancel", "operator", "first", false));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.applyChange(List.of(createJunction(3)));
+    startReplay("second", ReplayRequest.UNLIMITED);
+    cluster.simulation.runUntil(
+        () -> getLatestValues().values().stream().allMatch(value -> value.equals(3L)),
+        Duration.ofSeconds(20));
+    cluster.simulation.getServer("data-1").resume();
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(getLatestValues().values()).hasSize(RECORD_COUNT).containsOnly(3L);
+  }
+
+  private static Operation createJunction(int value) {
+    return createNode(
+        "p.step",
+        "data-3",
+        "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'n': " + value + "}}]");
+  }
+
+  private void startReplay(String replayId, long recordsPerSecond) {
+    ReplayJob planned =
+        cluster.members.awaitAt(
+            () -> "data-4",
+            member ->
+                member
+                    .threads()
+                    .startTask(() -> {
+                      NodeFlows flows = awaitResult(member.control().getNodeFlows("p.out"));
+                      ReplayRequest request =
+                          new ReplayRequest(
+                              "p.out",
+                              flows.revision(),
+                              1,
+                              0,
+                              Long.MAX_VALUE,
+                              false,
+                              recordsPerSecond,
+                              null,
+                              Map.of(),
+                              false,
+                              ReplayRequest.UNLIMITED,
+                              false,
+                              List.of());
+                      return ReplayPlanner.planReplay(
+                          replayId,
+                          "operator",
+                          new ReplayContext(member.services(), flows, request, Duration.ZERO));
+                    }));
+    cluster.members.awaitAt(
+        () -> "data-4", member -> member.control().getJobs().startReplay(planned));
+  }
+
+  private Map<String, Object> getLatestValues() {
+    Map<String, Object> values = new HashMap<>();
+    cluster.getOutputs().forEach(output -> values.put(output.id(), output.fields().get("n")));
+    return values;
+  }
+}
