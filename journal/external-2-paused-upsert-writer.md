@@ -6,10 +6,10 @@
 
 **Cause.** Behind a keyed relay or a `sort`, every record replaced its row, and the lease was checked only before a batch began.
 
-**Fix.** An upsert or a correction checks the lease again while it holds its row locks, and otherwise rolls back. Behind a keyed relay, ids keep their order, and are now compared too. `UpsertOrder` states the rule once, for live records, replays and the rows of one batch.
+**Fix.** An upsert or a correction checks the lease again while it holds its row locks, and otherwise rolls back. `UpsertOrder` states the rule once, for live records, replays and the rows of one batch.
 
 **Test.** `PostgresUpsertTest.commitsNothingAfterItsLeaseHasEnded`.
 
 **Cost.** One more query for each upserted batch.
 
-**Untested lead.** A lease can overlap its successor for up to 1 s. Behind a `sort`, a server that is replaced and resumes within that time could still commit.
+**Untested lead.** A lease can overlap its successor for up to 1 s. Behind a `sort` or keyed relay, a server that is replaced and resumes within that time could still commit.

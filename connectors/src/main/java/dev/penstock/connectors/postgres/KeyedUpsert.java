@@ -109,7 +109,7 @@ final class KeyedUpsert {
       while (row.next()) {
         errorsById.put(
             row.getString(1),
-            "The row of this upsertKey is from another partition or path, or has passed a sort or a window, so it may be newer or older than the replayed record, and is unchanged");
+            "The row of this upsertKey is from another partition or path, or has passed a sort, a window or a keyed relay, so it may be newer or older than the replayed record, and is unchanged");
       }
     }
     return errorsById;

@@ -3,11 +3,8 @@ package dev.penstock.connectors.postgres;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
-import dev.penstock.core.data.Provenance;
-import dev.penstock.core.data.Records;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
-import java.util.stream.IntStream;
 
 /**
  * The rule for which of two rows of one {@code upsertKey} is newer, as SQL conditions on a record
@@ -18,7 +15,8 @@ import java.util.stream.IntStream;
  * be newer.
  *
  * @param hasVersions whether the records are versions of one interval
- * @param hasOrderedIds whether no {@code window} or {@code sort} has changed the order of their ids
+ * @param hasOrderedIds whether no {@code window}, {@code sort} or keyed relay has changed the order
+ *     of their ids
  */
 record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisions) {
   private static final Field VERSION_FIELD = new Field("version", FieldType.INT, false);
@@ -49,7 +47,7 @@ record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisi
             && table.upsertKey().stream()
                 .anyMatch(
                     name -> schema.getField(schema.indexOf(name)).type() == FieldType.TIMESTAMP),
-        chunk.selectRecords().stream().allMatch(UpsertOrder::hasOrderedIds),
+        chunk.selectRecords().stream().allMatch(records -> records.provenance() == null),
         table.columns().containsKey("_revision"));
   }
 
@@ -120,12 +118,5 @@ record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisi
   private static String formatComparison(String value, String operator) {
     return "%s %s %s"
         .formatted(value.replace("?.", "excluded."), operator, value.replace("?.", "t."));
-  }
-
-  private static boolean hasOrderedIds(Records records) {
-    Provenance provenance = records.provenance();
-    return provenance == null
-        || IntStream.range(0, records.getRowCount())
-            .allMatch(row -> provenance.getKind(row) == Provenance.Kind.RECORD);
   }
 }

@@ -152,6 +152,16 @@ class PostgresUpsertTest {
   }
 
   @Test
+  void keepsTheLastArrivalBehindAKeyedRelay() throws Exception {
+    SinkConnection sink = openSink("rekeyed", "meter");
+    for (Records records : List.of(createRecords(9, "", 96, 1), createRecords(3, "", 100, 1))) {
+      deliverRecords(sink, addProvenance(records, Provenance.Kind.RECORD, _ -> 1), false);
+    }
+    assertThat(readRows("rekeyed")).isEqualTo("1-3 100");
+    sink.close();
+  }
+
+  @Test
   void ordersTheCopiesOfOneRecordInAReplay() throws Exception {
     SinkConnection sink = openSink("copies", "meter");
     deliverRecords(sink, createRecords(5, "/9", 9, 1), false);
