@@ -139,6 +139,9 @@ final class StoredFormatTest {
       assertStoredPipelineContinues(expected, 0);
       assertStoredRowsAndContinue(sink, held);
       assertLaterRows(sink, held);
+      assertThatThrownBy(
+              () -> cluster.runConfirmed("replay keyed.out --from-revision 1 --rebuild-state"))
+          .hasMessageContaining("before release 0.5.0");
     }
   }
 
