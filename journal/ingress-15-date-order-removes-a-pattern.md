@@ -6,6 +6,6 @@
 
 **Cause.** The input's option removed the pattern, and the digits counted as epoch seconds.
 
-**Fix.** A pattern of digits stays. A `dateOrder` that contradicts it is refused.
+**Fix.** A pattern of digits stays. See also values5-3.
 
 **Test.** `OptionMergeTest.keepsADeclaredPatternOfDigitsBesideADateOrder`.

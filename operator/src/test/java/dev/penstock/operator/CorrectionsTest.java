@@ -246,6 +246,32 @@ class CorrectionsTest {
     assertThat(fixture.failures).extracting(RecordFailure::id).containsExactly("1-1/0");
   }
 
+  @Test
+  void failsAReadOnWhoseOwnFieldALaterStepFails() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', correctFor: '1h'")
+                .replace("]", ", {set: {rate: '12 / wh', inverse: '12 / value'}}]"));
+    assertThat(sendValues(fixture, new String[] {"change"}, 0, 5, 10, 0, 10, 8, 20, 8, 30, 12))
+        .containsExactly("1-2/0 default 3", "1-4/0 default 4");
+    assertThat(fixture.failures).extracting(RecordFailure::id).containsExactly("1-1", "1-3/0");
+  }
+
+  /** The gap has 12,000 intervals, which are too many to fill before the late read. */
+  @Test
+  void keepsTheWindowsOfAGapThatHadNoOutput() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', correctFor: '10h'")
+                .replace(
+                    "]",
+                    ", {window: {time: 'intervalStart', size: '1h', correctFor: '10h', aggregates: {total: {sum: 'change'}}}}]"));
+    sendValues(fixture, new String[0], 0, 0, 10, 10, 120_010, 120_010, 120_020, 120_020);
+    assertThat(sendValues(fixture, new String[0], 90_000, 90_000))
+        .isNotEmpty()
+        .noneMatch(line -> line.contains(" late"));
+  }
+
   /** The gap starts 600 s before the read that ends it, and both steps correct for 60 s. */
   @Test
   void keepsTheWindowsOfAGapForAsLongAsAResampleCorrectsIt() {

@@ -90,19 +90,8 @@ public final class IngestorOptions {
    */
   private static boolean replacesTimeFormat(
       Map<String, String> explicit, Map<String, String> inherited) {
-    String order = explicit.get("dateOrder");
-    String pattern = inherited.get("timeFormat");
-    if (order == null || pattern == null || !pattern.matches("[yuMdHkmsS]+")) {
-      return order != null;
-    }
-    String patternOrder =
-        pattern.replace('u', 'y').replaceAll("[^yMd]", "").replaceAll("(.)\\1+", "$1");
-    if (!patternOrder.equalsIgnoreCase(order)) {
-      throw new FormatException(
-          "The option dateOrder=%s contradicts the ingestor's timeFormat=%s; give the input a timeFormat instead"
-              .formatted(FormatException.quote(order), pattern));
-    }
-    return false;
+    return explicit.containsKey("dateOrder")
+        && !TimePatterns.isDigitRun(inherited.getOrDefault("timeFormat", ""));
   }
 
   /** Returns the value of the header {@code Penstock-Exact-Options}. */

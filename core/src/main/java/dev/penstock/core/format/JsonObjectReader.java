@@ -108,9 +108,24 @@ final class JsonObjectReader {
     }
     if (recordsStart >= 0) {
       readElements(present, end, consumedLength - start);
-    } else if (!hasNullRecords) {
+    } else if (!hasNullRecords || isReading(present)) {
       addRecord(present, start, consumedLength);
     }
+  }
+
+  /** A serializer also writes null for the unset array of an object that is a record itself. */
+  private boolean isReading(boolean[] present) {
+    boolean hasNumber = false;
+    boolean hasAllFields = true;
+    for (int field = 0; field < values.length; field++) {
+      if (!present[field] && target.isRequired(field)) {
+        return false;
+      }
+      FieldType type = target.getSchema().getField(field).type();
+      hasNumber |= values[field] != null && (type == FieldType.INT || type == FieldType.DOUBLE);
+      hasAllFields &= present[field] || target.hasConstant(field);
+    }
+    return hasNumber || hasAllFields;
   }
 
   private JsonParser createParser(int start, int end) {

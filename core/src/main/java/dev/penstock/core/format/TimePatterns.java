@@ -15,12 +15,14 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses times by the pattern in the option {@code timeFormat}. */
 final class TimePatterns {
   private static final int MAX_PATTERN_LENGTH = 64;
+  private static final Pattern DIGIT_RUN = Pattern.compile("[yuMdDHkmsS]+");
 
   /** A local time, and its offset or else its zone if the pattern has one. */
   record ParsedTime(LocalDateTime local, @Nullable ZoneId zone) {}
@@ -39,6 +41,31 @@ final class TimePatterns {
     } catch (IllegalArgumentException | DateTimeException e) {
       return false;
     }
+  }
+
+  /** Returns whether {@code pattern} has only digits. */
+  static boolean isDigitRun(String pattern) {
+    return DIGIT_RUN.matcher(pattern).matches();
+  }
+
+  /**
+   * Returns whether {@code pattern} applies to {@code text}. Beside an {@code order}, a pattern of
+   * digits leaves other text to that.
+   */
+  static boolean appliesTo(String text, String pattern, DecodeOptions.@Nullable DateOrder order)
+      throws InvalidValueException {
+    if (order == null || !isDigitRun(pattern)) {
+      return true;
+    }
+    boolean hasOnlyDigits = text.chars().allMatch(Character::isDigit);
+    if (hasOnlyDigits
+        && pattern.startsWith(order == DecodeOptions.DateOrder.MDY ? "d" : "M")
+        && order != DecodeOptions.DateOrder.YMD) {
+      throw new InvalidValueException(
+          "the option dateOrder contradicts timeFormat=%s; give the input its own timeFormat"
+              .formatted(pattern));
+    }
+    return hasOnlyDigits;
   }
 
   /** Throws {@link DateTimeException} if {@code text} does not match. */

@@ -142,7 +142,8 @@ final class TimestampParser {
   static long parse(String text, DecodeOptions options, @Nullable SeriesClock clock)
       throws InvalidValueException {
     try {
-      if (options.timeFormat() != null) {
+      if (options.timeFormat() != null
+          && TimePatterns.appliesTo(text, options.timeFormat(), options.dateOrder())) {
         return parseWithPattern(text, options.timeFormat(), options, clock);
       }
       boolean numeric = EPOCH.matcher(text).matches();

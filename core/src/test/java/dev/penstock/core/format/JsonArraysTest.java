@@ -30,6 +30,7 @@ class JsonArraysTest {
           t r_t_zone | recordsPath=r | {"r":[{"t":"1","t_zone":"z"}]} | 1 z
           t_a r_t_b | recordsPath=r | {"r":[{"t":{"a":"1","b":"2"}}]} | 1 2
           t r_t_b | recordsPath=r | {"t":"1","r":[{"t":{"b":"2"}},{"t":null}]} | 1 2; 1 null
+          g m | recordsPath=r | {"g":"x","m":"a","r":null} | x a
           g m | recordsPath=r | {"g":"x","r":null} {"g":"y","r":[{"m":"a"}]} | y a
           g r | nestedAsStrings=true | {"g":"w"} {"r": [1, {"a":"]"}] ,"g":"x"} | w null; x [1, {"a":"]"}]
           r_0 | ignoreElements=q,r | {"r":["a",["b"]]} | a

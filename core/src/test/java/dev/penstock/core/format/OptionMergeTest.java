@@ -39,6 +39,8 @@ class OptionMergeTest {
     assertThat(decodeCsv(declared, Map.of("dateOrder", "dmy"), body)).contains("2026-03-15T12:00");
     assertThatThrownBy(() -> decodeCsv(declared, Map.of("dateOrder", "mdy"), body))
         .hasMessageContaining("contradicts");
+    assertThat(decodeCsv(declared, Map.of("dateOrder", "mdy"), "meter,time\nm,01/02/2026 10:00\n"))
+        .contains("2026-01-02T10:00");
   }
 
   @Test

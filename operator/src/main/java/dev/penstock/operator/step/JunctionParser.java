@@ -65,6 +65,7 @@ public final class JunctionParser {
       JsonNode definition, Compilation compilation, boolean isPlanned, boolean startsAtWindow) {
     Property root = new Property("", definition);
     List<Step> steps = new ArrayList<>();
+    List<Property> stepProperties = new ArrayList<>();
     Set<String> stateNames = new HashSet<>();
     boolean hasWindow = false;
     boolean hasSilence = false;
@@ -93,6 +94,7 @@ public final class JunctionParser {
       hasSilence |= property.getChild("silence").isPresent();
       if (step != null) {
         steps.add(step);
+        stepProperties.add(property);
         for (StateDeclaration declaration : step.getStateDeclarations()) {
           if (!stateNames.add(declaration.name()) && !(step instanceof WindowStep)) {
             compilation.addProblem(
@@ -120,6 +122,7 @@ public final class JunctionParser {
     if (routes == null || !compilation.getProblems().isEmpty()) {
       throw new InvalidDefinitionException(compilation.getProblems());
     }
+    ReadCheckStep.insertCheck(steps, stepProperties);
     if (routes.names().size() > 1) {
       steps.add(routes);
     }

@@ -102,11 +102,14 @@ final class RetainedWindows {
   /**
    * Notes a row that may be one of several of its record. Call it before the watermark advances.
    */
-  void observeRow(long partitionId, long number, long timeNanos) {
-    if (hasRecord && recordPartitionId == partitionId && recordNumber == number) {
+  void observeRow(long partitionId, long number, long timeNanos, boolean isInterval) {
+    boolean isSameRecord = recordPartitionId == partitionId && recordNumber == number;
+    // A gap that is too long for a resample has no rows until a late read divides it.
+    if (hasRecord && (isSameRecord || isInterval)) {
       maxSpanNanos =
           Math.max(maxSpanNanos, LongMath.saturatedSubtract(timeNanos, recordStartNanos));
-    } else {
+    }
+    if (!hasRecord || !isSameRecord) {
       hasRecord = true;
       recordPartitionId = partitionId;
       recordNumber = number;

@@ -68,11 +68,15 @@ final class Stage {
     transactionalSteps = List.copyOf(steps.subList(statelessCount, steps.size()));
   }
 
-  /** Returns the index after a {@code resample} and its report, or else the number of steps. */
+  /**
+   * Returns the index after a {@code resample} with its report and check, or else the number of
+   * steps.
+   */
   private static int findStageEnd(List<Step> steps) {
     for (int i = 1; i < steps.size(); i++) {
       if (steps.get(i - 1) instanceof ResampleStep) {
-        return steps.get(i) instanceof IntervalReportStep ? i + 1 : i;
+        int end = steps.get(i) instanceof IntervalReportStep ? i + 1 : i;
+        return end < steps.size() && steps.get(end) instanceof ReadCheckStep ? end + 1 : end;
       }
     }
     return steps.size();
@@ -96,6 +100,13 @@ final class Stage {
     return nextStage == null
         ? output
         : nextStage.runSteps(output, state, evictionTimeNanos, failures);
+  }
+
+  /** Returns the error of each row on which these steps, which must be stateless, fail. */
+  NavigableMap<Integer, String> findErrors(Records input) {
+    NavigableMap<Integer, String> errors = new TreeMap<>();
+    evaluateRows(input, null, 0, errors);
+    return errors;
   }
 
   /** Returns the output, and puts the error of each failed row of {@code input} in errors. */

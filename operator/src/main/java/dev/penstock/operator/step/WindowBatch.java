@@ -221,7 +221,10 @@ final class WindowBatch {
     }
     if (entry.retained != null && input.suffixes() != null && !isSkewed) {
       entry.retained.observeRow(
-          input.getPartitionId(row), attempt.getRecordNumber(input, row), timeNanos);
+          input.getPartitionId(row),
+          attempt.getRecordNumber(input, row),
+          timeNanos,
+          input.batch().schema().indexOf("intervalStart") >= 0);
     }
     byte[] fields = null;
     for (int i = 0; i < count; i++) {
