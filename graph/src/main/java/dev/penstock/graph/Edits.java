@@ -14,6 +14,7 @@ final class Edits {
   /** The existing nodes that lose their identity, also if their id is put again. */
   final Set<String> deletedIds = new TreeSet<>();
 
+  private final Set<String> resettableIds = new TreeSet<>();
   private boolean allowsStateReset;
   private boolean keepsWindows;
   private boolean redirectsBacklog;
@@ -23,6 +24,7 @@ final class Edits {
     for (Operation operation : operations) {
       switch (operation) {
         case Operation.AllowStateReset _ -> allowsStateReset = true;
+        case Operation.AllowNodeReset(String nodeId) -> resettableIds.add(nodeId);
         case Operation.RedirectBacklog _ -> redirectsBacklog = true;
         case Operation.KeepWindows _ -> keepsWindows = true;
         case Operation.Put put when NodeIds.isValidId(put.nodeId()) -> puts.put(put.nodeId(), put);
@@ -46,6 +48,10 @@ final class Edits {
 
   boolean allowsStateReset() {
     return allowsStateReset;
+  }
+
+  boolean allowsNodeReset(String nodeId) {
+    return resettableIds.contains(nodeId);
   }
 
   boolean keepsWindows() {

@@ -33,6 +33,12 @@ public sealed interface Operation {
   /** Permits the whole change to discard the state that it cannot keep. */
   record AllowStateReset() implements Operation {}
 
+  /**
+   * Permits one junction to discard the state that it cannot keep. It never permits a split of
+   * windows whose totals a sink upserts.
+   */
+  record AllowNodeReset(String nodeId) implements Operation {}
+
   /** Makes the emitters that the change moves deliver their backlogs to their new destinations. */
   record RedirectBacklog() implements Operation {}
 

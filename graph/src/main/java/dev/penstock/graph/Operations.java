@@ -97,7 +97,10 @@ public final class Operations {
         }
         case Operation.Delete(String nodeId) ->
             array.addObject().put("op", "delete").put("node", nodeId);
-        case Operation.AllowStateReset _, Operation.KeepWindows _, Operation.RedirectBacklog _ ->
+        case Operation.AllowStateReset _,
+            Operation.AllowNodeReset _,
+            Operation.KeepWindows _,
+            Operation.RedirectBacklog _ ->
             throw new IllegalArgumentException(operation + " is a property of the request");
       }
     }

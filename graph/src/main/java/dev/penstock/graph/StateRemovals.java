@@ -48,7 +48,7 @@ final class StateRemovals {
     for (GraphNode node : delta.upserts()) {
       GraphNode old = findEditedNode(node.nodeId());
       GraphNode.State oldState = old == null ? null : old.state();
-      if (oldState == null || allowsReset(node)) {
+      if (oldState == null || allowsReset(node) || edits.allowsNodeReset(node.nodeId())) {
         continue;
       }
       new TreeMap<>(oldState.layouts())

@@ -141,7 +141,8 @@ final class StateResolver {
     for (GraphNode node : delta.upserts()) {
       if (!removedIds.isEmpty()
           && oldGraph.findNodeByKey(node.nodeKey()) == null
-          && !removals.allowsReset(node)) {
+          && !removals.allowsReset(node)
+          && !edits.allowsNodeReset(node.nodeId())) {
         newGraph.getFlows(node.nodeId()).keySet().stream()
             .map(ingestorKey -> removedIds.get(List.<Object>of(node.logicJson(), ingestorKey)))
             .filter(Objects::nonNull)
@@ -157,7 +158,9 @@ final class StateResolver {
   }
 
   private boolean allowsReset(NodeDefinition definition) {
-    return edits.allowsStateReset() || definition.allowsStateReset();
+    return edits.allowsStateReset()
+        || edits.allowsNodeReset(definition.nodeId())
+        || definition.allowsStateReset();
   }
 
   /** One partition's batch can emit the windows of any ingestor, and has one column of keys. */

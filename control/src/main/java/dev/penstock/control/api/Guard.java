@@ -2,6 +2,7 @@ package dev.penstock.control.api;
 
 import dev.penstock.core.Durations;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The guard of one change.
@@ -11,6 +12,8 @@ import java.util.List;
  * @param scopes those of the change's author, which also limit the revert
  * @param reason empty while it watches
  * @param revertRevision 0 unless the state is {@code REVERTED}
+ * @param baselines by an emitter's node key, its sink's answers before the change. They are stored
+ *     because a task's counters end with its generation. Empty once the guard has ended
  */
 public record Guard(
     String duration,
@@ -19,7 +22,8 @@ public record Guard(
     State state,
     String reason,
     long revertRevision,
-    Counts counts) {
+    Counts counts,
+    Map<Long, SinkCounts> baselines) {
   /** The author of every revert. */
   public static final String AUTHOR = "guard";
 
@@ -44,8 +48,21 @@ public record Guard(
     }
   }
 
+  /** The records that a sink has answered, and how many of those it has rejected. */
+  public record SinkCounts(long recordCount, long rejectedCount) {
+    public static final SinkCounts NONE = new SinkCounts(0, 0);
+
+    public SinkCounts add(SinkCounts other) {
+      return new SinkCounts(recordCount + other.recordCount, rejectedCount + other.rejectedCount);
+    }
+
+    public SinkCounts subtract(SinkCounts other) {
+      return new SinkCounts(recordCount - other.recordCount, rejectedCount - other.rejectedCount);
+    }
+  }
+
   public static Guard createWatching(String duration, double maxOutputDrop, List<String> scopes) {
-    return new Guard(duration, maxOutputDrop, scopes, State.WATCHING, "", 0, Counts.NONE);
+    return new Guard(duration, maxOutputDrop, scopes, State.WATCHING, "", 0, Counts.NONE, Map.of());
   }
 
   public long getDurationNanos() {
@@ -53,11 +70,17 @@ public record Guard(
   }
 
   public Guard withCounts(Counts newCounts) {
-    return new Guard(duration, maxOutputDrop, scopes, state, reason, revertRevision, newCounts);
+    return new Guard(
+        duration, maxOutputDrop, scopes, state, reason, revertRevision, newCounts, baselines);
+  }
+
+  public Guard withBaselines(Map<Long, SinkCounts> newBaselines) {
+    return new Guard(
+        duration, maxOutputDrop, scopes, state, reason, revertRevision, counts, newBaselines);
   }
 
   public Guard withOutcome(State newState, String newReason, long newRevertRevision) {
     return new Guard(
-        duration, maxOutputDrop, scopes, newState, newReason, newRevertRevision, counts);
+        duration, maxOutputDrop, scopes, newState, newReason, newRevertRevision, counts, Map.of());
   }
 }

@@ -1,6 +1,7 @@
 package dev.penstock.control.api;
 
 import java.util.List;
+import java.util.Map;
 
 /** Background work that the leader gives to a data server, again and again until it has ended. */
 public sealed interface Job {
@@ -11,6 +12,7 @@ public sealed interface Job {
    * @param removedNodeIds the nodes that the change has deleted, whose outputs do not count
    * @param requestNanos the leader's epoch time
    * @param isLast whether the guard's duration is over
+   * @param baselines see {@link Guard#baselines}
    */
   record WatchChange(
       long revision,
@@ -18,7 +20,9 @@ public sealed interface Job {
       double maxOutputDrop,
       List<String> removedNodeIds,
       long requestNanos,
-      boolean isLast)
+      boolean isLast,
+      GuardScope scope,
+      Map<Long, Guard.SinkCounts> baselines)
       implements Job {}
 
   /** Asks the server to run one part of a replay, unless it already does. */

@@ -5,6 +5,7 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.GuardSample;
+import dev.penstock.control.api.GuardScope;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.protocol.Result;
 import dev.penstock.control.state.ChangeHistory;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a data server for samples of each guarded change, and then reverts the change or lets it
- * pass. Only the outcome is committed, so a new leader just asks again.
+ * pass. Only the baselines and the outcome are committed, so a new leader just asks again.
  */
 final class GuardMonitor {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -37,6 +38,15 @@ final class GuardMonitor {
     @Nullable String violation;
     boolean isProposing;
     long overdueNanos;
+    GuardScope scope;
+
+    /** The last revision that {@link #scope} includes. */
+    long scopeRevision;
+
+    Watch(ChangeView change) {
+      scope = GuardScope.create(Objects.requireNonNull(change.plan()));
+      scopeRevision = change.revision();
+    }
   }
 
   private final LeaderContext context;
@@ -58,7 +68,8 @@ final class GuardMonitor {
       if (change.view().state() == ChangeView.State.ACTIVE) {
         advanceWatch(
             change.view(),
-            watchesByRevision.computeIfAbsent(change.view().revision(), _ -> new Watch()));
+            watchesByRevision.computeIfAbsent(
+                change.view().revision(), _ -> new Watch(change.view())));
       }
     }
     context.schedule(SAMPLE_INTERVAL_NANOS, this::checkPeriodically);
@@ -116,15 +127,35 @@ final class GuardMonitor {
     watch.error = Objects.requireNonNullElse(sample.error(), watch.error);
     if (sample.violation() != null) {
       revertChange(change.view(), watch, sample.violation());
+    } else if (sample.inconclusiveReason() != null) {
+      endGuard(change.view(), watch, Guard.State.FAILED, sample.inconclusiveReason());
     } else if (sample.checkedNanos() >= getEndNanos(change.view())) {
       endGuard(
           change.view(),
           watch,
           Guard.State.PASSED,
           watch.counts.recordCount() == 0
-              ? "No record arrived in the change's scope"
+              ? "The change has left no flow to compare"
               : "No output fell beyond the limit and no new failure appeared in %d record(s)"
                   .formatted(watch.counts.recordCount()));
+    } else {
+      storeBaselines(change.view(), sample.baselines());
+    }
+  }
+
+  /** A baseline grows while a backlog drains, and is committed again only when it has doubled. */
+  private void storeBaselines(ChangeView change, Map<Long, Guard.SinkCounts> observed) {
+    Guard guard = getGuard(change);
+    Map<Long, Guard.SinkCounts> baselines = new TreeMap<>(guard.baselines());
+    observed.forEach((nodeKey, counts) -> {
+      if (counts.recordCount()
+          > 2 * baselines.getOrDefault(nodeKey, Guard.SinkCounts.NONE).recordCount()) {
+        baselines.put(nodeKey, counts);
+      }
+    });
+    if (!baselines.equals(guard.baselines())) {
+      context.propose(
+          new Command.UpdateGuard(change.revision(), guard.withBaselines(baselines)), () -> {});
     }
   }
 
@@ -148,6 +179,10 @@ final class GuardMonitor {
               .filter(node -> node.action() == PlanSummary.Action.REMOVE)
               .map(PlanSummary.NodeDiff::node)
               .toList();
+      for (ChangeRecord later : history.copyCommittedAfter(watch.scopeRevision)) {
+        watch.scope = watch.scope.applyChange(later.view());
+      }
+      watch.scopeRevision = history.getRevision();
       servers.sendJob(
           watch.server,
           new Job.WatchChange(
@@ -156,7 +191,9 @@ final class GuardMonitor {
               getGuard(change).maxOutputDrop(),
               removedIds,
               nowNanos,
-              isOver));
+              isOver,
+              watch.scope,
+              getGuard(change).baselines()));
     }
   }
 

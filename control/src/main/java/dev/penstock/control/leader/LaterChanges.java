@@ -29,10 +29,12 @@ final class LaterChanges {
   private final ChangeRequest request;
   private final long revision;
   private final List<ChangeRecord> changes;
+  private final @Nullable ChangeView revertedChange;
 
   LaterChanges(ChangeRequest request, ChangeHistory history) {
     this.request = request;
     revision = history.getRevision();
+    revertedChange = GuardReverts.findRevertedChange(history, request);
     long recentRevision = request.planHash() == null ? revision : revision - RECENT_CHANGE_COUNT;
     changes =
         history.copyCommittedAfter(
@@ -59,8 +61,11 @@ final class LaterChanges {
             .formatted(baseRevision, plannedRevision, edits);
   }
 
-  /** Returns why the request's plan hash does not permit {@code plan}. */
+  /** Returns why the request's plan hash, or its guard, does not permit {@code plan}. */
   @Nullable String findPlanConflict(PlanSummary plan) {
+    if (revertedChange != null) {
+      return GuardReverts.findForeignDiscard(revertedChange, plan);
+    }
     if (request.planHash() == null || request.planHash().equals(plan.planHash())) {
       return null;
     }

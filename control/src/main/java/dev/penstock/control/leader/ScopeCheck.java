@@ -3,6 +3,7 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.api.Guard;
 import dev.penstock.control.state.ChangeRecord;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.graph.FlowChange;
@@ -28,8 +29,13 @@ final class ScopeCheck {
   private final ChangeRequest request;
   private final List<ChangeRecord> changes;
 
+  /** A guard has the rights of the guarded change's author. */
+  private final String author;
+
   ScopeCheck(ChangeRequest request, ControlState state) {
     this.request = request;
+    ChangeView revertedChange = GuardReverts.findRevertedChange(state.getHistory(), request);
+    author = revertedChange == null ? request.author() : revertedChange.author();
     changes = request.scopes().isEmpty() ? List.of() : state.getHistory().copyCommittedAfter(0);
   }
 
@@ -44,8 +50,7 @@ final class ScopeCheck {
         .map(cause ->
             new ChangeView.Refusal(
                 ControlException.Code.FORBIDDEN,
-                "Token '%s' is limited to %s, but %s"
-                    .formatted(request.author(), request.scopes(), cause),
+                "Token '%s' is limited to %s, but %s".formatted(author, request.scopes(), cause),
                 List.of()))
         .orElse(null);
   }
@@ -110,8 +115,15 @@ final class ScopeCheck {
    */
   private Set<SecretBinding> collectGrantedBindings(Graph graph) {
     Set<SecretBinding> granted = new HashSet<>();
+    Set<Long> ownRevertRevisions = new HashSet<>();
     for (ChangeRecord change : changes) {
-      boolean isOwn = change.view().author().equals(request.author());
+      boolean isOwn =
+          change.view().author().equals(author)
+              || ownRevertRevisions.contains(change.view().revision());
+      Guard guard = change.view().guard();
+      if (isOwn && guard != null) {
+        ownRevertRevisions.add(guard.revertRevision());
+      }
       for (PlanSummary.NodeDiff diff : Objects.requireNonNull(change.view().plan()).diff()) {
         if (isInScope(diff.node())) {
           subtractBindings(diff.beforeJson(), diff.afterJson())

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,12 @@ public final class ChangeHistory {
 
   /** This many committed changes stay whatever their size. */
   static final int MIN_COMMITTED_COUNT = 2;
+
+  /** For a guarded change, the history grows to this multiple of its limits. */
+  private static final int GUARDED_LIMIT_FACTOR = 4;
+
+  /** How long after its guard's duration a change stays, so that the outcome can be read. */
+  private static final long GUARD_OUTCOME_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private static final long MAX_REFUSED_SIZE = 16L << 20;
   private static final int MAX_TIMED_REVISION_COUNT = 256;
@@ -306,8 +313,7 @@ public final class ChangeHistory {
     revisionsById.put(change.view().id(), change.view().revision());
     committedSize += change.estimateSize();
     indexGuard(change.view());
-    while (committed.size() > MAX_CHANGE_COUNT
-        || (committedSize > MAX_COMMITTED_SIZE && committed.size() > MIN_COMMITTED_COUNT)) {
+    while (exceedsLimits(isOldestGuarded() ? GUARDED_LIMIT_FACTOR : 1)) {
       ChangeRecord oldest = committed.pollFirstEntry().getValue();
       committedSize -= oldest.estimateSize();
       revisionsById.remove(oldest.view().id());
@@ -315,6 +321,25 @@ public final class ChangeHistory {
       watchedRevisions.remove(oldest.view().revision());
       expiredIds.add(oldest.view().id());
     }
+  }
+
+  /** Returns whether the change must soon leave the history, although it is guarded. */
+  boolean isNearExpiry(long revision) {
+    return revision == getOldestRevision() + 1 && exceedsLimits(GUARDED_LIMIT_FACTOR - 1);
+  }
+
+  private boolean exceedsLimits(int factor) {
+    return committed.size() > factor * MAX_CHANGE_COUNT
+        || (committedSize > factor * MAX_COMMITTED_SIZE && committed.size() > MIN_COMMITTED_COUNT);
+  }
+
+  private boolean isOldestGuarded() {
+    ChangeView oldest = committed.firstEntry().getValue().view();
+    Guard guard = oldest.guard();
+    return guard != null
+        && (guard.state() == Guard.State.WATCHING
+            || getCommittedNanos(getRevision()) - oldest.committedNanos()
+                < guard.getDurationNanos() + GUARD_OUTCOME_NANOS);
   }
 
   private void addRefused(ChangeRecord change) {

@@ -23,8 +23,8 @@ public final class Guards {
     PlanSummary plan = Objects.requireNonNull(change.plan());
     List<Operation> operations =
         new ArrayList<>(Operations.createRevert(plan.diff(), plan.invertRenames()));
-    // Only the change itself can have created state that the earlier definitions cannot keep.
-    operations.add(new Operation.AllowStateReset());
+    // The diff also has the unedited junctions whose state the change has reset.
+    listEditedIds(change).forEach(nodeId -> operations.add(new Operation.AllowNodeReset(nodeId)));
     if (change.redirectsAlias()) {
       operations.add(new Operation.RedirectBacklog());
     }
@@ -57,6 +57,9 @@ public final class Guards {
         String reason = later.message().replace(getMessagePrefix(change), "");
         history.setGuard(
             change.revision(), guard.withOutcome(Guard.State.REVERTED, reason, later.revision()));
+      } else if (history.isNearExpiry(change.revision())) {
+        String reason = "Later changes have filled the history, which a revert needs";
+        history.setGuard(change.revision(), guard.withOutcome(Guard.State.FAILED, reason, 0));
       } else {
         listEditedIds(later).stream()
             .filter(Set.copyOf(listEditedIds(change))::contains)

@@ -3,9 +3,11 @@ package dev.penstock.control.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.Guard;
 import dev.penstock.graph.PlanSummary;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ChangeHistoryTest {
@@ -52,28 +54,53 @@ class ChangeHistoryTest {
     assertThat(history.isPossibleRepetition("old0", history.getRevision())).isFalse();
   }
 
+  @Test
+  void keepsAGuardedChangeAndEndsItsGuardBeforeItExpires() {
+    ControlState state = new ControlState();
+    addChanges(state, 1, Guard.createWatching("10m", 0.2, List.of()));
+    addChanges(state, 2 * ChangeHistory.MAX_CHANGE_COUNT);
+    assertThat(
+            StoredSnapshot.restoreState(StoredSnapshot.captureState(state).get())
+                .getHistory()
+                .findWatchedChange(1))
+        .isNotNull();
+
+    addChanges(state, ChangeHistory.MAX_CHANGE_COUNT + 1);
+    assertThat(state.history.find("id1"))
+        .extracting("view.guard.state")
+        .isEqualTo(Guard.State.FAILED);
+
+    addChanges(state, ChangeHistory.MAX_CHANGE_COUNT);
+    assertThat(state.history.getRevision() - state.history.getOldestRevision())
+        .isLessThan(2L * ChangeHistory.MAX_CHANGE_COUNT);
+  }
+
   private static void addChanges(ControlState state, int count) {
+    addChanges(state, count, null);
+  }
+
+  private static void addChanges(ControlState state, int count, @Nullable Guard guard) {
     PlanSummary plan = new PlanSummary("", List.of(), List.of(), List.of());
     for (int index = 0; index < count; index++) {
       long revision = state.history.getRevision() + 1;
-      state.history.add(
-          new ChangeRecord(
+      ChangeView view =
+          new ChangeView(
+              "id" + revision,
+              ChangeView.State.ACTIVE,
+              revision,
               "",
-              new ChangeView(
-                  "id" + revision,
-                  ChangeView.State.ACTIVE,
-                  revision,
-                  "",
-                  "",
-                  plan,
-                  null,
-                  0,
-                  0,
-                  0,
-                  List.of(),
-                  0,
-                  false,
-                  null)));
+              "",
+              plan,
+              null,
+              0,
+              0,
+              0,
+              List.of(),
+              0,
+              false,
+              guard);
+      Guards.endAffectedGuards(state.history, view);
+      state.history.add(new ChangeRecord("", view));
     }
   }
 }

@@ -156,7 +156,7 @@ final class Counters {
   }
 
   List<Inspector.RevisionStart> listRevisionStarts() {
-    return failureCount == 0 ? List.of() : List.copyOf(revisionStarts);
+    return List.copyOf(revisionStarts);
   }
 
   void addStep(Step step) {

@@ -9,15 +9,16 @@ import dev.penstock.control.api.GuardSample;
 import dev.penstock.control.api.Job;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.ClusterServices;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,6 +49,11 @@ final class ChangeWatcher implements AutoCloseable {
    */
   private static final int CONFIRMING_SAMPLE_COUNT = 5;
 
+  /**
+   * An ambiguous finding lasts longer before it ends the guard, so that a violation precedes it.
+   */
+  private static final int INCONCLUSIVE_SAMPLE_COUNT = 2 * CONFIRMING_SAMPLE_COUNT;
+
   /** Runs an evaluation within the server's limits. */
   interface Budget {
     void runEvaluation(Runnable evaluation);
@@ -72,6 +78,13 @@ final class ChangeWatcher implements AutoCloseable {
   private Guard.Counts counts = Guard.Counts.NONE;
   private int sampleCount;
   private int dropSampleCount;
+  private int inconclusiveSampleCount;
+
+  /** By emitter id, the latest result of the sinks that reject too much. */
+  private final Map<String, Finding> rejectionsByNodeId = new TreeMap<>();
+
+  /** The emitters whose sinks have been checked since the end of the duration. */
+  private final Set<String> checkedIds = new HashSet<>();
 
   ChangeWatcher(ClusterServices services, Executor executor, Budget budget, long revision) {
     this.services = services;
@@ -88,23 +101,24 @@ final class ChangeWatcher implements AutoCloseable {
     return (needsPlan || job.graphRevision() > revert.revision()
             ? services.control().getJobs().planRevert(revision)
             : CompletableFuture.completedFuture(revert))
-        .thenComposeAsync(this::readSample, executor)
-        .thenApplyAsync(sample -> compareSample(job, sample), executor)
+        .thenComposeAsync(plan -> readSample(job, plan), executor)
         .thenComposeAsync(
-            result ->
-                result.violation() == null
-                    ? checkRejections(job, result)
-                    : CompletableFuture.completedFuture(result),
+            sample -> {
+              List<Finding> findings = compareSample(job, sample);
+              return checkRejections(job)
+                  .handleAsync(
+                      (baselines, failure) ->
+                          failure == null
+                              ? judgeFindings(job, findings, baselines, sample.error())
+                              : judgeFindings(job, findings, Map.of(), describeFailure(failure)),
+                      executor);
+            },
             executor)
         .exceptionallyAsync(
             failure -> {
               needsPlan = true;
               return new GuardSample(
-                  revision,
-                  0,
-                  counts,
-                  null,
-                  String.valueOf(Throwables.getRootCause(failure).getMessage()));
+                  revision, 0, counts, null, describeFailure(failure), null, Map.of());
             },
             executor);
   }
@@ -115,8 +129,14 @@ final class ChangeWatcher implements AutoCloseable {
     comparisonsByIngestorKey.clear();
   }
 
-  private CompletableFuture<TailSampler.Sample> readSample(CandidateFlows plan) {
+  private CompletableFuture<TailSampler.Sample> readSample(
+      Job.WatchChange job, CandidateFlows plan) {
     boolean hasOtherFlows = !listSignatures(plan).equals(listSignatures(revert));
+    if (hasOtherFlows && plan.revision() != job.graphRevision()) {
+      throw new IllegalStateException(
+          "the flows are of revision=%d, but the scope is of revision=%d"
+              .formatted(plan.revision(), job.graphRevision()));
+    }
     revert = plan;
     needsPlan = false;
     if (hasOtherFlows) {
@@ -124,7 +144,7 @@ final class ChangeWatcher implements AutoCloseable {
       sampler = new TailSampler(services.inspector(), executor);
       earlierSums = new OutputSums();
       earlierRecordCount = 0;
-      restartComparisons();
+      restartComparisons(job);
     }
     int nodeCount = streamFlows(plan).mapToInt(flow -> flow.nodes().size()).max().orElse(1);
     return sampler.readSample(
@@ -136,13 +156,14 @@ final class ChangeWatcher implements AutoCloseable {
         Math.clamp(MAX_EVALUATION_COUNT / nodeCount, MIN_RECORD_COUNT, MAX_RECORD_COUNT));
   }
 
-  private void restartComparisons() {
+  private void restartComparisons(Job.WatchChange job) {
     close();
     for (CandidateFlows.Ingestor ingestor : revert.ingestors()) {
       if (ingestor.before() != null) {
         comparisonsByIngestorKey.put(
             ingestor.before().getIngestor().nodeKey(),
-            new FlowComparison(revision, ingestor.before(), findEarlierFlows(ingestor), junctions));
+            new FlowComparison(
+                revision, job.scope(), ingestor.before(), findEarlierFlows(ingestor), junctions));
       }
     }
   }
@@ -157,8 +178,7 @@ final class ChangeWatcher implements AutoCloseable {
         flows ->
             flows.nodes().stream()
                 .filter(earlier ->
-                    current.stream()
-                        .anyMatch(node -> FlowComparison.continuesEmitter(node, earlier)))
+                    current.stream().anyMatch(node -> NodePairs.continuesEmitter(node, earlier)))
                 .count();
     return revert.ingestors().stream()
         .filter(other -> other.before() == null)
@@ -172,9 +192,10 @@ final class ChangeWatcher implements AutoCloseable {
         .orElse(null);
   }
 
-  private GuardSample compareSample(Job.WatchChange job, TailSampler.Sample sample) {
+  /** Omits the drops until {@link #CONFIRMING_SAMPLE_COUNT} samples have had one. */
+  private List<Finding> compareSample(Job.WatchChange job, TailSampler.Sample sample) {
     needsPlan = sample.error() != null;
-    evaluateSample(sample, FlowComparison::addSample);
+    evaluateSample(job, sample, FlowComparison::addSample);
     Collection<FlowComparison> comparisons = comparisonsByIngestorKey.values();
     OutputSums sums = earlierSums.copySums();
     comparisons.forEach(comparison -> comparison.collectCounts(sums));
@@ -187,40 +208,92 @@ final class ChangeWatcher implements AutoCloseable {
             earlierRecordCount
                 + comparisons.stream().mapToLong(FlowComparison::getRecordCount).sum(),
             sums.listEmitters());
-    String drop = sums.findDrop(job.maxOutputDrop(), job.isLast());
-    dropSampleCount = drop == null ? 0 : dropSampleCount + 1;
-    String violation =
-        comparisons.stream()
-            .map(FlowComparison::findNewFailure)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(dropSampleCount >= CONFIRMING_SAMPLE_COUNT ? drop : null);
+    List<Finding> findings = new ArrayList<>();
+    comparisons.stream()
+        .map(FlowComparison::findNewFailure)
+        .filter(Objects::nonNull)
+        .forEach(findings::add);
+    Map<String, String> drops = sums.describeDrops(job.maxOutputDrop(), job.isLast());
+    dropSampleCount = drops.isEmpty() ? 0 : dropSampleCount + 1;
+    if (dropSampleCount >= CONFIRMING_SAMPLE_COUNT) {
+      drops.forEach((nodeId, drop) ->
+          findings.add(
+              new Finding(
+                  drop,
+                  findFirst(comparison -> comparison.findAmbiguity(nodeId, job.maxOutputDrop())))));
+    }
+    String omission = job.isLast() && sample.error() == null ? findOmission() : null;
+    if (omission != null) {
+      findings.add(new Finding("The duration is over", omission));
+    }
     if (comparisons.stream().mapToLong(FlowComparison::getStateBytes).sum()
         > budget.getMaxStateBytes()) {
-      earlierSums = sums;
+      // The next comparisons would lack the evidence that makes a drop ambiguous.
+      earlierSums =
+          comparisons.stream().anyMatch(FlowComparison::isConfounded) ? new OutputSums() : sums;
       earlierRecordCount = counts.recordCount();
-      restartComparisons();
-      evaluateSample(sample, FlowComparison::warmUp);
+      restartComparisons(job);
+      evaluateSample(job, sample, FlowComparison::warmUp);
     }
-    String error =
-        job.isLast() && sample.error() == null ? findOmission(comparisons) : sample.error();
+    return findings;
+  }
+
+  private GuardSample judgeFindings(
+      Job.WatchChange job,
+      List<Finding> flowFindings,
+      Map<Long, Guard.SinkCounts> baselines,
+      @Nullable String error) {
+    List<Finding> findings =
+        Stream.concat(flowFindings.stream(), rejectionsByNodeId.values().stream()).toList();
+    inconclusiveSampleCount = findings.isEmpty() ? 0 : inconclusiveSampleCount + 1;
+    boolean isWithinLimits =
+        findings.isEmpty()
+            && dropSampleCount == 0
+            && error == null
+            && checkedIds.containsAll(findRejectingEmitters(job).keySet());
     return new GuardSample(
-        revision, drop == null && error == null ? job.requestNanos() : 0, counts, violation, error);
+        revision,
+        isWithinLimits ? job.requestNanos() : 0,
+        counts,
+        findings.stream()
+            .filter(Finding::isViolation)
+            .findFirst()
+            .map(Finding::formatReason)
+            .orElse(null),
+        error,
+        inconclusiveSampleCount >= INCONCLUSIVE_SAMPLE_COUNT
+            ? findings.getFirst().formatReason()
+            : null,
+        baselines);
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return String.valueOf(Throwables.getRootCause(failure).getMessage());
   }
 
   /** Describes records in the change's scope that the guard could not compare, or returns null. */
-  private @Nullable String findOmission(Collection<FlowComparison> comparisons) {
+  private @Nullable String findOmission() {
     if (revert.ingestorCount() > revert.ingestors().size()) {
       return "a guard watches only %d of the %d ingestors in scope"
           .formatted(revert.ingestors().size(), revert.ingestorCount());
     }
-    return comparisons.stream().anyMatch(FlowComparison::lacksBaseline)
-        ? "the records do not fit the schema from before the change, and no earlier record was available"
-        : null;
+    return !comparisonsByIngestorKey.isEmpty() && counts.recordCount() == 0
+        ? "no record in the change's scope could be compared"
+        : findFirst(FlowComparison::findOmission);
+  }
+
+  private @Nullable String findFirst(Function<FlowComparison, @Nullable String> query) {
+    return comparisonsByIngestorKey.values().stream()
+        .map(query)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private void evaluateSample(
-      TailSampler.Sample sample, BiConsumer<FlowComparison, List<Records>> action) {
+      Job.WatchChange job,
+      TailSampler.Sample sample,
+      BiConsumer<FlowComparison, List<Records>> action) {
     Map<Long, List<Records>> recordsByIngestorKey =
         sample.records().stream()
             .collect(
@@ -232,30 +305,55 @@ final class ChangeWatcher implements AutoCloseable {
               action.accept(comparison, recordsByIngestorKey.getOrDefault(key, List.of()))));
     } catch (RuntimeException e) {
       // One version has counted records that the other has not.
-      restartComparisons();
+      restartComparisons(job);
       throw e;
     }
   }
 
-  private CompletableFuture<GuardSample> checkRejections(Job.WatchChange job, GuardSample sample) {
+  /** Updates {@link #rejectionsByNodeId} for some of the emitters, and returns their baselines. */
+  private CompletableFuture<Map<Long, Guard.SinkCounts>> checkRejections(Job.WatchChange job) {
     RejectionCheck check = new RejectionCheck(services.control(), services.inspector(), job);
-    List<String> emitterIds =
-        streamFlows(revert)
+    Map<String, FlowNode> emitters = findRejectingEmitters(job);
+    rejectionsByNodeId.keySet().retainAll(emitters.keySet());
+    Map<Long, Guard.SinkCounts> baselines = new TreeMap<>();
+    return CompletableFuture.allOf(
+            selectTurn(List.copyOf(emitters.values()), MAX_CHECKED_SINK_COUNT).stream()
+                .map(emitter ->
+                    check
+                        .checkEmitter(emitter, isAdded(emitter))
+                        .thenAcceptAsync(
+                            result -> {
+                              baselines.put(emitter.nodeKey(), result.baseline());
+                              rejectionsByNodeId.compute(
+                                  emitter.nodeId(), (_, _) -> result.finding());
+                              if (job.isLast()) {
+                                checkedIds.add(emitter.nodeId());
+                              }
+                            },
+                            executor))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> baselines);
+  }
+
+  /** Returns, by id, the emitters in scope that have {@code onReject: deadLetter}. */
+  private Map<String, FlowNode> findRejectingEmitters(Job.WatchChange job) {
+    Map<String, FlowNode> emitters = new TreeMap<>();
+    streamFlows(revert)
+        .flatMap(flow -> flow.nodes().stream())
+        .filter(
+            node -> node.getLogic().writesDeadLetters() && job.scope().containsNode(node.nodeId()))
+        .forEach(node -> emitters.put(node.nodeId(), node));
+    return emitters;
+  }
+
+  /** Returns whether the graph without the change has neither the emitter nor its sink. */
+  private boolean isAdded(FlowNode emitter) {
+    return !revert.flowCountsByEmitter().containsKey(emitter.nodeId())
+        && revert.ingestors().stream()
+            .map(CandidateFlows.Ingestor::after)
+            .filter(Objects::nonNull)
             .flatMap(flow -> flow.nodes().stream())
-            .filter(node -> node.kind() == NodeKind.EMITTER && node.getLogic().writesDeadLetters())
-            .map(FlowNode::nodeId)
-            .distinct()
-            .toList();
-    CompletableFuture<Optional<String>> first = CompletableFuture.completedFuture(Optional.empty());
-    for (String emitterId : selectTurn(emitterIds, MAX_CHECKED_SINK_COUNT)) {
-      first =
-          first.thenCombine(
-              check.findIncrease(emitterId), (earlier, later) -> earlier.or(() -> later));
-    }
-    return first.thenApply(increase ->
-        increase
-            .map(violation -> new GuardSample(revision, 0, sample.counts(), violation, null))
-            .orElse(sample));
+            .noneMatch(earlier -> NodePairs.continuesEmitter(emitter, earlier));
   }
 
   /** Returns up to {@code maxCount} elements, and others for the next sample. */

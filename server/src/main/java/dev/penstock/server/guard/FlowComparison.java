@@ -1,28 +1,56 @@
 package dev.penstock.server.guard;
 
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.Guard;
+import dev.penstock.control.api.GuardScope;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
+import dev.penstock.server.guard.FlowTally.Measure;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one ingestor's records with and without a change. Confined to one thread. */
 final class FlowComparison implements AutoCloseable {
+  private static final String SCHEMA_AMBIGUITY =
+      "the records do not fit the schema from before the change, so other data can be the cause";
+  private static final String LATER_EDIT_AMBIGUITY =
+      "a later change of a junction on their path can be the cause";
+
+  /** A node without the change, and its successor if that is still in these flows. */
+  private record Pair(FlowNode earlier, @Nullable FlowNode current, Measure measure) {
+    String getNodeId() {
+      return (current == null ? earlier : current).nodeId();
+    }
+  }
+
   private final long revision;
+  private final GuardScope scope;
+  private final Function<FlowNode, Junction> junctions;
   private final FlowTally expected;
   private final FlowTally actual;
+  private final NodePairs nodePairs;
 
-  /** By node key, the outputs for each record from before the change. */
-  private final Map<Long, Double> earlierRatios = new HashMap<>();
+  /** The emitters and windows that the guard judges. */
+  private final List<Pair> pairs = new ArrayList<>();
+
+  /** The junctions downstream of the change that have a later edit, and the nodes after them. */
+  private final Set<String> laterLogicIds;
+
+  /** The outputs for each record from before the change. */
+  private final Map<Pair, Double> earlierRatios = new HashMap<>();
+
+  /** By node id, the drop that the change causes in the records from before it. */
+  private final Map<String, Double> earlierDrops = new HashMap<>();
 
   private boolean hadFailures;
   private long recordCount;
@@ -31,33 +59,81 @@ final class FlowComparison implements AutoCloseable {
   private long unpairedCount;
 
   private long failureSurplus;
-  private @Nullable String newFailure;
+  private @Nullable Finding newFailure;
 
   /**
    * {@code earlier} are the flows without the change of {@code revision}; null if it added them.
    */
   FlowComparison(
       long revision,
+      GuardScope scope,
       FlowGraph current,
       @Nullable FlowGraph earlier,
       Function<FlowNode, Junction> junctions) {
     this.revision = revision;
+    this.scope = scope;
+    this.junctions = junctions;
     expected = new FlowTally(junctions, earlier == null ? List.of() : earlier.nodes());
     actual = new FlowTally(junctions, current.nodes());
+    nodePairs = new NodePairs(expected.getNodes(), current.nodes());
+    for (FlowNode node : expected.getNodes()) {
+      FlowNode window = nodePairs.findWindowSuccessor(node);
+      if (node.kind() == NodeKind.EMITTER) {
+        pairs.add(new Pair(node, nodePairs.findSuccessor(node), Measure.OUTPUT_ROWS));
+      } else if (window != null) {
+        boolean hasRecordCounts =
+            FlowTally.hasRecordCount(node) && FlowTally.hasRecordCount(window);
+        pairs.add(
+            new Pair(
+                node, window, hasRecordCounts ? Measure.WINDOW_RECORDS : Measure.WINDOW_INPUTS));
+      }
+    }
+    pairs.removeIf(pair -> isLaterNode(pair.getNodeId()));
+    Set<String> earlierSignatures =
+        expected.getNodes().stream().map(FlowNode::signature).collect(Collectors.toSet());
+    laterLogicIds =
+        NodePairs.listDownstream(
+                current.nodes(),
+                node ->
+                    node.kind() == NodeKind.JUNCTION
+                        && !earlierSignatures.contains(node.signature())
+                        && scope.laterEditedIds().contains(node.nodeId()))
+            .stream()
+            .map(FlowNode::nodeId)
+            .collect(Collectors.toSet());
   }
 
-  /** Returns whether {@code node} is the emitter {@code earlier}, or delivers to its sink. */
-  static boolean continuesEmitter(FlowNode node, FlowNode earlier) {
-    return node.kind() == NodeKind.EMITTER
-        && earlier.kind() == NodeKind.EMITTER
-        && (node.nodeKey() == earlier.nodeKey()
-            || node.nodeId().equals(earlier.nodeId())
-            || Objects.equals(node.destination(), earlier.destination()));
+  /** Describes records whose loss the counts would not show, or returns null. */
+  @Nullable String findOmission() {
+    if (unpairedCount > 0 && earlierRatios.isEmpty() && !pairs.isEmpty()) {
+      return "the records do not fit the schema from before the change, and no earlier record was available";
+    }
+    return expected.getNodes().stream()
+        .filter(node ->
+            expected.getCount(node, Measure.WINDOW_INPUTS) > 0
+                && nodePairs.findWindowSuccessor(node) == null
+                && !nodePairs.listContinuedEmitters(node).isEmpty())
+        .findFirst()
+        .map(node -> "no single junction continues the windows of " + node.nodeId())
+        .orElse(null);
   }
 
-  /** Returns whether nothing predicts the outputs of some records. */
-  boolean lacksBaseline() {
-    return unpairedCount > 0 && earlierRatios.isEmpty();
+  /** Returns why the drop at {@code nodeId} can have another cause than the change, or null. */
+  @Nullable String findAmbiguity(String nodeId, double maxDrop) {
+    if (unpairedCount > 0
+        && pairs.stream()
+            .anyMatch(pair -> pair.getNodeId().equals(nodeId) && pair.current() != null)
+        && earlierDrops.getOrDefault(nodeId, 0.0) <= maxDrop) {
+      return SCHEMA_AMBIGUITY;
+    }
+    return laterLogicIds.contains(nodeId) && !hasDropBeforeLaterLogic(nodeId, maxDrop)
+        ? LATER_EDIT_AMBIGUITY
+        : null;
+  }
+
+  /** Returns whether other data or a later change can explain a difference in the counts. */
+  boolean isConfounded() {
+    return unpairedCount > 0 || !laterLogicIds.isEmpty();
   }
 
   long getRecordCount() {
@@ -72,7 +148,7 @@ final class FlowComparison implements AutoCloseable {
    * Returns null unless a record fails only with the change, and the change has not repaired as
    * many.
    */
-  @Nullable String findNewFailure() {
+  @Nullable Finding findNewFailure() {
     return failureSurplus > 0 ? newFailure : null;
   }
 
@@ -94,18 +170,22 @@ final class FlowComparison implements AutoCloseable {
     unpairedCount += countRows(changed) - countRows(paired);
     Set<String> expectedIds = new HashSet<>();
     Set<String> actualIds = new HashSet<>();
-    expected.addRecords(paired, (_, failure) -> expectedIds.add(getSourceId(failure)));
+    expected.addRecords(
+        paired,
+        (nodeId, failure) -> {
+          if (!isLaterNode(nodeId)) {
+            expectedIds.add(getSourceId(failure));
+          }
+        });
     actual.addRecords(
         changed,
         (nodeId, failure) -> {
+          if (isLaterNode(nodeId)) {
+            return;
+          }
           actualIds.add(getSourceId(failure));
-          if (newFailure == null
-              && !expectedIds.contains(getSourceId(failure))
-              && (unpairedCount == 0 || !hadFailures)) {
-            // The history is readable by every token, and an error can quote the record's values.
-            newFailure =
-                "%s fails on records that pass without the change, such as %s"
-                    .formatted(nodeId, failure.id());
+          if (!expectedIds.contains(getSourceId(failure)) && (unpairedCount == 0 || !hadFailures)) {
+            noteFailure(nodeId, failure);
           }
         });
     failureSurplus += actualIds.size() - expectedIds.size();
@@ -113,24 +193,20 @@ final class FlowComparison implements AutoCloseable {
 
   /** Adds the counts of the emitters and windows, under their current ids, to {@code sums}. */
   void collectCounts(OutputSums sums) {
-    Map<Long, String> currentIds = new HashMap<>();
+    Set<String> countedIds = new HashSet<>();
     for (FlowNode node : actual.getNodes()) {
-      if (FlowTally.isCounted(node)) {
-        currentIds.put(node.nodeKey(), node.nodeId());
-        sums.addCounts(node.kind(), node.nodeId(), 0, actual.getCount(node.nodeKey()));
+      if (node.kind() == NodeKind.EMITTER && !isLaterNode(node.nodeId())) {
+        countedIds.add(node.nodeId());
+        sums.addCounts(node.kind(), node.nodeId(), 0, actual.getCount(node, Measure.OUTPUT_ROWS));
       }
     }
-    for (FlowNode node : expected.getNodes()) {
-      long nodeKey = node.nodeKey();
-      if (node.kind() == NodeKind.EMITTER
-          || (FlowTally.isCounted(node) && currentIds.containsKey(nodeKey))) {
-        sums.addCounts(
-            node.kind(),
-            currentIds.containsKey(nodeKey) ? currentIds.get(nodeKey) : findSuccessorId(node),
-            expected.getCount(nodeKey)
-                + (long) (unpairedCount * earlierRatios.getOrDefault(nodeKey, 0.0)),
-            0);
-      }
+    for (Pair pair : pairs) {
+      sums.addCounts(
+          pair.earlier().kind(),
+          pair.getNodeId(),
+          expected.getCount(pair.earlier(), pair.measure())
+              + (long) (unpairedCount * earlierRatios.getOrDefault(pair, 0.0)),
+          countedIds.add(pair.getNodeId()) ? countSuccessor(actual, pair) : 0);
     }
   }
 
@@ -151,25 +227,76 @@ final class FlowComparison implements AutoCloseable {
     expected.addRecords(earlier, (_, _) -> hadFailures = true);
     // The number of windows for each record depends on the rate, so it predicts nothing.
     boolean hasWindow = expected.getNodes().stream().anyMatch(node -> node.getLogic().hasWindow());
-    for (FlowNode node : expected.getNodes()) {
-      if (!hasWindow || node.kind() != NodeKind.EMITTER) {
+    for (Pair pair : pairs) {
+      if (!hasWindow || pair.measure() != Measure.OUTPUT_ROWS) {
         earlierRatios.put(
-            node.nodeKey(), (double) expected.getCount(node.nodeKey()) / countRows(earlier));
+            pair, (double) expected.getCount(pair.earlier(), pair.measure()) / countRows(earlier));
       }
     }
+    if (!earlierRatios.isEmpty()
+        && !expected
+            .getNodes()
+            .getFirst()
+            .outputSchema()
+            .equals(actual.getNodes().getFirst().outputSchema())
+        && earlier.stream().allMatch(actual::acceptsSchema)) {
+      measureEarlierDrops(earlier);
+    }
     expected.resetCounts(earlier.getLast().origin());
-    actual.copyState(expected);
+    actual.copyState(expected, nodePairs);
   }
 
-  /** Returns the id of the added emitter that replaces {@code earlier}, or else its own. */
-  private String findSuccessorId(FlowNode earlier) {
-    return actual.getNodes().stream()
-        .filter(node -> continuesEmitter(node, earlier))
-        .filter(node ->
-            expected.getNodes().stream().noneMatch(other -> other.nodeKey() == node.nodeKey()))
-        .findFirst()
-        .orElse(earlier)
-        .nodeId();
+  /** After the removal of a field, both versions can still evaluate the {@code earlier} records. */
+  private void measureEarlierDrops(List<Records> earlier) {
+    try (FlowTally changed = new FlowTally(junctions, actual.getNodes())) {
+      changed.addRecords(earlier, (_, _) -> {});
+      pairs.forEach(pair -> earlierDrops.put(pair.getNodeId(), computeDrop(changed, pair)));
+    }
+  }
+
+  /** Tests the nodes upstream of {@code nodeId} that no later change has affected. */
+  private boolean hasDropBeforeLaterLogic(String nodeId, double maxDrop) {
+    return expected.getNodes().stream()
+        .map(node -> new Pair(node, nodePairs.findSuccessor(node), Measure.OUTPUT_ROWS))
+        .filter(pair ->
+            !laterLogicIds.contains(pair.getNodeId()) && computeDrop(actual, pair) > maxDrop)
+        .flatMap(pair ->
+            NodePairs.listDownstream(actual.getNodes(), node -> node.equals(pair.current()))
+                .stream())
+        .anyMatch(node -> node.nodeId().equals(nodeId));
+  }
+
+  /** Returns whether only a later change has put the node downstream of the guarded one. */
+  private boolean isLaterNode(String nodeId) {
+    return !scope.laterEditedIds().isEmpty() && !scope.containsNode(nodeId);
+  }
+
+  private double computeDrop(FlowTally changed, Pair pair) {
+    return new Guard.OutputCounts(
+            pair.getNodeId(),
+            expected.getCount(pair.earlier(), pair.measure()),
+            countSuccessor(changed, pair))
+        .getDrop();
+  }
+
+  private static long countSuccessor(FlowTally changed, Pair pair) {
+    FlowNode current = pair.current();
+    return current == null ? 0 : changed.getCount(current, pair.measure());
+  }
+
+  private void noteFailure(String nodeId, RecordFailure failure) {
+    String ambiguity =
+        unpairedCount > 0
+            ? SCHEMA_AMBIGUITY
+            : laterLogicIds.contains(nodeId) ? LATER_EDIT_AMBIGUITY : null;
+    if (newFailure == null || (ambiguity == null && !newFailure.isViolation())) {
+      // The history is readable by every token, and an error can quote the record's values.
+      newFailure =
+          new Finding(
+              "%s fails on records that pass without the change, such as %s"
+                  .formatted(nodeId, failure.id()),
+              ambiguity);
+    }
   }
 
   private static long countRows(List<Records> sample) {

@@ -10,6 +10,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
+import dev.penstock.graph.NodeLogic;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
 import java.util.Arrays;
@@ -18,6 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Evaluates one version of an ingestor's flows on scratch state, and counts the results. Confined
@@ -26,29 +31,45 @@ import java.util.function.Function;
 final class FlowTally implements AutoCloseable {
   private static final int COPY_PAGE_BYTES = 1 << 20;
 
+  /** What is counted at a node. */
+  enum Measure {
+    OUTPUT_ROWS,
+    /** The sum of the field {@code recordCount} over a junction's outputs. */
+    WINDOW_RECORDS,
+    /** The records that reach a junction's window step. */
+    WINDOW_INPUTS
+  }
+
+  private record Counter(long nodeKey, Measure measure) {}
+
   private final Function<FlowNode, Junction> junctions;
   private final List<FlowNode> nodes;
+
+  /** The {@link #nodes}, and a probe for each window. */
+  private final List<FlowNode> evaluatedNodes;
+
   private final Map<Long, StateStore> stores = new HashMap<>();
   private final FlowEvaluator evaluator;
-  private final Map<Long, Long> countsByNodeKey = new HashMap<>();
-  private Map<Long, Long> heldCountsByNodeKey = Map.of();
+  private final Map<Counter, Long> counts = new HashMap<>();
+  private Map<Counter, Long> heldCounts = Map.of();
 
   FlowTally(Function<FlowNode, Junction> junctions, List<FlowNode> nodes) {
     this.junctions = junctions;
     this.nodes = nodes;
-    evaluator = new FlowEvaluator(junctions, nodes, stores, _ -> false);
+    evaluatedNodes =
+        Stream.concat(
+                nodes.stream(),
+                nodes.stream()
+                    .filter(node -> node.getLogic().hasWindow())
+                    .map(FlowTally::createInputProbe))
+            .toList();
+    evaluator = new FlowEvaluator(junctions, evaluatedNodes, stores, _ -> false);
   }
 
-  /**
-   * Returns whether the node is an emitter, or a junction whose windows state their number of
-   * records.
-   */
-  static boolean isCounted(FlowNode node) {
-    return node.kind() == NodeKind.EMITTER
-        || (node.getLogic().hasWindow()
-            && node.outputSchema()
-                .fields()
-                .contains(new Field("recordCount", FieldType.INT, false)));
+  /** Returns whether the node is a junction whose windows state their number of records. */
+  static boolean hasRecordCount(FlowNode node) {
+    return node.getLogic().hasWindow()
+        && node.outputSchema().fields().contains(new Field("recordCount", FieldType.INT, false));
   }
 
   List<FlowNode> getNodes() {
@@ -60,13 +81,10 @@ final class FlowTally implements AutoCloseable {
         || records.batch().schema().findMismatch(nodes.getFirst().outputSchema()) == null;
   }
 
-  /**
-   * Returns an emitter's outputs, or the records in a junction's windows. Held rows count as
-   * released.
-   */
-  long getCount(long nodeKey) {
-    return countsByNodeKey.getOrDefault(nodeKey, 0L)
-        + heldCountsByNodeKey.getOrDefault(nodeKey, 0L);
+  /** Held rows count as released. */
+  long getCount(FlowNode node, Measure measure) {
+    Counter counter = new Counter(node.nodeKey(), measure);
+    return counts.getOrDefault(counter, 0L) + heldCounts.getOrDefault(counter, 0L);
   }
 
   long getStateBytes() {
@@ -83,30 +101,39 @@ final class FlowTally implements AutoCloseable {
       evaluator.evaluateInput(
           ingestor,
           records.withBatch(records.batch().project(ingestor.outputSchema())),
-          outputs -> countOutputs(outputs, countsByNodeKey, failures));
+          outputs -> countOutputs(outputs, counts, failures));
     }
     if (nodes.stream().anyMatch(FlowNode::holdsRows)) {
-      Map<Long, Long> heldCounts = new HashMap<>();
-      try (FlowEvaluator copy = new FlowEvaluator(junctions, nodes, copyStores(), _ -> false)) {
+      heldCounts = new HashMap<>();
+      try (FlowEvaluator copy =
+          new FlowEvaluator(junctions, evaluatedNodes, copyStores(), _ -> false)) {
         // A step can fail on an incomplete window that it will never receive.
         copy.flushWindows(
             sample.getLast().origin(), outputs -> countOutputs(outputs, heldCounts, (_, _) -> {}));
       }
-      heldCountsByNodeKey = heldCounts;
     }
   }
 
   /** Releases the held rows, as a change does by default, and starts to count from 0. */
   void resetCounts(Origin origin) {
     evaluator.flushWindows(origin, _ -> {});
-    countsByNodeKey.clear();
-    heldCountsByNodeKey = Map.of();
+    counts.clear();
+    heldCounts = Map.of();
   }
 
-  /** Replaces the state by a copy of that of {@code other}. */
-  void copyState(FlowTally other) {
+  /** Replaces the state of each successor by a copy of that of its node in {@code earlier}. */
+  void copyState(FlowTally earlier, NodePairs pairs) {
     close();
-    stores.putAll(other.copyStores());
+    for (FlowNode node : earlier.nodes) {
+      FlowNode successor = pairs.findSuccessor(node);
+      StateStore store = earlier.stores.get(node.nodeKey());
+      if (successor != null && store != null) {
+        stores.computeIfAbsent(successor.nodeKey(), _ -> copyStore(store));
+        if (successor.getLogic().hasWindow()) {
+          stores.computeIfAbsent(getProbeKey(successor), _ -> copyStore(store));
+        }
+      }
+    }
   }
 
   @Override
@@ -117,37 +144,86 @@ final class FlowTally implements AutoCloseable {
 
   private Map<Long, StateStore> copyStores() {
     Map<Long, StateStore> copies = new HashMap<>();
-    stores.forEach((nodeKey, store) -> {
-      StateStore copy = StateStore.create();
-      StateStore.CheckpointPass pass = store.startCheckpoint(false);
-      for (byte[] delta = pass.readNext(COPY_PAGE_BYTES);
-          delta != null;
-          delta = pass.readNext(COPY_PAGE_BYTES)) {
-        copy.applyDelta(delta);
-      }
-      copies.put(nodeKey, copy);
-    });
+    stores.forEach((nodeKey, store) -> copies.put(nodeKey, copyStore(store)));
     return copies;
+  }
+
+  private static StateStore copyStore(StateStore store) {
+    StateStore copy = StateStore.create();
+    StateStore.CheckpointPass pass = store.startCheckpoint(false);
+    for (byte[] delta = pass.readNext(COPY_PAGE_BYTES);
+        delta != null;
+        delta = pass.readNext(COPY_PAGE_BYTES)) {
+      copy.applyDelta(delta);
+    }
+    return copy;
   }
 
   private void countOutputs(
       Map<Long, Junction.Output> outputs,
-      Map<Long, Long> counts,
+      Map<Counter, Long> sums,
       BiConsumer<String, RecordFailure> failures) {
     for (FlowNode node : nodes) {
       Junction.Output output = outputs.get(node.nodeKey());
       if (output != null) {
         output.failures().forEach(failure -> failures.accept(node.nodeId(), failure));
-        if (isCounted(node)) {
-          counts.merge(node.nodeKey(), countRecords(node, output.records().batch()), Long::sum);
+        Batch batch = output.records().batch();
+        sums.merge(
+            new Counter(node.nodeKey(), Measure.OUTPUT_ROWS), (long) batch.rowCount(), Long::sum);
+        if (hasRecordCount(node)) {
+          sums.merge(
+              new Counter(node.nodeKey(), Measure.WINDOW_RECORDS),
+              sumRecordCounts(batch),
+              Long::sum);
         }
+      }
+      Junction.Output probed = outputs.get(getProbeKey(node));
+      if (probed != null) {
+        sums.merge(
+            new Counter(node.nodeKey(), Measure.WINDOW_INPUTS),
+            (long) probed.records().getRowCount(),
+            Long::sum);
       }
     }
   }
 
-  private static long countRecords(FlowNode node, Batch batch) {
-    return node.kind() == NodeKind.EMITTER || batch.rowCount() == 0
-        ? batch.rowCount()
+  /** Returns a junction with the inputs of {@code node}, and its steps before the window. */
+  private static FlowNode createInputProbe(FlowNode node) {
+    ObjectNode logic = JsonMapper.shared().readTree(node.logicJson()).asObject();
+    List<JsonNode> steps =
+        logic
+            .path("steps")
+            .valueStream()
+            .takeWhile(step -> !step.has("window") && !step.has("silence"))
+            .toList();
+    logic.remove("routes");
+    logic.putArray("steps").addAll(steps);
+    String logicJson = logic.toString();
+    return new FlowNode(
+        node.signature() + "/probe",
+        getProbeKey(node),
+        node.nodeId(),
+        NodeKind.JUNCTION,
+        logicJson,
+        node.inputSchema(),
+        node.inputSchema(),
+        List.of(),
+        node.inputs(),
+        NodeLogic.of(logicJson).hasKeyedState(),
+        node.stateId(),
+        null,
+        null,
+        1);
+  }
+
+  /** The low bits of a node's key are zero, so no node has this one. */
+  private static long getProbeKey(FlowNode node) {
+    return node.nodeKey() + 1;
+  }
+
+  private static long sumRecordCounts(Batch batch) {
+    return batch.rowCount() == 0
+        ? 0
         : Arrays.stream(
                 ((LongColumn) batch.columns().get(batch.schema().indexOf("recordCount"))).values(),
                 0,

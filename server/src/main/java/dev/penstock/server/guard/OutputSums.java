@@ -3,12 +3,12 @@ package dev.penstock.server.guard;
 import dev.penstock.control.api.Guard;
 import dev.penstock.graph.NodeKind;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The outputs without and with a change, summed over the ingestors in its scope. */
 final class OutputSums {
@@ -50,8 +50,8 @@ final class OutputSums {
     return sortByDrop(emitters).limit(MAX_LISTED_COUNT).toList();
   }
 
-  /** Describes the largest drop above {@code maxDrop}, or returns null. */
-  @Nullable String findDrop(double maxDrop, boolean isLast) {
+  /** Describes each drop above {@code maxDrop}, by node id, the largest first. */
+  Map<String, String> describeDrops(double maxDrop, boolean isLast) {
     Predicate<Guard.OutputCounts> isExcessive =
         counts -> {
           long lostCount = counts.expectedCount() - counts.actualCount();
@@ -62,15 +62,17 @@ final class OutputSums {
           return lostCount >= MIN_LOST_COUNT
               && lostCount > maxDrop * counts.expectedCount() + margin;
         };
-    return Stream.concat(
-            sortByDrop(emitters)
-                .filter(isExcessive)
-                .map(counts -> describeDrop(counts, "its outputs", maxDrop)),
-            sortByDrop(windows)
-                .filter(isExcessive)
-                .map(counts -> describeDrop(counts, "the records in its windows", maxDrop)))
-        .findFirst()
-        .orElse(null);
+    Map<String, String> drops = new LinkedHashMap<>();
+    sortByDrop(emitters)
+        .filter(isExcessive)
+        .forEachOrdered(
+            counts -> drops.put(counts.nodeId(), describeDrop(counts, "its outputs", maxDrop)));
+    sortByDrop(windows)
+        .filter(isExcessive)
+        .forEachOrdered(counts ->
+            drops.put(
+                counts.nodeId(), describeDrop(counts, "the records in its windows", maxDrop)));
+    return drops;
   }
 
   private static Stream<Guard.OutputCounts> sortByDrop(Map<String, Guard.OutputCounts> counts) {

@@ -1,14 +1,20 @@
 package dev.penstock.server.guard;
 
 import dev.penstock.control.api.ControlClient;
+import dev.penstock.control.api.Guard.SinkCounts;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.graph.FlowNode;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Compares the share of records that an emitter's sink rejects before and after a change. */
+/**
+ * Compares the share of records that an emitter's sink rejects before and after a change. Only the
+ * records before the next change with the emitter in scope are evidence against it.
+ */
 record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChange job) {
   private static final int MIN_REJECTION_COUNT = 5;
 
@@ -17,55 +23,100 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
    */
   private static final int UNSEEN_REJECTION_COUNT = 3;
 
-  /** Describes the increase, if there is one. */
-  CompletableFuture<Optional<String>> findIncrease(String emitterId) {
+  /** {@code baseline} has the records before the change that the emitter's tasks have counted. */
+  record Result(SinkCounts baseline, @Nullable Finding finding) {}
+
+  /** {@code isAdded} says that the sink would get no records without the change. */
+  CompletableFuture<Result> checkEmitter(FlowNode emitter, boolean isAdded) {
     return control
-        .getNode(emitterId)
+        .getNode(emitter.nodeId())
         .thenCompose(node -> {
           List<CompletableFuture<Inspector.ServerStatus>> statuses =
               node.instances().stream()
                   .map(NodePlacement.Instance::primary)
                   .distinct()
-                  .map(server -> inspector.getStatus(server, emitterId))
+                  .map(server -> inspector.getStatus(server, emitter.nodeId()))
                   .toList();
           return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
               .thenApply(_ ->
                   compareCounts(
-                      emitterId,
+                      emitter,
+                      isAdded,
                       statuses.stream()
                           .flatMap(status -> status.resultNow().tasks().stream())
                           .toList()));
         });
   }
 
-  private Optional<String> compareCounts(String emitterId, List<Inspector.TaskStatus> tasks) {
-    long earlierCount = 0;
-    long earlierRejectedCount = 0;
-    long count = 0;
-    long rejectedCount = 0;
-    for (Inspector.TaskStatus task : tasks) {
-      Inspector.RevisionStart start =
-          task.revisionStarts().stream()
-              .filter(candidate -> candidate.revision() >= job.revision())
-              .findFirst()
-              .orElse(
-                  new Inspector.RevisionStart(
-                      job.revision(), task.outputCount(), task.failureCount()));
-      earlierCount += start.outputCount() + start.failureCount();
-      earlierRejectedCount += start.failureCount();
-      rejectedCount += task.failureCount() - start.failureCount();
-      count +=
-          task.outputCount() - start.outputCount() + task.failureCount() - start.failureCount();
-    }
-    double divisor = (double) Math.max(1, earlierCount);
+  private Result compareCounts(
+      FlowNode emitter, boolean isAdded, List<Inspector.TaskStatus> tasks) {
+    long endRevision = Objects.requireNonNull(job.scope().endRevisions().get(emitter.nodeId()));
+    SinkCounts observed = sumCounts(tasks, 0, job.revision());
+    SinkCounts stored = job.baselines().getOrDefault(emitter.nodeKey(), SinkCounts.NONE);
+    SinkCounts baseline = observed.recordCount() > stored.recordCount() ? observed : stored;
+    SinkCounts own = sumCounts(tasks, job.revision(), endRevision);
+    SinkCounts total = sumCounts(tasks, job.revision(), Long.MAX_VALUE);
+
+    double divisor = (double) Math.max(1, baseline.recordCount());
+    long rejectedCount = baseline.rejectedCount();
     double maxShare =
         Math.min(
-            2 * (earlierRejectedCount + UNSEEN_REJECTION_COUNT) / divisor,
-            earlierRejectedCount / divisor + job.maxOutputDrop());
-    return rejectedCount >= MIN_REJECTION_COUNT + maxShare * count
-        ? Optional.of(
-            "The sink of %s rejected %d of %d record(s), and %d of %d before the change"
-                .formatted(emitterId, rejectedCount, count, earlierRejectedCount, earlierCount))
-        : Optional.empty();
+            2 * (rejectedCount + UNSEEN_REJECTION_COUNT) / divisor,
+            rejectedCount / divisor + job.maxOutputDrop());
+    // The highest share before the change that agrees with the baseline.
+    double upperBound =
+        isAdded
+            ? 0
+            : (rejectedCount + 2 * Math.sqrt((double) rejectedCount) + UNSEEN_REJECTION_COUNT)
+                / divisor;
+    Finding finding = null;
+    if (exceedsShare(own, maxShare)) {
+      finding =
+          new Finding(
+              describeCounts(emitter, own, baseline),
+              exceedsShare(own, upperBound)
+                  ? null
+                  : "too few records from before the change are known");
+    } else if (exceedsShare(total, maxShare)) {
+      finding =
+          new Finding(
+              describeCounts(emitter, total, baseline),
+              "revision %d can be the cause".formatted(endRevision));
+    }
+    return new Result(observed, finding);
+  }
+
+  /**
+   * Sums the records of the revisions {@code [fromRevision, endRevision)} that the tasks still
+   * list.
+   */
+  private static SinkCounts sumCounts(
+      List<Inspector.TaskStatus> tasks, long fromRevision, long endRevision) {
+    return tasks.stream()
+        .map(task -> countBefore(task, endRevision).subtract(countBefore(task, fromRevision)))
+        .reduce(SinkCounts.NONE, SinkCounts::add);
+  }
+
+  private static SinkCounts countBefore(Inspector.TaskStatus task, long revision) {
+    Inspector.RevisionStart start =
+        task.revisionStarts().stream()
+            .filter(candidate -> candidate.revision() >= revision)
+            .findFirst()
+            .orElse(new Inspector.RevisionStart(revision, task.outputCount(), task.failureCount()));
+    return new SinkCounts(start.outputCount() + start.failureCount(), start.failureCount());
+  }
+
+  private static boolean exceedsShare(SinkCounts counts, double share) {
+    return counts.rejectedCount() >= MIN_REJECTION_COUNT + share * counts.recordCount();
+  }
+
+  private static String describeCounts(FlowNode emitter, SinkCounts counts, SinkCounts baseline) {
+    return "The sink of %s rejected %d of %d record(s), and %d of %d before the change"
+        .formatted(
+            emitter.nodeId(),
+            counts.rejectedCount(),
+            counts.recordCount(),
+            baseline.rejectedCount(),
+            baseline.recordCount());
   }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Guarded changes on a simulated cluster. */
 class GuardTest {
@@ -45,6 +46,7 @@ class GuardTest {
   private String ingestorId = "p.in";
   private long nextSequence;
   private int pendingAppendCount;
+  private List<String> scopes = List.of();
 
   static Stream<Arguments> listBadChanges() {
     return Stream.of(
@@ -198,6 +200,240 @@ class GuardTest {
     assertThat(getGuard(change).reason()).contains("cannot be reverted", "p.later");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false, REVERTED", "true, false, FAILED", "true, true, FAILED"})
+  void discardsOnlyTheStateOfItsOwnChange(
+      boolean isAddedLater, boolean allowsReset, Guard.State expectedState) {
+    createPipeline(PASS, "");
+    String relay = "'kind': 'relay', 'inputs': ['step'], 'key': '%s'";
+    cluster.applyChange(List.of(createNode("p.relay", relay.formatted("key"))));
+    Operation totals =
+        createNode(
+            "q.totals",
+            "'kind': 'junction', 'inputs': ['p.relay'], 'steps': [%s]%s"
+                .formatted(COUNT, allowsReset ? ", 'resetState': true" : ""));
+    if (!isAddedLater) {
+      cluster.applyChange(List.of(totals));
+    }
+    ChangeView change =
+        applyGuarded(
+            "10m",
+            createJunction(BAD_FILTER),
+            createNode("p.relay", relay.formatted("value")),
+            new Operation.AllowStateReset());
+    if (isAddedLater) {
+      cluster.applyChange(List.of(totals));
+    }
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+    assertThat(guard.reason()).contains(isAddedLater ? "q.totals" : "p.out lost");
+  }
+
+  @Test
+  void neverSplitsUpsertedTotals() {
+    String window = "{'window': {'time': 'time', 'size': '%s', 'correctFor': '1d'}}";
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", INGESTOR),
+            createJunction(window.formatted("1h")),
+            createNode(
+                "p.out",
+                "'kind': 'emitter', 'inputs': ['step'], 'sink': {'type': 'simulated', 'destination': 0, 'upsertKey': ['key']}")));
+    ChangeView change =
+        applyGuarded(
+            "10m",
+            createJunction(BAD_FILTER + ", " + window.formatted("2h")),
+            new Operation.AllowStateReset());
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(guard.state()).isEqualTo(Guard.State.FAILED);
+    assertThat(guard.reason()).contains("would overwrite the first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'set': {'value': '13'}}",
+        "{'filter': 'value < 100'}",
+        "{'filter': '1 / (value - 105) < 2'}"
+      })
+  void ignoresTheNodesOfALaterChange(String laterStep) {
+    createPipeline(PASS, "");
+    ChangeView change = applyGuarded("5s", createJunction("{'set': {'value': 'value + 100'}}"));
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "q.step", "'kind': 'junction', 'inputs': ['p.step'], 'steps': [" + laterStep + "]"),
+            createNode(
+                "q.out",
+                "'kind': 'emitter', 'inputs': ['step'], 'onReject': 'deadLetter', 'sink': {'type': 'simulated', 'destination': 1}")));
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'set': {'value': 'value + 100'}} | {'set': {'value': '13'}} | FAILED",
+        "{'set': {'value': 'value + 100'}} | {'filter': 'value < 100'} | FAILED",
+        "{'set': {'value': 'value + 100'}} | {'filter': 'value >= -1'} | PASSED",
+        "{'filter': 'value >= 95'} | {'filter': 'value >= -1'} | REVERTED"
+      })
+  void revertsOnlyForWhatALaterEditCannotHaveCaused(
+      String step, String laterStep, Guard.State expectedState) {
+    String junction = "'kind': 'junction', 'inputs': ['step'], 'steps': [%s]";
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", INGESTOR),
+            createJunction(PASS),
+            createNode("p.later", junction.formatted(PASS)),
+            createNode(
+                "p.out",
+                "'kind': 'emitter', 'inputs': ['later'], 'onReject': 'deadLetter', 'sink': {'type': 'simulated', 'destination': 0}")));
+    appendValues(0, 100);
+    ChangeView change = applyGuarded("5s", createJunction(step));
+    cluster.applyChange(List.of(createNode("p.later", junction.formatted(laterStep))));
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, value * 13, PASSED", "true, value * 13, FAILED", "false, 13, REVERTED"})
+  void keepsTheBaselineOfRejectionsThroughAFailover(
+      boolean isBeforeChange, String expression, Guard.State expectedState) {
+    String step = "{'set': {'value': 'value %% 2 == 0 ? %s : value'}}";
+    createPipeline(
+        step.formatted(expression.equals("13") ? "value" : "13"), ", 'onReject': 'deadLetter'");
+    if (isBeforeChange) {
+      restartEmitterAndLeader();
+    }
+    ChangeView change = applyGuarded("30s", createJunction(step.formatted(expression)));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    restartEmitterAndLeader();
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void passesAnEditOfPartitionsBeforeKeyedState() {
+    String relay = "'kind': 'relay', 'inputs': ['in'], 'key': 'key', 'partitions': %d";
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", INGESTOR),
+            createNode("p.relay", relay.formatted(2)),
+            createNode(
+                "p.step",
+                "'kind': 'junction', 'inputs': ['relay'], 'steps': [%s, {'filter': 'state.count > 100'}]"
+                    .formatted(COUNT)),
+            createEmitter("")));
+    appendValues(0, 100);
+
+    Guard guard = appendAndWait(applyGuarded("5s", createNode("p.relay", relay.formatted(4))));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, step, false", "1, step, true", "1, sums, false", "4, sums, true"})
+  void comparesTheWindowsOfAReplacedJunction(int partitionCount, String name, boolean dropsCount) {
+    for (String filter : List.of(PASS, BAD_FILTER)) {
+      cluster = createCluster(1);
+      String steps = WINDOW + (dropsCount ? ", {'drop': ['recordCount']}" : "");
+      cluster.applyChange(
+          List.of(
+              createNode("p.in", INGESTOR + ", 'partitions': 1"),
+              createJunction(steps),
+              createEmitter("")));
+      List<Operation> operations = new ArrayList<>();
+      if (!name.equals("step")) {
+        operations.add(Operation.delete("p.step"));
+      }
+      operations.add(createNode("p.in", INGESTOR + ", 'partitions': " + partitionCount));
+      operations.add(
+          createNode(
+              "p." + name,
+              "'kind': 'junction', 'inputs': ['in'], 'steps': [%s, %s]".formatted(filter, steps)));
+      operations.add(
+          createNode(
+              "p.out",
+              "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'type': 'simulated', 'destination': 0}"
+                  .formatted(name)));
+
+      Guard guard = appendAndWait(applyGuarded("5s", operations.toArray(Operation[]::new)));
+
+      assertThat(guard.reason())
+          .contains(
+              filter.equals(PASS) ? "No output fell" : "lost 95% of the records in its windows");
+    }
+  }
+
+  @Test
+  void failsIfNoJunctionContinuesAWindow() {
+    createPipeline(WINDOW, "");
+
+    Guard guard = appendAndWait(applyGuarded("5s", createJunction(BAD_FILTER)));
+
+    assertThat(guard.state()).isEqualTo(Guard.State.FAILED);
+    assertThat(guard.reason()).contains("windows of p.step");
+  }
+
+  @Test
+  void failsWithoutAnyRecord() {
+    createPipeline(PASS, "");
+
+    Guard guard = waitForOutcome(applyGuarded("5s", createJunction(BAD_FILTER)));
+
+    assertThat(guard.state()).isEqualTo(Guard.State.FAILED);
+    assertThat(guard.reason()).contains("no record");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, PASSED", "0, -95, FAILED", "95, 0, REVERTED"})
+  void distinguishesOtherDataFromADropAfterASchemaEdit(
+      int minValue, int firstValue, Guard.State expectedState) {
+    createPipeline(PASS, "");
+    ChangeView change =
+        applyGuarded(
+            "5s",
+            createNode(
+                "p.in",
+                "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'value': 'int'}"),
+            createJunction("{'filter': 'value >= %d'}".formatted(minValue)));
+
+    appendBatch(
+        createBatch(firstValue, firstValue + 100)
+            .project(Schema.of(SCHEMA.getField(0), SCHEMA.getField(2))));
+
+    assertThat(waitForOutcome(change).state()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void revertsWithTheRightsOfTheAuthor() {
+    createPipeline(PASS, "");
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.copy",
+                "'kind': 'emitter', 'inputs': ['in'], 'sink': {'type': 'simulated', 'destination': 1, 'token': {'file': 'copy'}}")));
+    scopes = List.of("p");
+
+    Guard guard =
+        appendAndWait(applyGuarded("10m", createJunction(BAD_FILTER), Operation.delete("p.copy")));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.REVERTED);
+  }
+
   /**
    * Each seed kills the leader and a data server at other times, and every second one also edits
    * the node again.
@@ -276,23 +512,49 @@ class GuardTest {
             null,
             false,
             List.of(operations),
-            List.of(),
+            scopes,
             false,
             false,
             false,
-            Guard.createWatching(duration, 0.2, List.of()));
+            Guard.createWatching(duration, 0.2, scopes));
     ChangeView change = cluster.members.await(member -> member.control().submitChange(request));
     assertThat(change.refusal()).isNull();
     return change;
   }
 
+  private void restartEmitterAndLeader() {
+    Simulation simulation = cluster.simulation;
+    simulation.getServer(cluster.getNode("p.out").instances().getFirst().primary()).kill();
+    simulation.getServer(Objects.requireNonNull(simulation.getLeaderName())).kill();
+    simulation.startAll();
+    simulation.runFor(Duration.ofSeconds(8));
+  }
+
+  private Guard appendAndWait(ChangeView change) {
+    appendValues(0, 100);
+    return waitForOutcome(change);
+  }
+
+  private Guard waitForOutcome(ChangeView change) {
+    for (int second = 0;
+        second < 40 && getGuard(change).state() == Guard.State.WATCHING;
+        second++) {
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    return getGuard(change);
+  }
+
   private void appendValues(long start, long end) {
-    Batch batch =
-        Batch.fromRows(
-            SCHEMA,
-            LongStream.range(start, end)
-                .mapToObj(value -> List.<Object>of("k", 0L, value))
-                .toList());
+    appendBatch(createBatch(start, end));
+  }
+
+  private static Batch createBatch(long start, long end) {
+    return Batch.fromRows(
+        SCHEMA,
+        LongStream.range(start, end).mapToObj(value -> List.<Object>of("k", 0L, value)).toList());
+  }
+
+  private void appendBatch(Batch batch) {
     pendingAppendCount++;
     cluster.members.appendUntilAccepted(
         new AppendRequest(

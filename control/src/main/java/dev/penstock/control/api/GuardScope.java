@@ -1,0 +1,48 @@
+package dev.penstock.control.api;
+
+import dev.penstock.graph.PlanSummary;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The nodes that a guard judges, by their current ids.
+ *
+ * @param endRevisions for each node in the change's scope that no later change has deleted, the
+ *     next revision that has it in scope, or {@link Long#MAX_VALUE}
+ * @param laterEditedIds the nodes that later changes have added or edited
+ */
+public record GuardScope(Map<String, Long> endRevisions, List<String> laterEditedIds) {
+  public static GuardScope create(PlanSummary plan) {
+    Map<String, Long> endRevisions = new TreeMap<>();
+    plan.gates().forEach(gate -> endRevisions.put(gate.node(), Long.MAX_VALUE));
+    return new GuardScope(endRevisions, List.of());
+  }
+
+  public boolean containsNode(String nodeId) {
+    return endRevisions.containsKey(nodeId);
+  }
+
+  /** Returns the scope after the committed change {@code later}. */
+  public GuardScope applyChange(ChangeView later) {
+    PlanSummary plan = Objects.requireNonNull(later.plan());
+    Map<String, Long> newEndRevisions = new TreeMap<>(endRevisions);
+    Set<String> editedIds = new TreeSet<>(laterEditedIds);
+    for (PlanSummary.NodeDiff diff : plan.diff()) {
+      editedIds.add(diff.node());
+      if (diff.action() != PlanSummary.Action.EDIT) {
+        newEndRevisions.remove(diff.node());
+      }
+    }
+    plan.renames()
+        .forEach((newId, formerId) ->
+            newEndRevisions.compute(newId, (_, _) -> endRevisions.get(formerId)));
+    for (PlanSummary.Gate gate : plan.gates()) {
+      newEndRevisions.replace(gate.node(), Long.MAX_VALUE, later.revision());
+    }
+    return new GuardScope(newEndRevisions, List.copyOf(editedIds));
+  }
+}

@@ -1,0 +1,18 @@
+package dev.penstock.server.guard;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An observation that keeps a guard from passing.
+ *
+ * @param ambiguity why it does not prove that the guarded change is at fault; null if it does
+ */
+record Finding(String description, @Nullable String ambiguity) {
+  boolean isViolation() {
+    return ambiguity == null;
+  }
+
+  String formatReason() {
+    return ambiguity == null ? description : description + ", but " + ambiguity;
+  }
+}
