@@ -120,6 +120,26 @@ class RetentionTest {
     }
   }
 
+  @Test
+  void countsTheRetentionOfABacklogFromItsReleaseAlsoAfterARestart() {
+    createLog(1, "p", Duration.ofSeconds(60).toNanos());
+    for (int index = 0; index < 400; index++) {
+      cluster.commitEntries(1, 1, ENTRY_BYTES);
+    }
+    runSeconds(100);
+    releaseAll(1);
+    commitAndRelease(1, 10);
+    runSeconds(10);
+    REPLICAS.forEach(name -> cluster.getMachine(name).cutPower());
+    cluster.simulation.startAll();
+
+    runSeconds(45);
+    REPLICAS.forEach(name -> assertThat(getRetention(1, name).getContiguousOffset()).isZero());
+    runSeconds(20);
+    REPLICAS.forEach(
+        name -> assertThat(getRetention(1, name).getContiguousOffset()).isGreaterThan(200));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void evictsOnlyTheBusyPipeline(boolean hasDuration) {

@@ -12,6 +12,7 @@ import java.util.Map;
 final class HolderAges {
   private final EventLoop loop;
   private final Map<Long, Long> startNanosByKey = new HashMap<>();
+  private final Map<Long, Long> unusedNanosByKey = new HashMap<>();
 
   HolderAges(EventLoop loop) {
     this.loop = loop;
@@ -20,10 +21,20 @@ final class HolderAges {
   void observeHolders(ControlState state) {
     long nowNanos = loop.getMonotonicNanos();
     startNanosByKey.keySet().removeIf(key -> state.findNode(key) == null);
+    unusedNanosByKey.keySet().retainAll(startNanosByKey.keySet());
     state
         .getReceiptHolders()
         .getAll()
         .forEach(holder -> startNanosByKey.putIfAbsent(holder.ingestorKey(), nowNanos));
+  }
+
+  /**
+   * Returns the time since the first call, which the caller makes once the backlog is delivered.
+   */
+  long getUnusedNanos(long ingestorKey) {
+    long nowNanos = loop.getMonotonicNanos();
+    startNanosByKey.putIfAbsent(ingestorKey, nowNanos);
+    return nowNanos - unusedNanosByKey.computeIfAbsent(ingestorKey, _ -> nowNanos);
   }
 
   long getAgeNanos(long ingestorKey) {

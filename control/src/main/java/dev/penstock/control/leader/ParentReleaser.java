@@ -49,7 +49,7 @@ final class ParentReleaser {
   private boolean isDue(NodeRecord parent) {
     GraphNode current = RetainedParents.findDescendant(state, parent);
     return current == null
-        || ages.getAgeNanos(parent.getKey())
+        || ages.getUnusedNanos(parent.getKey())
             >= Retention.findNanos(current.definitionJson())
                 .orElse(
                     current.formerKeys().indexOf(parent.getKey()) < BEST_EFFORT_COUNT

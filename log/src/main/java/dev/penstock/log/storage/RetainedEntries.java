@@ -21,6 +21,7 @@ public final class RetainedEntries {
 
   private final LogStore store;
   private final StoredLog log;
+  private final ReleaseTimes releaseTimes;
   private LogPolicy policy;
   private long expiredOffset;
   private long evictedOffset;
@@ -37,6 +38,7 @@ public final class RetainedEntries {
   RetainedEntries(LogStore store, StoredLog log, RetentionState state) {
     this.store = store;
     this.log = log;
+    releaseTimes = new ReleaseTimes(state.releasePeriods());
     policy = state.policy();
     expiredOffset = state.expiredOffset();
     evictedOffset = state.evictedOffset();
@@ -125,7 +127,13 @@ public final class RetainedEntries {
   }
 
   RetentionState getState() {
-    return new RetentionState(policy, getRanges(), expiredOffset, evictedOffset, evictedNanos);
+    return new RetentionState(
+        policy,
+        getRanges(),
+        expiredOffset,
+        evictedOffset,
+        evictedNanos,
+        releaseTimes.copyPeriods());
   }
 
   public List<EntryRange> getRanges() {
@@ -195,10 +203,13 @@ public final class RetainedEntries {
     }
     for (OffsetRanges.Range range : offsets.removeAll(getOffsets()).ranges()) {
       for (ExtentMap.Extent extent : logExtents.listExtents(range.start(), range.end())) {
-        putRange(
-            Math.max(extent.firstOffset, range.start()),
-            Math.min(extent.endOffset, range.end()),
-            extent.source);
+        long firstOffset = Math.max(extent.firstOffset, range.start());
+        long endOffset = Math.min(extent.endOffset, range.end());
+        putRange(firstOffset, endOffset, extent.source);
+        if (extent.source instanceof SpillFile) {
+          releaseTimes.addRelease(
+              firstOffset, endOffset, store.retention.getFileTimeNanos(), policy);
+        }
       }
     }
   }
@@ -279,6 +290,7 @@ public final class RetainedEntries {
     }
     if (expiredCount > 1) {
       removeRange(0, offset);
+      releaseTimes.removeBefore(offset);
     }
     if (offset > expiredOffset) {
       expiredOffset = offset;
@@ -286,9 +298,12 @@ public final class RetainedEntries {
     }
   }
 
+  /** Returns the time from which the retention of the entries of {@code source} counts. */
   long getTimeNanos(EntrySource source) {
     if (source instanceof SpillFile file) {
-      return file.timeNanos == 0 ? store.retention.startEpochNanos : file.timeNanos;
+      return Math.max(
+          file.timeNanos == 0 ? store.retention.startEpochNanos : file.timeNanos,
+          releaseTimes.findTimeNanos(file));
     }
     return store.retention.getFileTimeNanos();
   }

@@ -9,12 +9,15 @@ import java.util.List;
  * @param expiredOffset the entries below it have expired
  * @param evictedOffset the entries below it were dropped for lack of space
  * @param evictedNanos the time of the newest file that was dropped for lack of space, or 0
+ * @param releasePeriods see {@link ReleaseTimes}
  */
 public record RetentionState(
     LogPolicy policy,
     List<EntryRange> ranges,
     long expiredOffset,
     long evictedOffset,
-    long evictedNanos) {
-  static final RetentionState NONE = new RetentionState(LogPolicy.NONE, List.of(), 0, 0, 0);
+    long evictedNanos,
+    List<ReleasePeriod> releasePeriods) {
+  static final RetentionState NONE =
+      new RetentionState(LogPolicy.NONE, List.of(), 0, 0, 0, List.of());
 }

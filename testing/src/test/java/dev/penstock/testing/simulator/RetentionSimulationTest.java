@@ -117,6 +117,21 @@ final class RetentionSimulationTest {
   }
 
   @Test
+  void countsTheRetentionOfAParentFromTheDeliveryOfItsBacklog() {
+    Run run = new Run(1, "'retention': '30s', ");
+    run.cluster.setPaused("p.out", true);
+    run.sendRecords(100);
+    run.editIngestor("'retention': '30s', ", 2);
+    run.simulation.runFor(Duration.ofSeconds(40));
+
+    run.cluster.setPaused("p.out", false);
+    run.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(run.getLayouts()).hasSize(2);
+    assertThat(run.findMissingRecords()).isNull();
+  }
+
+  @Test
   void deletesTheParentsOfADeletedIngestor() {
     Run run = new Run(1, "");
     long parentKey = run.cluster.getNode("p.in").nodeKey();
