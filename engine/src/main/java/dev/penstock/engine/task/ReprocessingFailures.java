@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import com.google.common.hash.Hashing;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.link.DeadLetterWriter;
@@ -60,12 +61,28 @@ final class ReprocessingFailures {
                 nodeId,
                 _ -> new DeadLetterWriter(context.links(), task.taskId(), nodeId, false, null))
             .write(
-                new LogRequest.LetterGroup(origin.partitionId(), -1, failures),
+                new LogRequest.LetterGroup(
+                    getStreamId(program, origin, nodeId), step.getLetterPosition(), failures),
                 () -> {
                   countDown.run();
                   wakeLanes.run();
                 }));
     return countDown;
+  }
+
+  /**
+   * Identifies the letters whose positions ascend. Segments can overlap, and another repair can
+   * fail on the same positions again.
+   */
+  private static long getStreamId(Program program, Origin origin, String failedNodeId) {
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putLong(origin.partitionId())
+        .putLong(origin.revision())
+        .putUnencodedChars(program.getNode().signature())
+        .putUnencodedChars(failedNodeId)
+        .hash()
+        .asLong();
   }
 
   boolean isFull() {

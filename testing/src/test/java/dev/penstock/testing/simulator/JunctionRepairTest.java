@@ -201,6 +201,25 @@ final class JunctionRepairTest {
   }
 
   @Test
+  void writesTheFailuresOfAnEmittersReprocessOnceAcrossAFailover() {
+    createPausedPipeline("{'filter': 'true'}");
+    SimulatedCluster members = cluster.scripted.members;
+    members.stalledDestinations.add(1);
+    cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
+    cluster.applyChange(createJunction("work", "first", "{'filter': '100 / (seq - 4) != 0'}"));
+    cluster.runCommand(new AdminCommand.ReprocessBacklog("p.out", 2));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(members.readDeadLetters("p.work")).isNotEmpty();
+
+    cluster.simulation.getServer("data-4").kill();
+    members.stalledDestinations.clear();
+    cluster.simulation.startAll();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(members.readDeadLetters("p.work")).hasSize(6);
+  }
+
+  @Test
   void keepsARemovedJunctionWhoseBacklogAnotherConsumerHasFinished() {
     createPausedPipeline("{'filter': 'key.matches(\\'((z?){1000}){80}\\')'}");
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
