@@ -84,7 +84,8 @@ final class DefinitionParser {
               "format");
       case RELAY -> List.of("inputs", "durability", "key", "partitions", "maxBacklog");
       case JUNCTION -> List.of("inputs", "steps", "routes", "resetState", "maxBacklog");
-      case EMITTER -> List.of("inputs", "idSuffix", "sink", "format", "tags", "onReject");
+      case EMITTER ->
+          List.of("inputs", "idSuffix", "sink", "format", "tags", "valueFields", "onReject");
     };
   }
 
@@ -213,6 +214,7 @@ final class DefinitionParser {
         logic.set(
             "onReject", json.has("onReject") ? json.get("onReject") : logic.stringNode("retry"));
         addTags(logic);
+        checkValueFields();
         logic.setAll(LiteralHeaders.extractLogic(json.path("sink")));
       }
     }
@@ -221,18 +223,31 @@ final class DefinitionParser {
 
   /** An empty list changes no output, so it is no part of {@code logic}. */
   private void addTags(ObjectNode logic) {
-    JsonNode tags = json.get("tags");
-    if (tags == null) {
-      return;
-    }
-    if (!tags.isArray() || !tags.valueStream().allMatch(JsonNode::isString)) {
-      addProblem("tags", "Expected a list of field names, but found " + tags);
-    } else if (!tags.isEmpty()) {
-      logic.set("tags", tags);
+    List<JsonNode> tags = readFieldNames("tags");
+    if (!tags.isEmpty()) {
+      logic.putArray("tags").addAll(tags);
       if (!logic.path("format").asString("").equals("influx")) {
         addProblem("tags", "Only 'format: influx' has tags; remove 'tags'");
       }
     }
+  }
+
+  /** They change no output, so they are no part of the logic. */
+  private void checkValueFields() {
+    if (readFieldNames("valueFields").stream()
+        .anyMatch(name -> json.path("tags").valueStream().anyMatch(name::equals))) {
+      addProblem("valueFields", "A field cannot be in both 'tags' and 'valueFields'");
+    }
+  }
+
+  private List<JsonNode> readFieldNames(String property) {
+    JsonNode names = json.path(property);
+    if (!names.isMissingNode()
+        && (!names.isArray() || !names.valueStream().allMatch(JsonNode::isString))) {
+      addProblem(property, "Expected a list of field names, but found " + names);
+      return List.of();
+    }
+    return names.valueStream().toList();
   }
 
   private List<NodeDefinition.Input> readInputs() {

@@ -1,9 +1,12 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Checks the {@code tags} of a line protocol emitter. A field's type does not tell whether it
@@ -46,25 +50,76 @@ final class PointTags {
                 .formatted(name, schema.getField(index).getTypeName()));
       }
     }
-    if (GraphJson.MAPPER.readTree(emitter.definitionJson()).hasNonNull("tags")) {
+    GraphNode oldWriter = old != null && writesPoints(old) ? old : null;
+    // An emitter's first 'tags' decides on all the fields that it has then.
+    if (hasTags(emitter) && (oldWriter == null || !hasTags(oldWriter))) {
       return;
     }
     Set<String> gainedNames = findAmbiguousFields(schema);
-    if (old != null && writesPoints(old)) {
-      gainedNames.removeAll(findAmbiguousFields(old.inputSchema()));
+    if (oldWriter != null) {
+      Set<String> decidedNames = findAmbiguousFields(oldWriter.inputSchema());
+      oldWriter.keyFields().forEach(key -> decidedNames.remove(key.name()));
+      gainedNames.removeAll(decidedNames);
     }
+    emitter.getLogic().tags().forEach(gainedNames::remove);
+    readDefinition(emitter)
+        .path("valueFields")
+        .forEach(name -> gainedNames.remove(name.asString()));
+    emitter.keyFields().forEach(key -> gainedNames.remove(key.name()));
+    Collection<Flow> flows = graph.getFlows(emitter.nodeId()).values();
     if (!gainedNames.isEmpty()) {
-      graph
-          .getFlows(emitter.nodeId())
-          .values()
+      // Behind a window, the series has no former key.
+      flows.stream()
+          .filter(flow -> !flow.getKeyFields().followsWindow() || listKeyedRelays(flow).isEmpty())
           .forEach(flow -> flow.getKeyFields().names().forEach(gainedNames::remove));
       gainedNames.removeAll(findWindowFields(graph, emitter));
     }
     if (!gainedNames.isEmpty()) {
       report.accept(
-          "Records that differ only in %s would be one InfluxDB point; list the fields that distinguish readings in 'tags', or set 'tags: []' if none does"
-              .formatted(gainedNames));
+          "Records that differ only in %s would be one InfluxDB point; list the fields that distinguish readings in 'tags', %s"
+              .formatted(
+                  gainedNames,
+                  hasTags(emitter)
+                      ? "and the others in 'valueFields'"
+                      : "or set 'tags: []' if none does"));
+    } else if (!hasTags(emitter)
+        && (oldWriter == null
+            || !oldWriter.keyFields().equals(emitter.keyFields())
+            || !oldWriter.inputSchema().equals(schema))
+        && flows.stream().anyMatch(PointTags::lacksFormerKey)) {
+      report.accept(
+          "No field holds the key from before a keyed relay, so the records of different former keys would be one InfluxDB point; keep that field, or list the fields that distinguish readings in 'tags'");
     }
+  }
+
+  private static boolean hasTags(GraphNode emitter) {
+    return readDefinition(emitter).hasNonNull("tags");
+  }
+
+  private static JsonNode readDefinition(GraphNode node) {
+    return GraphJson.MAPPER.readTree(node.definitionJson());
+  }
+
+  /**
+   * Returns whether a relay has replaced the key, and no other key's field reaches {@code flow}.
+   */
+  private static boolean lacksFormerKey(Flow flow) {
+    return listKeyedRelays(flow).stream()
+        .anyMatch(relay -> {
+          String key = Objects.requireNonNull(relay.getNode().getLogic().relayKey());
+          return !KeyTracing.mergeInputs(relay.getLinks()).names().contains(key)
+              && flow.getKeyFields().names().stream().allMatch(key::equals);
+        });
+  }
+
+  /** Returns the keyed relays that reach {@code flow} without passing a window. */
+  private static List<Flow> listKeyedRelays(Flow flow) {
+    return Streams.stream(
+            Traverser.<Flow>forGraph(
+                    node -> node.getNode().getLogic().hasWindow() ? List.of() : node.getInputs())
+                .breadthFirst(flow))
+        .filter(node -> node.getNode().getLogic().relayKey() != null)
+        .toList();
   }
 
   private static boolean writesPoints(GraphNode node) {

@@ -30,6 +30,45 @@ class EmitterDeclarationsTest {
   }
 
   @Test
+  void requiresADecisionForEachFieldThatAnEmitterWithTagsGains() {
+    graph.commit(putIngestor(",'phase':'int'"), putInflux("in", ",'tags':['phase']"));
+    Operation addition = putIngestor(",'phase':'int','channel':'int','quality':'int'");
+    assertRefused("[channel, quality]", addition);
+    assertRefused("[quality]", addition, putInflux("in", ",'tags':['phase','channel']"));
+    assertRefused("in both", putInflux("in", ",'tags':['phase'],'valueFields':['phase']"));
+    graph.commit(
+        addition, putInflux("in", ",'tags':['phase','channel'],'valueFields':['quality']"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'drop':['meter']}|key from before a keyed relay",
+        "{'window':{'time':'time','size':'1h'}}|[meter]"
+      })
+  void requiresTagsIfTheSeriesCannotHaveTheKeyFromBeforeARelay(String step, String expectedError) {
+    graph.commit(
+        putIngestor(",'feeder':'string'"),
+        TestGraph.putJunction("p.step", "'steps':[" + step + "]", "in"),
+        putInflux("step", ""));
+    Operation relay = put("p.relay", "{'kind':'relay','inputs':['step'],'key':'feeder'}");
+    assertRefused(expectedError, relay, putInflux("relay", ""));
+    graph.commit(relay, putInflux("relay", ",'tags':[]"));
+  }
+
+  @Test
+  void requiresNoTagsForTheKeyFromBeforeARelay() {
+    graph.commit(putIngestor(",'feeder':'string'"), putInflux("in", ""));
+    assertThat(
+            graph.plan(
+                put("p.relay", "{'kind':'relay','inputs':['in'],'key':'feeder'}"),
+                putInflux("relay", "")))
+        .isInstanceOf(PlanResult.Plan.class);
+  }
+
+  @Test
   void requiresNoTagsForTheKeyOrTheFieldsOfAWindow() {
     String steps =
         "'steps':[{'window':{'time':'time','size':'1h','aggregates':{'total':{'sum':'meter'}}}}]";

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,12 @@ final class InfluxSeriesWriter {
   /** Whether each field may hold the key. Another field's value can equal the key by chance. */
   private final boolean[] mayHoldKey;
 
+  /**
+   * The fields that are no tags, and can hold a key from before a keyed relay. After a window they
+   * are only values of its first record.
+   */
+  private final int[] formerKeyFields;
+
   /** {@code labels} has each field's escaped name and an equals sign. */
   InfluxSeriesWriter(
       Schema schema, byte[][] labels, @Nullable KeyFields keyFields, InfluxWindows windows) {
@@ -62,6 +69,10 @@ final class InfluxSeriesWriter {
           });
     }
     tagFields = tagFieldSet.stream().toArray();
+    formerKeyFields =
+        IntStream.range(0, keyFields == null || keyFields.followsWindow() ? 0 : schema.size())
+            .filter(field -> mayHoldKey[field] && !tagFieldSet.get(field))
+            .toArray();
   }
 
   void writeSeries(Records records, int row, boolean hasEventTime, OutputBuffer output) {
@@ -94,6 +105,18 @@ final class InfluxSeriesWriter {
         output.writeByte(',');
         output.writeBytes(labels[field]);
         writeEscaped(value, ",= ", output);
+      }
+    }
+    for (int field : formerKeyFields) {
+      Column column = batch.columns().get(field);
+      byte[] value = column.isNull(row) ? key : getBytes(column, row);
+      if (Arrays.equals(value, key)) {
+        continue;
+      }
+      if (hasKey && formerKeyFields.length == 1 && isSpellable(value, 0, value.length)) {
+        writeTag(InfluxFormat.KEY_TAG, value, output);
+      } else {
+        appendValue(labels[field], value, untagged);
       }
     }
     if (!hasKey && isSpellable(key, 0, key.length) && containsKey(records, row, key)) {

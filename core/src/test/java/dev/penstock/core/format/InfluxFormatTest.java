@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +169,31 @@ class InfluxFormatTest {
                     .decode(text.getBytes(StandardCharsets.UTF_8))))
         .isEqualTo(Samples.toRows(batch));
     assertThat(encodeWithKeyFields(batch, null)).contains(",site=\"");
+  }
+
+  @Test
+  void keepsTheKeyFromBeforeARelayInTheSeries() {
+    Batch batch =
+        Batch.fromRows(
+            Samples.parseSchema("feeder:string meter:int time:timestamp"),
+            List.of(List.<Object>of("f", 99L, 5L)));
+
+    assertThat(encodeWithKeyFields(batch, new KeyFields(List.of("feeder", "meter"))))
+        .startsWith("penstock,feeder=f,_key=99 ");
+  }
+
+  @Test
+  void distinguishesEachCombinationOfTheKeysFromSeveralRelays() {
+    Batch batch =
+        Batch.fromRows(
+            Samples.parseSchema("feeder:int site:int meter:int time:timestamp"),
+            LongStream.range(0, 27)
+                .mapToObj(index -> List.<Object>of(index / 9, index / 3 % 3, index % 3, 5L))
+                .toList());
+
+    String text = encodeWithKeyFields(batch, new KeyFields(List.of("feeder", "meter", "site")));
+
+    assertThat(text.lines().map(line -> line.split(" ", 2)[0])).hasSize(27).doesNotHaveDuplicates();
   }
 
   private static String encodeWithKeyFields(Batch batch, @Nullable KeyFields keyFields) {
