@@ -10,6 +10,6 @@
 
 **Test.** `PostgresUpsertTest.commitsNothingAfterItsLeaseHasEnded`.
 
-**Cost.** One more query for each upserted batch.
+**Cost.** One more query for each batch of versions or of a replay. At first it ran for every batch, with regular expressions, and an independent test measured upserts as 2 to 5 times slower (values5-7).
 
 **Untested lead.** A lease can overlap its successor for up to 1 s. Behind a `sort` or keyed relay, a server that is replaced and resumes within that time could still commit.

@@ -44,6 +44,13 @@ public record BatchLimit(int maxRowCount, long maxBytes) {
         : ScopedValue.where(CURRENT, limit).call(evaluation::get);
   }
 
+  /** Divides the current batch if it would load more than its limit from spilled state. */
+  public static void checkLoadedBytes(long sizeBytes) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().checkSize(0, sizeBytes);
+    }
+  }
+
   public void checkSize(long rowCount, long sizeBytes) {
     if (rowCount > maxRowCount || sizeBytes > maxBytes) {
       throw new ExceededException();

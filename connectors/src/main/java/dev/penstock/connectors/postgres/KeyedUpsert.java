@@ -49,7 +49,7 @@ final class KeyedUpsert {
         chunk.isReplay()
             ? order.formatNewerReplay()
             : "NOT (%s)".formatted(order.formatStaleDelivery());
-    for (String filter : listRowFilters(connection, table, order)) {
+    for (String filter : listRowFilters(connection, table, order, chunk)) {
       if (chunk.isReplay()) {
         errorsById.putAll(findUnorderedRows(connection, table, chunk.getSchema(), order, filter));
       }
@@ -120,7 +120,17 @@ final class KeyedUpsert {
    * row twice. Of a key's consecutive records it needs only the last, until an older one follows.
    */
   private static List<String> listRowFilters(
-      Connection connection, TargetTable table, UpsertOrder order) throws SQLException {
+      Connection connection, TargetTable table, UpsertOrder order, Chunk chunk)
+      throws SQLException {
+    // Only a version or a replayed dead letter can be older than its predecessor in one batch.
+    if (!order.hasVersions() && !chunk.isReplay()) {
+      return List.of(
+          " WHERE s.%1$s IN (SELECT pg_catalog.max(%1$s) FROM %2$s GROUP BY %3$s)"
+              .formatted(
+                  TargetTable.ROW_NUMBER_COLUMN,
+                  TargetTable.STAGING_TABLE,
+                  TargetTable.joinColumns(table.upsertKey(), "?", ", ")));
+    }
     String query =
         """
         SELECT pg_catalog.string_agg(n::text, ',') FROM (

@@ -24,9 +24,15 @@ record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisi
   private static final String HAS_SAME_PARTITION =
       "(pg_catalog.split_part(excluded._id, '-', 1) = pg_catalog.split_part(t._id, '-', 1))";
 
-  /** Null in a row that another program has written. */
+  private static final String DIGITS =
+      "pg_catalog.split_part(pg_catalog.split_part(?._id, '/', 1), '-', 2)";
+
+  private static final String PADDED_NUMBER =
+      "pg_catalog.lpad(" + DIGITS + ", 20, '0') COLLATE \"C\"";
+
+  /** It is costly, so it is evaluated last. Null in a row that another program has written. */
   private static final String NUMBER =
-      "pg_catalog.\"substring\"(?._id, '^[^-/]*-([0-9]+)(?:/|$)')::numeric";
+      "pg_catalog.\"substring\"(" + DIGITS + ", '^[0-9]+$')::numeric";
 
   private static final String SUFFIX_WITHOUT_INDEXES =
       "pg_catalog.regexp_replace(?._id, '/m?[0-9]+(?=/|$)', '/', 'g')";
@@ -109,8 +115,8 @@ record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisi
     return "(CASE WHEN NOT %s THEN NULL WHEN %s THEN %s WHEN %s THEN %s END)"
         .formatted(
             HAS_SAME_PARTITION,
-            formatComparison(NUMBER, "<>"),
-            formatComparison(NUMBER, operator),
+            formatComparison(PADDED_NUMBER, "<>"),
+            formatComparison(PADDED_NUMBER, operator),
             formatComparison(SUFFIX_WITHOUT_INDEXES, "="),
             formatComparison(PADDED_ID, operator));
   }

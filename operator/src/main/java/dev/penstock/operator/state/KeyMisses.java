@@ -1,9 +1,8 @@
 package dev.penstock.operator.state;
 
-import dev.penstock.operator.BatchLimit;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /** The keys of a chunk that the active generation lacks, until each is resolved. */
 final class KeyMisses {
@@ -13,17 +12,17 @@ final class KeyMisses {
   private final int[] offsets;
   private final int[] lengths;
   private final int[] candidates;
-  private final @Nullable BatchLimit limit;
+  private final LongConsumer loadCheck;
   private int count;
   private long loadedBytes;
 
   KeyMisses(byte[] data, int capacity) {
-    this(data, capacity, null);
+    this(data, capacity, _ -> {});
   }
 
-  /** The caller's batch is divided if the values that these keys load exceed {@code limit}. */
-  KeyMisses(byte[] data, int capacity, @Nullable BatchLimit limit) {
-    this.limit = limit;
+  /** {@code loadCheck} gets the total size of these keys' values before each is loaded. */
+  KeyMisses(byte[] data, int capacity, LongConsumer loadCheck) {
+    this.loadCheck = loadCheck;
     this.data = data;
     indexes = new int[capacity];
     hashes = new int[capacity];
@@ -82,9 +81,7 @@ final class KeyMisses {
   /** A delta can name a key twice. */
   private int loadEntry(Generation active, int i, byte[] encodedValue) {
     loadedBytes += encodedValue.length;
-    if (limit != null) {
-      limit.checkSize(0, loadedBytes);
-    }
+    loadCheck.accept(loadedBytes);
     int address = active.findAddress(hashes[i], data, offsets[i], lengths[i]);
     return address != StateTable.ABSENT
         ? address

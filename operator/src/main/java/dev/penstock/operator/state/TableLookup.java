@@ -1,6 +1,6 @@
 package dev.penstock.operator.state;
 
-import dev.penstock.operator.BatchLimit;
+import java.util.function.LongConsumer;
 
 /**
  * The entries of one batch's keys in one table. Not thread-safe.
@@ -15,10 +15,17 @@ public final class TableLookup {
   private final StateTable table;
   private final KeyIndex keys;
   private final int[] addresses;
+  private final LongConsumer loadCheck;
   private int foundEnd;
   private int prefetchedEnd;
 
   public TableLookup(StateTable table, KeyIndex keys) {
+    this(table, keys, _ -> {});
+  }
+
+  /** {@code loadCheck} gets the size of the spilled values that a chunk loads, and may throw. */
+  public TableLookup(StateTable table, KeyIndex keys, LongConsumer loadCheck) {
+    this.loadCheck = loadCheck;
     this.table = table;
     this.keys = keys;
     addresses = new int[keys.getGroupCount()];
@@ -75,7 +82,7 @@ public final class TableLookup {
       }
     }
     if (spilled != null) {
-      KeyMisses misses = new KeyMisses(keys.getKeyData(), to - from, BatchLimit.findCurrent());
+      KeyMisses misses = new KeyMisses(keys.getKeyData(), to - from, loadCheck);
       for (int group = from; group < to; group++) {
         if (addresses[group] == StateTable.ABSENT) {
           misses.addKey(

@@ -8,6 +8,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteWriter;
@@ -78,7 +79,7 @@ record DeduplicateStep(
   public Records applyStep(Records input, Attempt attempt) {
     KeyIndex keys = new KeyIndex(encodeFields(input.batch(), fieldIndexes), input.getRowCount());
     StateTable table = declaration.openTable(attempt.getState());
-    TableLookup lookup = new TableLookup(table, keys);
+    TableLookup lookup = new TableLookup(table, keys, BatchLimit::checkLoadedBytes);
     long nowNanos = input.getLatestIngestTimeNanos();
     long expiredUntilNanos =
         declaration.getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);

@@ -4,6 +4,7 @@ import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Records;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.WorkMeter;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Vector;
@@ -48,7 +49,7 @@ final class ResampleBatch {
             .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     keys = new KeyIndex(input.keys(), input.getRowCount());
     table = step.declaration().openTable(attempt.getState());
-    lookup = new TableLookup(table, keys);
+    lookup = new TableLookup(table, keys, BatchLimit::checkLoadedBytes);
     entries = new KeyReads[keys.getGroupCount()];
     times = new Vector(input.batch().columns().get(step.timeIndex()), input.getRowCount());
     counters = new Vector(input.batch().columns().get(step.counterIndex()), input.getRowCount());

@@ -2,6 +2,7 @@ package dev.penstock.operator.step;
 
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Records;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.expression.AllocationBudget;
@@ -56,7 +57,7 @@ final class SilenceBatch {
     timer = new SilenceTimer(step, state, history, input.origin());
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(state);
-    lookup = new TableLookup(table, keys);
+    lookup = new TableLookup(table, keys, BatchLimit::checkLoadedBytes);
     entries = new KeyWindows[keys.getGroupCount()];
     keptFields =
         step.keptFields().projectRecords(input).batch().columns().stream()

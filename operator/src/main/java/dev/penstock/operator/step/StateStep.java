@@ -4,6 +4,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Evaluation;
 import dev.penstock.operator.expression.Vector;
@@ -101,7 +102,7 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
       this.input = input;
 
       table = variable.declaration().openTable(attempt.getState());
-      lookup = new TableLookup(table, keys);
+      lookup = new TableLookup(table, keys, BatchLimit::checkLoadedBytes);
       initial = variable.initial().evaluateBatch(input.batch());
       oldValues = allOldValues.get(index);
       update = new Evaluation(variable.update(), input.batch(), allOldValues);

@@ -3,6 +3,7 @@ package dev.penstock.operator.step;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Provenance;
 import dev.penstock.core.data.Records;
+import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteWriter;
@@ -73,7 +74,7 @@ final class WindowBatch {
             step, attempt.getState(), history, timeOffset, input.origin(), nowNanos, isRekeyed);
     keys = new KeyIndex(input.keys(), rowCount);
     table = step.declaration().openTable(attempt.getState());
-    lookup = new TableLookup(table, keys);
+    lookup = new TableLookup(table, keys, BatchLimit::checkLoadedBytes);
     entries = new KeyWindows[keys.getGroupCount()];
 
     arguments =

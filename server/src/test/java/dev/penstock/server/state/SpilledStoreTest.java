@@ -147,7 +147,11 @@ final class SpilledStoreTest {
             BatchLimit.runLimited(
                 BatchLimit.DEFAULT,
                 () ->
-                    new TableLookup(table, createKeys(IntStream.range(0, keyCount))).getAddress(0));
+                    new TableLookup(
+                            table,
+                            createKeys(IntStream.range(0, keyCount)),
+                            BatchLimit::checkLoadedBytes)
+                        .getAddress(0));
     assertThatThrownBy(() -> readFirstKey.apply(40))
         .isInstanceOf(BatchLimit.ExceededException.class);
     assertThat(table.getValueLength(readFirstKey.apply(5))).isEqualTo(1 << 20);
