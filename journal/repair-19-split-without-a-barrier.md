@@ -4,10 +4,10 @@ An independent test of the repair commands edited a filter behind one of two ing
 
 Cause: That ingestor has no barrier, so no log stores between which of its records the split fell. The replay guessed from the change's time.
 
-Fix: `HistoryCheck` ([the rule](repair-exactness-rule.md)) refuses such a split if the ingestor has records. Storing each input's position at a split is not built: the junction's log is released, so the positions would have to reach the control plane.
+Fix: if that ingestor has no record in the range and unchanged steps, the replay omits its windows, and `SharedKeyCheck` verifies first that it shares no key. Otherwise [the rule](repair-exactness-rule.md) refuses the split. Storing each input's position at a split is not built: the junction's log is released, so the positions would have to reach the control plane.
 
-Test: `ReplayHistoryTest.refusesASplitWithoutTheBarrierOfAnIngestor`.
+Test: `ReplayHistoryTest.omitsTheWindowsOfAnIngestorWithoutABarrierAndWithItsOwnKeys`, `ReplayHistoryTest.refusesASplitWithoutTheBarrierOfAnIngestor`.
 
-Cost: Such a change has an exact replay only if it and its fix keep the windows.
+Cost: With shared keys, such a change has an exact replay only if it and its fix keep the windows.
 
-Generator: `ReplayRun` had both ingestors behind the edited junction. It now has one outside, except with splits.
+Generator: `ReplayRun` had both ingestors behind the edited junction. It now has one outside, except for a window behind installed state.

@@ -4,10 +4,10 @@ An independent test of the repair commands deleted and restored a junction with 
 
 Cause: The search for the state's start ended at the restoration, although the range precedes it.
 
-Fix: `HistoryCheck` ([the rule](repair-exactness-rule.md)) refuses a state that starts in or after the range and had a predecessor.
+Fix: `StateHistory` continues to the predecessor of keyed state that the range has deleted. [The rule](repair-exactness-rule.md) refuses the rest: a path with a `window`, `sort` or `resample`, and a range that starts with the deletion.
 
-Test: `ReplayHistoryTest.refusesTheRangeOfAStateThatWasDeletedAndRestored`.
+Test: `ReplayHistoryTest.warmsUpAStateThatWasDeletedAfterTheRangeAndRestored`.
 
-Cost: That range has no exact replay.
+Cost: None.
 
 Generator: `ReplayRun` deletes no node. That gap remains.

@@ -10,6 +10,8 @@ import java.util.List;
  * @param generation rises with each resumption, which revokes the runners of the earlier ones
  * @param pausedNodeIds the junctions that stay paused after its installation, because an operator
  *     or a crash has paused them
+ * @param omittedIngestorIds those whose outputs the range has not affected, and which it could not
+ *     repeat
  */
 public record ReplayJob(
     String id,
@@ -24,7 +26,8 @@ public record ReplayJob(
     List<ReplayPart> parts,
     long generation,
     List<String> pausedNodeIds,
-    List<WarmUpLogic> warmUpLogic) {
+    List<WarmUpLogic> warmUpLogic,
+    List<String> omittedIngestorIds) {
   /**
    * The warm-up evaluates the ingestor's records in {@code [fromRevision, beforeRevision)} under
    * the steps of {@code logicRevision}.
@@ -56,6 +59,7 @@ public record ReplayJob(
         notes,
         parts,
         0,
+        List.of(),
         List.of(),
         List.of());
   }
@@ -124,7 +128,8 @@ public record ReplayJob(
         parts,
         newState == State.RUNNING && state != State.PLANNED ? generation + 1 : generation,
         pausedNodeIds,
-        warmUpLogic);
+        warmUpLogic,
+        omittedIngestorIds);
   }
 
   public ReplayJob withParts(long revision, List<ReplayPart> newParts) {
@@ -141,7 +146,8 @@ public record ReplayJob(
         newParts,
         generation,
         pausedNodeIds,
-        warmUpLogic);
+        warmUpLogic,
+        omittedIngestorIds);
   }
 
   public ReplayJob withPausedNodeIds(List<String> nodeIds) {
@@ -158,6 +164,7 @@ public record ReplayJob(
         parts,
         generation,
         nodeIds,
-        warmUpLogic);
+        warmUpLogic,
+        omittedIngestorIds);
   }
 }

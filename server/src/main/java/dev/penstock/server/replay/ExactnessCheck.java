@@ -2,7 +2,6 @@ package dev.penstock.server.replay;
 
 import com.google.common.collect.Comparators;
 import dev.penstock.control.api.FlowGraph;
-import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeLogic;
@@ -57,12 +56,11 @@ final class ExactnessCheck {
 
   /**
    * Decides all that does not depend on the values of records, which {@link
-   * StatefulReplay.Pass#VERIFY} examines. Returns the records that the warm-up must evaluate under
-   * former steps.
+   * StatefulReplay.Pass#VERIFY} examines.
    *
    * @param startNanos the ingest time at which the requested range starts
    */
-  static List<ReplayJob.WarmUpLogic> checkReplay(
+  static HistoryCheck.Plan checkReplay(
       ReplayContext context,
       StateHistory history,
       List<ReplayCursor.Range> ranges,
@@ -71,12 +69,11 @@ final class ExactnessCheck {
     check.findTransfers(history);
     check.findSplits(history);
     context.flows.flows().forEach(check::checkFlow);
-    List<ReplayJob.WarmUpLogic> warmUpLogic =
-        new HistoryCheck(context, history, startNanos).checkHistory();
+    HistoryCheck.Plan plan = new HistoryCheck(context, history, startNanos).checkHistory();
     if (context.emitsIntervals()) {
       DeliveredIntervals.checkHistory(context, ranges);
     }
-    return warmUpLogic;
+    return plan;
   }
 
   /** An unknown step needs everything. Raised versions have new ids, so no order matters. */

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * of the range or an id in it. Any other is a gap, and so is unknown history. Blocks; used once.
  */
 final class HistoryCheck {
+  /** How the replay repeats the history. {@link ReplayJob} describes the components. */
+  record Plan(List<ReplayJob.WarmUpLogic> warmUpLogic, List<String> omittedIngestorIds) {
+    static final Plan EMPTY = new Plan(List.of(), List.of());
+  }
+
   private final ReplayContext context;
   private final ReplayRequest request;
   private final StateHistory states;
@@ -35,6 +41,7 @@ final class HistoryCheck {
   private final boolean repeatsIds;
 
   private final List<ReplayJob.WarmUpLogic> warmUpLogic = new ArrayList<>();
+  private final Set<String> omittedIngestorIds = new TreeSet<>();
 
   /** {@code startNanos} is the ingest time at which the range starts. */
   HistoryCheck(ReplayContext context, StateHistory states, long startNanos) {
@@ -52,8 +59,7 @@ final class HistoryCheck {
     repeatsIds = context.emitsIntervals() && !context.raisesVersions();
   }
 
-  /** Returns the records that the warm-up must evaluate under other steps than the current ones. */
-  List<ReplayJob.WarmUpLogic> checkHistory() {
+  Plan checkHistory() {
     PathHistory.UnknownHistory unknown = history.getUnknownHistory();
     if (unknown != null) {
       checkUnknownHistory(unknown);
@@ -79,7 +85,7 @@ final class HistoryCheck {
     if (!context.raisesVersions()) {
       checkSplits();
     }
-    return warmUpLogic;
+    return new Plan(warmUpLogic, List.copyOf(omittedIngestorIds));
   }
 
   private void checkUnknownHistory(PathHistory.UnknownHistory unknown) {
@@ -224,7 +230,7 @@ final class HistoryCheck {
     }
   }
 
-  /** A state that starts in or after the range has no warm-up, so it must have no predecessor. */
+  /** A state that starts in or after the range must have no predecessor that lacks a warm-up. */
   private void checkContinuity(FlowNode node) {
     if (context.ignoresResets(node) && !node.equals(statefulNodes.getFirst())) {
       return;
@@ -245,6 +251,10 @@ final class HistoryCheck {
             && (hasState
                 || ownerIds.stream().anyMatch(nodeId -> !current.path().isStateful(nodeId)))) {
           predecessor = period;
+        }
+        // StateHistory follows keyed state across a deletion in the range.
+        if (hasState && containsStart(period) && states.followsPredecessors()) {
+          break;
         }
         if (!hasState && predecessor != null && (node.holdsRows() || hasEarlierRecords())) {
           context.reportGap(
@@ -363,12 +373,29 @@ final class HistoryCheck {
                 split.revision() + 1,
                 split.timeNanos())
             && reach.hasRecords(flow, _ -> true, _ -> false)) {
+          if (isOutsideRange(flow)) {
+            omittedIngestorIds.add(ingestorId);
+            continue;
+          }
           context.reportGap(
               "Revision %d split the windows of %s without a barrier in %s, so no log stores which part has which of its records"
                   .formatted(split.revision(), window.nodeId(), ingestorId));
         }
       }
     }
+  }
+
+  /** Returns whether only a shared key can let the range affect the outputs of {@code flow}. */
+  private boolean isOutsideRange(FlowGraph flow) {
+    String ingestorId = flow.getIngestor().nodeId();
+    String currentHash = current.path().hashOutputLogic(request.nodeId(), ingestorId);
+    return context.listNodes().stream().allMatch(node -> node.getLogic().relayKey() == null)
+        && periods.stream()
+            .filter(period -> endsAfterStart(period.endRevision(), period.endNanos()))
+            .allMatch(period ->
+                Objects.equals(
+                    currentHash, period.path().hashOutputLogic(request.nodeId(), ingestorId)))
+        && !reach.hasRecords(flow, request::hasStarted, request::hasEnded);
   }
 
   private boolean affectsWarmUp(
@@ -384,6 +411,12 @@ final class HistoryCheck {
 
   private boolean startsBeforeRange(Period period) {
     return period.revision() < request.fromRevision() || period.timeNanos() < request.fromNanos();
+  }
+
+  private boolean containsStart(Period period) {
+    return endsAfterStart(period.endRevision(), period.endNanos())
+        && (period.revision() <= request.fromRevision()
+            || period.timeNanos() <= request.fromNanos());
   }
 
   private boolean endsAfterStart(long endRevision, long endNanos) {

@@ -19,7 +19,7 @@ import java.util.Set;
  */
 final class IdleKeyCheck {
   /** An estimate for a boxed entry of a {@link HashMap}. */
-  private static final int BYTES_PER_KEY = 80;
+  static final int BYTES_PER_KEY = 80;
 
   /** The ingest times of one junction's input. */
   private static final class Arrivals {
@@ -77,7 +77,7 @@ final class IdleKeyCheck {
     }
   }
 
-  private static long hashKey(Records records, int row) {
+  static long hashKey(Records records, int row) {
     return switch (records.keys()) {
       case LongColumn keys -> keys.values()[row];
       case BytesColumn keys ->

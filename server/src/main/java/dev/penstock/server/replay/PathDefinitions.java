@@ -75,6 +75,16 @@ record PathDefinitions(Map<String, JsonNode> nodes) {
         : null;
   }
 
+  /** As {@link #hashStateLogic}, for what the emitter {@code nodeId} delivers. */
+  @Nullable String hashOutputLogic(String nodeId, String ingestorId) {
+    JsonNode definition = nodes.get(nodeId);
+    return definition == null
+        ? null
+        : hashSteps(nodeId, 0, ingestorId, new HashMap<>())
+            .map(hash -> extendHash(hash, definition.asObject().deepCopy().without("inputs")))
+            .orElse(null);
+  }
+
   private Optional<String> hashSteps(
       String nodeId, int stepCount, String ingestorId, Map<String, Optional<String>> outputHashes) {
     JsonNode definition = Objects.requireNonNull(nodes.get(nodeId));

@@ -31,12 +31,12 @@ public final class ReplayPlanner {
           "The replay continues beyond beforeRevision, because later intervals and corrections depend on the records of the range");
     }
     List<Range> ranges = new RangeFinder(context).findRanges();
-    List<ReplayJob.WarmUpLogic> warmUpLogic = List.of();
+    HistoryCheck.Plan plan = HistoryCheck.Plan.EMPTY;
     boolean hasState = !context.listStatefulNodes().isEmpty();
     if (hasState && (!ranges.isEmpty() || request.installState() || context.hasWindow())) {
       WarmUpPlanner warmUp = new WarmUpPlanner(context, notes);
       ranges = warmUp.extendRanges(ranges);
-      warmUpLogic = warmUp.getWarmUpLogic();
+      plan = warmUp.getPlan();
     }
     Map<Long, ReplayedPartition> partitions =
         ReplayedPartition.listPartitions(context.flows).stream()
@@ -78,7 +78,8 @@ public final class ReplayPlanner {
         parts,
         0,
         List.of(),
-        warmUpLogic);
+        plan.warmUpLogic(),
+        plan.omittedIngestorIds());
   }
 
   /**

@@ -60,6 +60,11 @@ final class StateHistory {
   /** By node key, the state whose start has not been found. */
   private final SetMultimap<Long, String> olderNames = HashMultimap.create();
 
+  /**
+   * Those of {@link #olderNames} that the range has added, until it shows their earlier deletion.
+   */
+  private final SetMultimap<Long, String> absentNames = HashMultimap.create();
+
   /** By current node key, the logs that each junction has before the revision being read. */
   private final Map<Long, ScratchStream> streams = new HashMap<>();
 
@@ -88,6 +93,7 @@ final class StateHistory {
       page.forEach(this::readChange);
       revision = page.isEmpty() ? 0 : page.getLast().revision() - 1;
     }
+    absentNames.forEach(olderNames::remove);
     if (!olderNames.isEmpty()) {
       oldestRevision = 0;
     }
@@ -118,6 +124,14 @@ final class StateHistory {
         : firstRevisionsByIngestor.getOrDefault(flow.getIngestor().nodeId(), Long.MAX_VALUE);
   }
 
+  /**
+   * Returns whether a state that the range has deleted and added again starts at its first
+   * addition.
+   */
+  boolean followsPredecessors() {
+    return !context.emitsIntervals() && context.listNodes().stream().noneMatch(FlowNode::holdsRows);
+  }
+
   /** Returns the revision at which the oldest state starts; 0 if that has left the history. */
   long getOldestRevision() {
     return oldestRevision;
@@ -138,6 +152,13 @@ final class StateHistory {
     PlanSummary plan = Objects.requireNonNull(change.plan());
     Map<String, PlanSummary.Gate> gates = Maps.uniqueIndex(plan.gates(), PlanSummary.Gate::node);
     Set<String> ingestorIds = listIngestorIds(plan);
+    boolean followsStart =
+        change.revision() > request.fromRevision()
+            && Math.max(change.committedNanos(), change.activeNanos()) > request.fromNanos();
+    if (!followsStart) {
+      absentNames.forEach(olderNames::remove);
+      absentNames.clear();
+    }
     if (!olderNames.isEmpty()) {
       oldestRevision = change.revision();
     }
@@ -153,6 +174,7 @@ final class StateHistory {
       Set<String> startedNames =
           olderNames.get(node.nodeKey()).stream()
               .filter(_ -> !StateInstaller.isInstallation(change))
+              .filter(name -> !absentNames.containsEntry(node.nodeKey(), name))
               .filter(name -> startsState(plan, nodeId, formerId, name))
               .collect(Collectors.toSet());
       // The outputs before a reset in the range need the state from before it. A step that
@@ -162,7 +184,18 @@ final class StateHistory {
               && Math.max(change.committedNanos(), change.activeNanos()) > request.fromNanos();
       startedNames.stream()
           .filter(name -> !isInRange || addsState(plan, nodeId, formerId, name))
-          .forEach(olderNames.get(node.nodeKey())::remove);
+          .forEach(name -> {
+            if (followsStart && followsPredecessors()) {
+              absentNames.put(node.nodeKey(), name);
+            } else {
+              olderNames.remove(node.nodeKey(), name);
+            }
+          });
+      plan.diff().stream()
+          .filter(diff -> diff.node().equals(formerId) && diff.beforeJson() != null)
+          .map(diff -> GraphJson.MAPPER.readTree(diff.beforeJson()))
+          .forEach(definition ->
+              absentNames.get(node.nodeKey()).removeIf(name -> declaresState(definition, name)));
       if (gate != null) {
         gate.ingestors()
             .forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));

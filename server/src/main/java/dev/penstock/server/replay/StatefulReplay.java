@@ -50,6 +50,8 @@ final class StatefulReplay implements AutoCloseable {
   private final DeliveryPacer pacer;
   private final ScratchJunctions scratch;
   private final @Nullable IdleKeyCheck idleKeys;
+  private final SharedKeyCheck sharedKeys;
+  private final List<String> omittedIngestorIds;
   private final FormerFlows formerFlows;
   private final List<FlowNode> nodes;
   private final FlowNode emitter;
@@ -120,6 +122,8 @@ final class StatefulReplay implements AutoCloseable {
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
     idleKeys = pass == Pass.VERIFY ? new IdleKeyCheck(context) : null;
+    omittedIngestorIds = replay.omittedIngestorIds();
+    sharedKeys = new SharedKeyCheck(context, pass == Pass.VERIFY ? omittedIngestorIds : List.of());
     formerFlows = new FormerFlows(context, replay.warmUpLogic());
     StateHistory history = new StateHistory(context);
     dependentIngestorIds =
@@ -317,6 +321,7 @@ final class StatefulReplay implements AutoCloseable {
 
   private void checkMemory() {
     if (scratch.getMemoryBytes()
+            + sharedKeys.getMemoryBytes()
             + (idleKeys == null ? 0 : idleKeys.getMemoryBytes())
             + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
             + (staleIntervals == null ? 0 : staleIntervals.getMemoryBytes())
@@ -465,6 +470,7 @@ final class StatefulReplay implements AutoCloseable {
       if (idleKeys != null) {
         idleKeys.addRecords(ingestor.nodeKey(), projected, latestNanos);
       }
+      sharedKeys.addRecords(ingestorId, projected);
       long suffixRevision = Math.max(origin.revision(), request.fromRevision());
       if (former == null) {
         scratch.evaluateRecords(input.partition.flow(), projected, suffixRevision);
@@ -527,6 +533,9 @@ final class StatefulReplay implements AutoCloseable {
   private boolean isRequested(Records records, int row) {
     if (lastInput == null || lastInput.partition.getId() != records.getPartitionId(row)) {
       lastInput = merger.findInput(records.getPartitionId(row));
+    }
+    if (lastInput != null && omittedIngestorIds.contains(lastInput.partition.getIngestorId())) {
+      return false;
     }
     long number = records.getRecordNumber(row);
     if (lastInput == null

@@ -1,7 +1,6 @@
 package dev.penstock.server.replay;
 
 import com.google.common.math.LongMath;
-import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.Durations;
 import dev.penstock.core.data.Origin;
@@ -39,7 +38,7 @@ final class WarmUpPlanner {
   private long completeFromNanos;
 
   private String cause = "";
-  private List<ReplayJob.WarmUpLogic> warmUpLogic = List.of();
+  private HistoryCheck.Plan plan = HistoryCheck.Plan.EMPTY;
 
   WarmUpPlanner(ReplayContext context, List<String> notes) {
     this.context = context;
@@ -126,18 +125,24 @@ final class WarmUpPlanner {
     startNanos = Math.min(startNanos, BlockingRuntime.getCurrent().getEpochNanos());
     List<Range> ranges =
         ReplayedPartition.listPartitions(context.flows).stream().map(this::createRange).toList();
-    warmUpLogic = ExactnessCheck.checkReplay(context, history, ranges, startNanos);
+    plan = ExactnessCheck.checkReplay(context, history, ranges, startNanos);
     checkLength();
-    if (!warmUpLogic.isEmpty()) {
+    if (!plan.warmUpLogic().isEmpty()) {
       notes.add(
           "The warm-up evaluates records before the range under the steps that the state got them with, and not the current ones");
     }
+    plan.omittedIngestorIds()
+        .forEach(ingestorId ->
+            notes.add(
+                "The outputs of "
+                    + ingestorId
+                    + " are not delivered again, because the range has not affected them"));
     return ranges;
   }
 
   /** Call it after {@link #extendRanges}. */
-  List<ReplayJob.WarmUpLogic> getWarmUpLogic() {
-    return warmUpLogic;
+  HistoryCheck.Plan getPlan() {
+    return plan;
   }
 
   /** An idle timeout can emit a window of the range before the range's first record. */

@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Replays through a state whose history has more than a bad change and its revert. Afterwards the
- * sink has the right rows, or is untouched. All records have one key.
+ * sink has the right rows, or is untouched.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ReplayHistoryTest extends ReplayFixture {
@@ -43,6 +43,7 @@ class ReplayHistoryTest extends ReplayFixture {
     String stepName = "step";
     String steps;
     String furtherNodes = "";
+    String key = "k";
 
     Graph(String name, String steps) {
       this.name = name;
@@ -86,7 +87,7 @@ class ReplayHistoryTest extends ReplayFixture {
                 UUID.randomUUID().toString(),
                 "Penstock-Sequence",
                 "1"),
-            ("{\"key\":\"k\",\"value\":" + value + "}").getBytes(StandardCharsets.UTF_8));
+            ("{\"key\":\"" + key + "\",\"value\":" + value + "}").getBytes(StandardCharsets.UTF_8));
       }
     }
 
@@ -309,6 +310,23 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
+  void omitsTheWindowsOfAnIngestorWithoutABarrierAndWithItsOwnKeys() throws IOException {
+    Graph graph = new Graph("separate", WINDOW);
+    graph.stepInputs = "clean, other";
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps("{filter: value != 1}");
+    graph.sendValues("source", 1, 2);
+    graph.key = "other";
+    graph.sendValues("other", 20);
+    graph.applySteps(PASS);
+    graph.waitForTotals(2L, 20L);
+
+    assertThat(replayFrom(graph.pipeline, "separate", badRevision).path("outputs").asInt()).isOne();
+
+    graph.waitForTotals(3L, 20L);
+  }
+
+  @Test
   void refusesRecordsThatPassedAFormerWindow() throws IOException {
     Graph graph = new Graph("replaced", WINDOW);
     String badRevision = graph.applySteps("{filter: value != 1}");
@@ -322,7 +340,7 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
-  void refusesTheRangeOfAStateThatWasDeletedAndRestored() throws IOException {
+  void warmsUpAStateThatWasDeletedAfterTheRangeAndRestored() throws IOException {
     Graph graph = new Graph("restored", TOTAL);
     graph.applySteps(PASS);
     graph.sendValues("source", 1000);
@@ -332,12 +350,19 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.waitForTotals(1000L, 1010L);
     graph.stepName = "stateless";
     graph.steps = "{set: {total: 0}}";
-    graph.applySteps(PASS);
+    String deletingRevision = graph.applySteps(PASS);
     graph.stepName = "step";
     graph.steps = TOTAL;
     graph.applySteps(PASS);
 
-    graph.assertUntouched(badRevision, "cannot rebuild");
+    graph.sendValues("source", 5);
+    graph.waitForTotals(1000L, 1010L, 5L);
+
+    graph.assertUntouched(deletingRevision, "cannot rebuild");
+    graph.replayExactly(badRevision, "--install-state");
+
+    graph.sendValues("source", 1);
+    graph.waitForTotals(1000L, 1010L, 1011L, 5L, 6L);
   }
 
   /** The live graph emits the intervals after the revert's split, and the replay before it. */

@@ -127,12 +127,9 @@ final class ReplayGraph {
     hasKeyedRelay = job == Job.BILLING && random.nextInt(3) == 0;
     addsLastStageLater = job == Job.BILLING && random.nextInt(4) == 0;
     idleTimeout = random.nextBoolean() ? "300ms" : "7d";
-    // A split without the barrier of each ingestor is refused.
+    // An installation gives the second ingestor records in the range, so a split is then refused.
     bypassesChanges =
-        partitionCounts.length > 1
-            && job != Job.SPLIT_WINDOW
-            && job != Job.WINDOW_OF_TOTALS
-            && random.nextBoolean();
+        partitionCounts.length > 1 && job != Job.WINDOW_OF_TOTALS && random.nextBoolean();
   }
 
   private static Stage createTotal() {
