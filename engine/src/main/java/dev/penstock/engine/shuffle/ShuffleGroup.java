@@ -8,6 +8,7 @@ import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.protocol.ShuffleMessage.Status;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.ThrottledTask;
 import dev.penstock.slice.StreamBarrier;
 import java.util.BitSet;
 import java.util.Collection;
@@ -37,6 +38,7 @@ public final class ShuffleGroup {
   private final Map<Integer, ShuffleMember> members = new TreeMap<>();
   private final Map<Integer, ShuffleSender> senders = new TreeMap<>();
   private final Status[] statuses;
+  private final ThrottledTask releaseRequests;
 
   private final NavigableMap<Long, StreamBarrier> barriers = new TreeMap<>();
   private final LogLink.Participant participant = new Reconnection();
@@ -76,6 +78,8 @@ public final class ShuffleGroup {
     receiver = new ShuffleReceiver(peers, this);
     indexesByServer = peers.groupByServer();
     timeRequestNanos = loop.getMonotonicNanos() - MAX_TIME_LAG_NANOS;
+    releaseRequests =
+        new ThrottledTask(loop, MIN_TIME_REQUEST_INTERVAL_NANOS, () -> broadcastTimeRequest(true));
     statuses = new Status[peers.partitionCount()];
     for (int index = 0; index < statuses.length; index++) {
       statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0, HeldTimes.NONE);
@@ -121,9 +125,16 @@ public final class ShuffleGroup {
     }
   }
 
-  /** Asks all inputs for their ingest time, unless that has just happened. */
+  /**
+   * Asks all inputs for their ingest time, unless that has just happened. A request with {@code
+   * releasesHeldRows} also suspends their backlog limits, so it is delayed instead of dropped.
+   */
   public void requestTime(boolean releasesHeldRows) {
-    requestTime(releasesHeldRows, releasesHeldRows ? 0 : MIN_TIME_REQUEST_INTERVAL_NANOS);
+    if (releasesHeldRows) {
+      releaseRequests.requestRun();
+    } else {
+      requestTimeIfDue(MIN_TIME_REQUEST_INTERVAL_NANOS);
+    }
   }
 
   /** Appends an entry without rows if that advances the time of {@code member}, and returns so. */
@@ -133,7 +144,7 @@ public final class ShuffleGroup {
 
   void onRowsAppended(long ingestTimeNanos) {
     if (ingestTimeNanos - summary.timeNanos() > MAX_TIME_LAG_NANOS) {
-      requestTime(false, MAX_TIME_LAG_NANOS);
+      requestTimeIfDue(MAX_TIME_LAG_NANOS);
     }
   }
 
@@ -168,8 +179,14 @@ public final class ShuffleGroup {
     }
   }
 
-  private void requestTime(boolean releasesHeldRows, long minIntervalNanos) {
+  private void requestTimeIfDue(long minIntervalNanos) {
     if (loop.getMonotonicNanos() - timeRequestNanos >= minIntervalNanos) {
+      broadcastTimeRequest(false);
+    }
+  }
+
+  private void broadcastTimeRequest(boolean releasesHeldRows) {
+    if (!members.isEmpty()) {
       timeRequestNanos = loop.getMonotonicNanos();
       broadcastMessage(new ShuffleMessage.TimeRequest(peers.nodeKey(), releasesHeldRows));
     }

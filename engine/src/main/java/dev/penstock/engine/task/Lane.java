@@ -8,6 +8,7 @@ import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.protocol.TaskHandover.CursorMark;
 import dev.penstock.engine.task.SegmentReader.State;
+import dev.penstock.runtime.ThrottledTask;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem;
@@ -28,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane implements Scheduler.Pollable {
   private static final long GAP_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long FORWARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long NEW_LANE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final TaskContext server;
   private final LaneContext context;
   private final ReaderOrder order;
   private final long createdNanos;
+  private final ThrottledTask forwardedHeartbeats;
   private final CongestionMonitor.PartitionLanes partitionLanes;
 
   /** Oldest first. There are several only while a junction upstream holds rows of an older one. */
@@ -91,6 +94,8 @@ final class Lane implements Scheduler.Pollable {
             wake);
     order = new ReaderOrder(readers, sharing);
     segments = new FlowSegments(List.of(), destination);
+    forwardedHeartbeats =
+        new ThrottledTask(server.loop(), FORWARD_INTERVAL_NANOS, this::requestHeartbeat);
     createdNanos = server.loop().getMonotonicNanos();
     partitionLanes = server.congestion().addLane(partitionId, this);
   }
@@ -225,6 +230,11 @@ final class Lane implements Scheduler.Pollable {
                 .getFirst()
                 .getInputs()
                 .tryRequestHeartbeat(context.output().delaysHeldRows());
+  }
+
+  /** Passes on a consumer's request. Throttled, because each path through the graph repeats it. */
+  void forwardHeartbeat() {
+    forwardedHeartbeats.requestRun();
   }
 
   /**

@@ -195,7 +195,7 @@ final class Task {
     if (request.releasesHeldRows()) {
       output.onHeldRowsWaiting();
     }
-    listSourceLanes(request.partitionId()).forEach(Lane::requestHeartbeat);
+    listSourceLanes(request.partitionId()).forEach(Lane::forwardHeartbeat);
   }
 
   void readUpstreamHeads(LogRequest.ReadHead request, Consumer<HeadTimes> onHeads) {
