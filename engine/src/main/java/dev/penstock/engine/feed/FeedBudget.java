@@ -2,6 +2,7 @@ package dev.penstock.engine.feed;
 
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -42,27 +43,32 @@ public final class FeedBudget {
   /** Whether a borrower without a loan waits. */
   private boolean isStarved;
 
-  private int subscriptionCount;
-  private long borrowedBytes;
+  private final Shard.Account subscriptionCount;
+
+  /** A shard gets at least an equal part of a limit, so it waits only for loans of its own. */
+  private final Shard.Account borrowed;
 
   FeedBudget(EventLoop loop, EngineLimits limits) {
     this.loop = loop;
     this.limits = limits;
+    subscriptionCount = loop.getShard().openAccount("subscription-count");
+    borrowed = loop.getShard().openAccount("borrowed-feed-bytes");
   }
 
   void addSubscriptions(int deltaCount) {
-    subscriptionCount += deltaCount;
+    subscriptionCount.addUsage(deltaCount);
   }
 
   int getWindowBytes() {
     int maxBytes = limits.subscriptionWindowBytes();
-    long shareBytes = (long) maxBytes * FULL_WINDOW_COUNT / Math.max(1, subscriptionCount);
+    long shareBytes =
+        (long) maxBytes * FULL_WINDOW_COUNT / Math.max(1, subscriptionCount.getTotalUsage());
     return Math.clamp(shareBytes, maxBytes / MIN_WINDOW_DIVISOR, maxBytes);
   }
 
   /** Returns whether even a borrower without a loan must wait. */
   boolean isExhausted() {
-    return borrowedBytes >= limits.sinkWindowBytes();
+    return !isBelowLimit(limits.sinkWindowBytes());
   }
 
   /**
@@ -74,14 +80,14 @@ public final class FeedBudget {
     List<Loan> loans = loansByBorrower.get(loan.borrower);
     boolean isGranted =
         loans == null
-            ? borrowedBytes
-                < limits.sinkWindowBytes()
-                    - (loan.sizeBytes > MAX_SMALL_LOAN_BYTES ? limits.retainedFeedBytes() : 0)
-            : borrowedBytes < limits.retainedFeedBytes()
+            ? isBelowLimit(
+                limits.sinkWindowBytes()
+                    - (loan.sizeBytes > MAX_SMALL_LOAN_BYTES ? limits.retainedFeedBytes() : 0))
+            : isBelowLimit(limits.retainedFeedBytes())
                 || loans.stream().anyMatch(other -> other.partitionId == loan.partitionId);
     if (isGranted) {
       loansByBorrower.computeIfAbsent(loan.borrower, _ -> new ArrayList<>()).add(loan);
-      borrowedBytes += loan.sizeBytes;
+      borrowed.addUsage(loan.sizeBytes);
     } else {
       waiters.add(reader);
       if (loans == null && !isStarved) {
@@ -92,10 +98,14 @@ public final class FeedBudget {
     return isGranted;
   }
 
+  private boolean isBelowLimit(long serverLimitBytes) {
+    return borrowed.getUsage() < borrowed.getLimit(serverLimitBytes);
+  }
+
   void repayLoan(Loan loan) {
     Objects.requireNonNull(loansByBorrower.get(loan.borrower)).remove(loan);
     loansByBorrower.remove(loan.borrower, List.of());
-    borrowedBytes -= loan.sizeBytes;
+    borrowed.addUsage(-loan.sizeBytes);
     List<FeedReader> retried = List.copyOf(waiters);
     waiters.clear();
     isStarved = false;

@@ -3,11 +3,15 @@ package dev.penstock.engine.feed;
 import dev.penstock.engine.api.EngineLimits;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.link.LogLinks;
+import dev.penstock.runtime.Shard;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 
-/** A server's feeds, and the memory limit on the entries that only slower readers still need. */
+/**
+ * A shard's feeds, and its part of the server's memory limit on the entries that only slower
+ * readers still need.
+ */
 public final class Feeds {
 
   /** Accounts for an entry's objects, so that many small entries are bounded too. */
@@ -26,7 +30,7 @@ public final class Feeds {
   private final FeedBudget budget;
   private final Map<Key, Feed> feeds = new HashMap<>();
   private final LinkedHashSet<FeedEntry> retainedEntries = new LinkedHashSet<>();
-  private long retainedBytes;
+  private final Shard.Account retained;
 
   /** The latest entries that were read while some reader lagged, oldest first. */
   private final LinkedHashSet<FeedEntry> decodedEntries = new LinkedHashSet<>();
@@ -36,6 +40,7 @@ public final class Feeds {
   public Feeds(LogLinks links, EngineLimits limits) {
     this.limits = limits;
     this.links = links;
+    retained = links.getLoop().getShard().openAccount("retained-feed-bytes");
     budget = new FeedBudget(links.getLoop(), limits);
   }
 
@@ -67,22 +72,22 @@ public final class Feeds {
 
   void allowEviction(FeedEntry entry) {
     retainedEntries.add(entry);
-    retainedBytes += entry.getRetainedBytes() + ENTRY_OVERHEAD_BYTES;
+    retained.addUsage(entry.getRetainedBytes() + ENTRY_OVERHEAD_BYTES);
     evictExcess();
   }
 
   /** Accounts for a change of {@link FeedEntry#getRetainedBytes}. */
   void onResized(FeedEntry entry, long deltaBytes) {
     if (retainedEntries.contains(entry)) {
-      retainedBytes += deltaBytes;
+      retained.addUsage(deltaBytes);
       evictExcess();
     }
   }
 
   /** Takes note that a reader has passed {@code entry}, which other readers still need. */
   void limitDecodedEntries(FeedEntry entry) {
-    long maxBytes = limits.retainedFeedBytes() / DECODED_SHARE_DIVISOR;
-    if (retainedBytes <= maxBytes) {
+    long maxBytes = getLimitBytes() / DECODED_SHARE_DIVISOR;
+    if (retained.getUsage() <= maxBytes) {
       decodedEntries.clear();
       decodedPayloadBytes = 0;
     } else if (!decodedEntries.contains(entry)) {
@@ -96,15 +101,19 @@ public final class Feeds {
     }
   }
 
+  private long getLimitBytes() {
+    return retained.getLimit(limits.retainedFeedBytes());
+  }
+
   private void evictExcess() {
-    while (retainedBytes > limits.retainedFeedBytes() && retainedEntries.size() > 1) {
+    while (retainedEntries.size() > 1 && retained.getUsage() > getLimitBytes()) {
       evict(retainedEntries.getFirst());
     }
   }
 
   void evict(FeedEntry entry) {
     if (retainedEntries.remove(entry)) {
-      retainedBytes -= entry.getRetainedBytes() + ENTRY_OVERHEAD_BYTES;
+      retained.addUsage(-entry.getRetainedBytes() - ENTRY_OVERHEAD_BYTES);
     }
     entry.getFeed().removeEntry(entry);
   }

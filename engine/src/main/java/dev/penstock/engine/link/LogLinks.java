@@ -21,7 +21,7 @@ public final class LogLinks {
   /** Each advance costs a log entry, so a slow cursor is sent only once in this many flushes. */
   private static final int SLOW_CURSOR_FLUSH_COUNT = 5;
 
-  final HeldRowBudget heldRows = new HeldRowBudget();
+  final HeldRowBudget heldRows;
   private final EventLoop loop;
   private final Network.Endpoint<LogRequest> requests;
   private final Map<Long, LogLink> links = new HashMap<>();
@@ -33,6 +33,7 @@ public final class LogLinks {
   public LogLinks(EventLoop loop, Network.Endpoint<LogRequest> requests) {
     this.loop = loop;
     this.requests = requests;
+    heldRows = new HeldRowBudget(loop.getShard());
     // A random start keeps an answer to an earlier incarnation from matching a new request.
     nextId = loop.getRandom().nextLong() >>> 24;
   }

@@ -12,9 +12,9 @@ import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.link.LogLinks;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.protocol.LogResponse;
-import dev.penstock.simulation.SimulatedProcess;
+import dev.penstock.simulation.SimulatedServer;
+import dev.penstock.simulation.SimulatedShard;
 import dev.penstock.simulation.Simulation;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -33,7 +33,7 @@ class FeedReaderTest {
 
   @Test
   void readsTheEntriesOfASubscriptionThatCaughtUpWithAFullBuffer() {
-    LogLinks links = createLinks();
+    LogLinks links = createLinks(createShards(1).getFirst());
     Feeds feeds = new Feeds(links, LIMITS);
     FeedReader leading =
         feeds.openReader(
@@ -56,15 +56,42 @@ class FeedReaderTest {
     assertThat(subscriptions).hasSize(2);
   }
 
-  private LogLinks createLinks() {
-    Simulation simulation = new Simulation(1);
-    List<SimulatedProcess> processes = new ArrayList<>();
-    simulation.addServer("consumer", processes::add);
-    simulation.startAll();
-    simulation.runUntil(() -> !processes.isEmpty(), Duration.ofSeconds(1));
+  @Test
+  void retainsEntriesForLaggingReadersWithinOneLimitForAllShards() {
+    EngineLimits limits =
+        new EngineLimits(1 << 20, 4000, 1 << 20, 1 << 20, 1 << 20, 0, ExecutionLimits.DEFAULT);
+    List<Boolean> isRetained = new ArrayList<>();
+    for (SimulatedShard shard : createShards(2)) {
+      LogLinks links = createLinks(shard);
+      Feeds feeds = new Feeds(links, limits);
+      FeedReader leading =
+          feeds.openReader(
+              LOG_ID, PARTITION_ID, createMark(0), new FeedBudget.Borrower(1, null), () -> {});
+      FeedReader lagging =
+          feeds.openReader(
+              LOG_ID, PARTITION_ID, createMark(0), new FeedBudget.Borrower(2, null), () -> {});
+      assertThat(leading.peek()).isNull();
+      deliverEntries(links, 1, 6);
+      for (FeedEntry entry = leading.peek(); entry != null; entry = leading.peek()) {
+        leading.advance(entry);
+      }
+      isRetained.add(lagging.peek() != null);
+    }
+
+    assertThat(isRetained).containsExactly(true, false);
+  }
+
+  static List<SimulatedShard> createShards(int shardCount) {
+    SimulatedServer server = new Simulation(1).addServer("consumer", _ -> {});
+    server.start();
+    server.createShards(shardCount);
+    return server.getShards();
+  }
+
+  private LogLinks createLinks(SimulatedShard shard) {
     LogLinks links =
         new LogLinks(
-            processes.getFirst(),
+            shard,
             (_, _, request) -> {
               if (request instanceof LogRequest.Subscribe subscribe) {
                 subscriptions.add(subscribe);
