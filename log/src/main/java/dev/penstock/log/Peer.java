@@ -1,20 +1,23 @@
 package dev.penstock.log;
 
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Shard;
+import dev.penstock.runtime.ShardAddresses;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * The traffic of all logs to one other server: shared frames, one window per lane, and the links
- * that wait for those windows. Used only on the event loop.
+ * The traffic of all logs to one shard of another server: shared frames, and the links that wait
+ * for the windows, of which each pair of servers has one per lane. Used only on the event loop.
  */
 final class Peer {
   /** The catch-up window is this fraction of the live one. */
   private static final int CATCH_UP_WINDOW_DIVISOR = 4;
 
   private final String name;
+  private final String server;
   private final Transport transport;
   private final Set<FollowerLink> links = new LinkedHashSet<>();
   private final Channel live;
@@ -30,9 +33,16 @@ final class Peer {
     private long queuedBytes;
     private long inFlightBytes;
 
+    /** By server, the bytes in flight on this lane between all of its shards and the local ones. */
+    private final Shard.Totals serverBytes;
+
+    /** Whether the last poll has left links waiting for the window. */
+    private boolean isBlocked;
+
     private Channel(Network.Lane lane, long windowBytes) {
       this.lane = lane;
       this.windowBytes = windowBytes;
+      serverBytes = transport.getShard().openTotals("replication-bytes-" + lane);
     }
 
     /** Queues a message for the frame that is sent after the current loop tasks. */
@@ -54,21 +64,30 @@ final class Peer {
 
     void acquireWindow(long byteCount) {
       inFlightBytes += byteCount;
+      serverBytes.addValue(server, byteCount);
     }
 
     void releaseWindow(long byteCount) {
-      boolean wasClosed = inFlightBytes >= windowBytes;
+      boolean wasClosed = isBlocked || !isWindowOpen();
+      isBlocked = false;
       inFlightBytes -= byteCount;
+      serverBytes.addValue(server, -byteCount);
       if (wasClosed && !readyLinks.isEmpty()) {
         transport.markReady(Peer.this);
         transport.flushScheduler.requestImmediateFlush();
       }
     }
 
+    /** An idle channel may always send, because only its own acknowledgements wake it. */
+    boolean isWindowOpen() {
+      return inFlightBytes == 0 || serverBytes.getTotal(server) < windowBytes;
+    }
+
     private void pollLinks() {
-      while (inFlightBytes < windowBytes && !readyLinks.isEmpty()) {
+      while (!readyLinks.isEmpty() && isWindowOpen()) {
         readyLinks.removeFirst().sendNext(this);
       }
+      isBlocked = !readyLinks.isEmpty();
     }
 
     private void sendQueued() {
@@ -83,6 +102,7 @@ final class Peer {
 
   Peer(String name, Transport transport) {
     this.name = name;
+    server = ShardAddresses.getServer(name);
     this.transport = transport;
     LogConfig config = transport.config;
     this.live = new Channel(Network.Lane.LIVE, config.windowBytes());

@@ -2,6 +2,7 @@ package dev.penstock.log;
 
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Network;
+import dev.penstock.runtime.Shard;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,6 +60,10 @@ final class Transport {
         peer.handleReset();
       }
     });
+  }
+
+  Shard getShard() {
+    return loop.getShard();
   }
 
   Peer getPeer(String server) {
