@@ -12,6 +12,7 @@ import java.util.Map;
  * @param primaries the primary of partition i, whose log id is {@code firstPartitionId + i}
  * @param replicas the servers that are up and hold a replica of any partition
  * @param formerKeys the first partition id of each earlier partition count
+ * @param revision the latest revision that the answering control server had
  */
 public record IngestorRoute(
     long firstPartitionId,
@@ -21,7 +22,8 @@ public record IngestorRoute(
     List<Server> replicas,
     Map<String, String> options,
     List<Long> formerKeys,
-    List<RestoreGap> restoreGaps) {
+    List<RestoreGap> restoreGaps,
+    long revision) {
   /**
    * A data server, or for a primary its shard, and the {@code host:port} of its native listener.
    */
@@ -34,6 +36,15 @@ public record IngestorRoute(
   /** Returns whether a change of the partition count has closed the partition. */
   boolean hasFormerPartition(long partitionId) {
     return formerKeys.contains(FlowNode.getNodeKey(partitionId));
+  }
+
+  /**
+   * Returns whether this route is later than {@code other}. One revision can have two layouts,
+   * because the leader names the parents until a new partition count has its barriers.
+   */
+  boolean isNewerThan(IngestorRoute other) {
+    return hasFormerPartition(other.firstPartitionId)
+        || (revision > other.revision && !other.hasFormerPartition(firstPartitionId));
   }
 
   Server getPrimary(long partitionId) {
@@ -63,6 +74,7 @@ public record IngestorRoute(
         replicas,
         current.options(),
         formerKeys,
-        restoreGaps);
+        restoreGaps,
+        revision);
   }
 }

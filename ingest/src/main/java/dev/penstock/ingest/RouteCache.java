@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,11 +141,10 @@ final class RouteCache {
         ingestorId,
         lookup -> {
           if (lookup instanceof Lookup.Found found) {
-            IngestorRoute earlier = routes.put(ingestorId, found.route());
-            if (earlier != null && found.route().hasMovedSince(earlier)) {
-              runOnEachShard(cache -> cache.moveListener.accept(found.route()));
-            }
-            finishRound(ingestorId, round, lookup);
+            finishRound(
+                ingestorId,
+                round,
+                new Lookup.Found(applyAnswer(ingestorId, found), found.current()));
           } else if (lookup instanceof Lookup.NotFound && !round.finished) {
             routes.remove(ingestorId);
             finishRound(ingestorId, round, lookup);
@@ -152,6 +152,30 @@ final class RouteCache {
             queryNextServers(ingestorId);
           }
         });
+  }
+
+  /**
+   * Returns the route that is cached after {@code found}. A follower can lag, so its answer
+   * replaces only an older route, and the servers that either route names are asked too.
+   */
+  private IngestorRoute applyAnswer(String ingestorId, Lookup.Found found) {
+    IngestorRoute earlier = routes.get(ingestorId);
+    IngestorRoute route =
+        routes.merge(
+            ingestorId,
+            found.route(),
+            (cached, answer) -> found.current() || answer.isNewerThan(cached) ? answer : cached);
+    if (earlier != null && route.hasMovedSince(earlier)) {
+      runOnEachShard(cache -> cache.moveListener.accept(route));
+    }
+    if (!found.current()) {
+      queryServers(
+          ingestorId,
+          Stream.concat(route.replicas().stream(), found.route().replicas().stream())
+              .distinct()
+              .toList());
+    }
+    return route;
   }
 
   private void finishFromCache(String ingestorId, Round round) {
@@ -224,8 +248,8 @@ final class RouteCache {
         }
       }
       if (route != null
-          && !isDescendant(query.known(), route)
-          && (!indexes.isEmpty() || isDescendant(route, query.known()))) {
+          && !hasReplaced(query.known(), route)
+          && (!indexes.isEmpty() || hasReplaced(route, query.known()))) {
         endpoint.send(
             sender, Network.Lane.LIVE, new RouteMessage.Claim(query.ingestorId(), route, indexes));
         return;
@@ -234,14 +258,17 @@ final class RouteCache {
   }
 
   /** Whether {@code route} has replaced {@code former}, whose closed partitions may still exist. */
-  private static boolean isDescendant(
+  private static boolean hasReplaced(
       @Nullable IngestorRoute route, @Nullable IngestorRoute former) {
-    return route != null && former != null && route.hasFormerPartition(former.firstPartitionId());
+    return route != null
+        && former != null
+        && route.firstPartitionId() != former.firstPartitionId()
+        && route.isNewerThan(former);
   }
 
   private void applyClaim(String sender, RouteMessage.Claim claim) {
     IngestorRoute cached = routes.get(claim.ingestorId());
-    if (isDescendant(cached, claim.route())) {
+    if (hasReplaced(cached, claim.route())) {
       return;
     }
     IngestorRoute base =
@@ -267,7 +294,8 @@ final class RouteCache {
             base.replicas(),
             base.options(),
             base.formerKeys(),
-            base.restoreGaps()));
+            base.restoreGaps(),
+            base.revision()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {
       finishFromCache(claim.ingestorId(), round);

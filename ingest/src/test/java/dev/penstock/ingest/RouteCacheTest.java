@@ -20,8 +20,11 @@ import org.junit.jupiter.api.Test;
 class RouteCacheTest implements ClusterDirectory, Network {
   private static final int SERVER_COUNT = 1_000;
 
-  private static final IngestorRoute FORMER_ROUTE = createRoute(1024, List.of());
-  private static final IngestorRoute NEW_ROUTE = createRoute(2048, List.of(1024L));
+  private static final IngestorRoute FORMER_ROUTE = createRoute(1024, List.of(), 1);
+  private static final IngestorRoute NEW_ROUTE = createRoute(2048, List.of(1024L), 2);
+
+  /** An ingestor that was deleted and put again. */
+  private static final IngestorRoute REPLACED_ROUTE = createRoute(512, List.of(), 3);
 
   private BiConsumer<String, Object> receiver = (_, _) -> {};
   private final List<Object> sentMessages = new CopyOnWriteArrayList<>();
@@ -75,7 +78,43 @@ class RouteCacheTest implements ClusterDirectory, Network {
     }
   }
 
-  private static IngestorRoute createRoute(long firstPartitionId, List<Long> formerKeys) {
+  @Test
+  void keepsTheNewestRouteThatAFollowerHasSent() throws IOException {
+    assertThat(applyAnswers(false, NEW_ROUTE, FORMER_ROUTE)).isEqualTo(NEW_ROUTE);
+    assertThat(applyAnswers(false, REPLACED_ROUTE, NEW_ROUTE)).isEqualTo(REPLACED_ROUTE);
+    assertThat(applyAnswers(false, NEW_ROUTE, REPLACED_ROUTE)).isEqualTo(REPLACED_ROUTE);
+  }
+
+  @Test
+  void asksTheReplicasAfterAFollowersAnswer() throws IOException {
+    applyAnswers(false, FORMER_ROUTE);
+
+    assertThat(queriedServers).containsExactly("d1");
+  }
+
+  @Test
+  void takesEveryAnswerOfTheLeader() throws IOException {
+    assertThat(applyAnswers(true, NEW_ROUTE, FORMER_ROUTE)).isEqualTo(FORMER_ROUTE);
+    assertThat(queriedServers).isEmpty();
+  }
+
+  /** Returns the cached route after the control plane has answered with {@code routes}. */
+  private IngestorRoute applyAnswers(boolean isCurrent, IngestorRoute... routes)
+      throws IOException {
+    try (NettyEventLoop loop = new NettyEventLoop("test", Throwable::printStackTrace)) {
+      return loop.call(() -> {
+        RouteCache cache = new RouteCache(loop, this, null, this);
+        cache.refreshRoute("north.meters", _ -> {});
+        for (IngestorRoute route : routes) {
+          lookups.getLast().accept(new Lookup.Found(route, isCurrent));
+        }
+        return cache.findRoute("north.meters");
+      });
+    }
+  }
+
+  private static IngestorRoute createRoute(
+      long firstPartitionId, List<Long> formerKeys, long revision) {
     List<IngestorRoute.Server> servers = List.of(new IngestorRoute.Server("d1", ""));
     return new IngestorRoute(
         firstPartitionId,
@@ -85,7 +124,8 @@ class RouteCacheTest implements ClusterDirectory, Network {
         servers,
         Map.of(),
         formerKeys,
-        List.of());
+        List.of(),
+        revision);
   }
 
   @Override

@@ -228,7 +228,8 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
                       listDataServers(),
                       Map.of(),
                       List.of(),
-                      List.of()),
+                      List.of(),
+                      1),
                   true);
       execute(() -> callback.accept(lookup));
     }

@@ -53,7 +53,8 @@ public final class ControlDirectory implements ClusterDirectory {
                                     .toList(),
                                 location.options(),
                                 location.formerKeys(),
-                                location.restoreGaps()),
+                                location.restoreGaps(),
+                                location.revision()),
                             control.getLeader() != null));
                   } else if (cause instanceof ControlException known
                       && known.getCode() != ControlException.Code.UNAVAILABLE) {

@@ -129,7 +129,8 @@ public final class CallDispatcher {
               + controlServers
               + ", because after a crash a majority of them may not suffice. If they are running, check the network");
       if (pending.call instanceof Call.LocateIngestor) {
-        requestHint(requestId, 0);
+        // Any control server can lag, so repeated lookups must not all get the same one's answer.
+        requestHint(requestId, loop.getRandom().nextInt(controlServers.size()), 0);
       }
     } else {
       scheduleFailure(
@@ -161,15 +162,18 @@ public final class CallDispatcher {
     heldLookupIds.clear();
   }
 
-  private void requestHint(long requestId, int attemptCount) {
+  private void requestHint(long requestId, int startIndex, int attemptCount) {
     PendingCall pending = calls.get(requestId);
     if (pending != null && leader == null) {
-      sendRequest(controlServers.get(attemptCount % controlServers.size()), requestId, pending);
+      sendRequest(
+          controlServers.get((startIndex + attemptCount) % controlServers.size()),
+          requestId,
+          pending);
       // The delay doubles once every control server has been asked.
       loop.schedule(
           HINT_RETRY_NANOS
               << Math.min(attemptCount / controlServers.size(), MAX_HINT_DOUBLING_COUNT),
-          () -> requestHint(requestId, attemptCount + 1));
+          () -> requestHint(requestId, startIndex, attemptCount + 1));
     }
   }
 

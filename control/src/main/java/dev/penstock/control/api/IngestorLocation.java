@@ -11,6 +11,7 @@ import java.util.Map;
  * @param primaries the primary of partition i, whose log id is {@code nodeKey + i}
  * @param replicas the servers that are up, are not slow, and hold a replica of any partition
  * @param formerKeys the keys that the ingestor had with other partition counts
+ * @param revision the latest revision that the answering control server has
  */
 public record IngestorLocation(
     String nodeId,
@@ -21,4 +22,5 @@ public record IngestorLocation(
     List<ServerInfo> replicas,
     Map<String, String> options,
     List<Long> formerKeys,
-    List<RestoreGap> restoreGaps) {}
+    List<RestoreGap> restoreGaps,
+    long revision) {}

@@ -111,7 +111,8 @@ final class Queries {
             replicas,
             SourceLogic.readOptions(node),
             node.formerKeys(),
-            state.getRestoreGaps()));
+            state.getRestoreGaps(),
+            state.getHistory().getRevision()));
   }
 
   static Result createNotFound(String detail) {
