@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -215,11 +216,13 @@ public final class ControlAgent {
    * Measures a data server's load and health for placement.
    *
    * @param writeAge returns the nanoseconds that the logs' unfinished write has taken, or 0
+   * @param isDiskFull returns whether all logs refuse records for lack of space
    */
-  public void startHealthMonitor(MachineProbe probe, LongSupplier writeAge) {
+  public void startHealthMonitor(
+      MachineProbe probe, LongSupplier writeAge, BooleanSupplier isDiskFull) {
     healthMonitor =
         new HealthMonitor(
-            loop, probe, writeAge, linkMonitor, loadMonitor, this::scheduleLazyStatus);
+            loop, probe, writeAge, isDiskFull, linkMonitor, loadMonitor, this::scheduleLazyStatus);
     healthMonitor.startSampling();
   }
 

@@ -254,7 +254,7 @@ final class ControlCluster {
             _ -> {});
     agents.put(name, agent);
     if (data) {
-      agent.startHealthMonitor(process.createMachineProbe(), () -> 0);
+      agent.startHealthMonitor(process.createMachineProbe(), () -> 0, () -> false);
       agent.setObservedState(
           storedStates.getOrDefault(name, ObservedState.NONE),
           observed -> storedStates.put(name, observed));

@@ -78,6 +78,11 @@ public final class ReplicaManager implements LogService {
     return context.store().getWriteAgeNanos();
   }
 
+  /** See {@link LogStore#pollDiskFull}. Thread-safe. */
+  public boolean pollDiskFull() {
+    return context.store().pollDiskFull();
+  }
+
   /** See {@link LogStore#chargeExternalFiles}. */
   public void chargeExternalFiles(LongSupplier sizeBytes) {
     context.store().chargeExternalFiles(sizeBytes);

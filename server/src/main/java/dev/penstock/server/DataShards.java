@@ -111,6 +111,11 @@ final class DataShards {
     return logServices.stream().mapToLong(ReplicaManager::getWriteAgeNanos).max().orElse(0);
   }
 
+  /** Asks the first shard, because all share the disk budget. Thread-safe. */
+  boolean pollDiskFull() {
+    return logServices.getFirst().pollDiskFull();
+  }
+
   /** Returns the load of the busiest shard. Thread-safe. */
   Inspector.ShardLoad getLoad(Map<String, Integer> waitingRequestCounts) {
     List<CycleClock.Statistics> statistics =

@@ -347,7 +347,8 @@ public final class Server {
         Objects.requireNonNull(agent)
             .startHealthMonitor(
                 new SystemProbe(loops.supervisor, loops.listShardLoops(), disk),
-                shards::getWriteAgeNanos));
+                shards::getWriteAgeNanos,
+                shards::pollDiskFull));
   }
 
   private LogConfig createLogConfig() {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class HealthMonitor {
   private final EventLoop loop;
   private final MachineProbe probe;
   private final LongSupplier writeAge;
+  private final BooleanSupplier isDiskFull;
   private final LinkMonitor links;
   private final LoadMonitor load;
   private final Runnable onReportChanged;
@@ -57,12 +59,14 @@ public final class HealthMonitor {
       EventLoop loop,
       MachineProbe probe,
       LongSupplier writeAge,
+      BooleanSupplier isDiskFull,
       LinkMonitor links,
       LoadMonitor load,
       Runnable onReportChanged) {
     this.loop = loop;
     this.probe = probe;
     this.writeAge = writeAge;
+    this.isDiskFull = isDiskFull;
     this.links = links;
     this.load = load;
     this.onReportChanged = onReportChanged;
@@ -78,7 +82,7 @@ public final class HealthMonitor {
     if (syncStartNanos == null) {
       long startNanos = loop.getMonotonicNanos();
       syncStartNanos = startNanos;
-      // A failure is no slowness. The logs handle a full or broken disk themselves.
+      // A failure is no slowness. The logs report a full disk, and handle a broken one.
       diskWorker.submit(
           () -> {
             probe.syncDisk();
@@ -124,7 +128,8 @@ public final class HealthMonitor {
         (int) Math.round(100 * cpuShare),
         Math.max(lastSyncNanos, pendingNanos) / 1000,
         links.getLossPercent(),
-        links.getRoundTripNanos() / 1000);
+        links.getRoundTripNanos() / 1000,
+        isDiskFull.getAsBoolean());
   }
 
   /** The loss already covers several seconds, so its latest value stands. */
@@ -134,7 +139,8 @@ public final class HealthMonitor {
         median.cpuPercent(),
         median.syncMicros(),
         window.getLast().lossPercent(),
-        median.roundTripMicros());
+        median.roundTripMicros(),
+        median.isDiskFull());
   }
 
   /** Returns each signal's value at {@code rank}, where 0 is the best. */
@@ -143,7 +149,8 @@ public final class HealthMonitor {
         (int) selectValue(window, Sample::cpuPercent, window.size() - 1 - rank),
         selectValue(window, Sample::syncMicros, rank),
         (int) selectValue(window, Sample::lossPercent, rank),
-        selectValue(window, Sample::roundTripMicros, rank));
+        selectValue(window, Sample::roundTripMicros, rank),
+        selectValue(window, sample -> sample.isDiskFull() ? 1 : 0, rank) == 1);
   }
 
   private static long selectValue(

@@ -13,6 +13,8 @@ public record HealthReport(Sample current, Sample worst) {
    * @param cpuPercent how much of the processor time that the server asks for it gets
    * @param lossPercent the share of pings that needed a retransmission, on the server's best link
    * @param roundTripMicros the time of a ping on the server's best link
+   * @param isDiskFull whether all of the server's logs refuse records for lack of space
    */
-  public record Sample(int cpuPercent, long syncMicros, int lossPercent, long roundTripMicros) {}
+  public record Sample(
+      int cpuPercent, long syncMicros, int lossPercent, long roundTripMicros, boolean isDiskFull) {}
 }

@@ -5,6 +5,7 @@ import dev.penstock.control.api.ClusterView.Slowness;
 /** A quantity by which a server can be slow. A higher value is worse. */
 public enum HealthSignal {
   // A stopped process also syncs and answers late, so the order is that of the likeliest cause.
+  DISK_SPACE(Slowness.Cause.DISK, 1, 2),
   CPU(Slowness.Cause.CPU, 2.8, 2.5),
   DISK(Slowness.Cause.DISK, 100_000, 5),
   PACKET_LOSS(Slowness.Cause.NETWORK, 5, 10),
@@ -24,6 +25,7 @@ public enum HealthSignal {
   public double getSeverity(HealthReport.Sample sample) {
     double value =
         switch (this) {
+          case DISK_SPACE -> sample.isDiskFull() ? 1 : 0;
           case CPU -> 100.0 / Math.max(1, sample.cpuPercent());
           case DISK -> (double) sample.syncMicros();
           case PACKET_LOSS -> sample.lossPercent();
@@ -42,6 +44,7 @@ public enum HealthSignal {
     return new Slowness(
         cause,
         switch (this) {
+          case DISK_SPACE -> "Its disk is full; add space, or raise diskBudgetMiB";
           case CPU ->
               "It gets %d%% of the processor time that it needs, and its peers get %d%%"
                   .formatted(sample.cpuPercent(), reference.cpuPercent());

@@ -63,6 +63,7 @@ public final class LogStore {
   private boolean isWalOversized;
   private LongSupplier externalSize = () -> 0;
   private boolean isPollScheduled;
+  private volatile boolean isDiskFull;
 
   /**
    * Recovers the stored replicas, blocking until that is done.
@@ -156,6 +157,15 @@ public final class LogStore {
   /** Returns how long the unfinished write and its sync have taken, or 0. Thread-safe. */
   public long getWriteAgeNanos() {
     return committer.getWriteAgeNanos();
+  }
+
+  /**
+   * Returns whether all logs refuse records for lack of space, and measures the space again soon,
+   * so that an idle server notices it too. Thread-safe.
+   */
+  public boolean pollDiskFull() {
+    loop.execute(this::scheduleSpacePoll);
+    return isDiskFull;
   }
 
   /** Starts writing everything that has been appended. */
@@ -334,7 +344,9 @@ public final class LogStore {
   /** Returns whether the limit has changed. */
   private boolean updateLogLimit() {
     long previousBytes = logLimitBytes;
-    logLimitBytes = isWriteBlocked() ? 0 : budget.getLogLimitBytes(countServerLogs());
+    long budgetLimitBytes = budget.getLogLimitBytes(countServerLogs());
+    logLimitBytes = isWriteBlocked() ? 0 : budgetLimitBytes;
+    isDiskFull = committer.isOutOfSpace() || budgetLimitBytes == 0;
     boolean wasWalOversized = isWalOversized;
     isWalOversized = wal.isOversized();
     if (logLimitBytes != Long.MAX_VALUE || isWalOversized) {

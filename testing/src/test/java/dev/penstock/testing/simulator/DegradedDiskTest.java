@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Data servers whose disks stall or are nearly full. */
 final class DegradedDiskTest {
   private static final long BUDGET_BYTES = 1 << 20;
+  private static final long BELOW_RESERVE_BYTES = 40_000;
   private static final String COUNTER =
       "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}]";
 
@@ -66,6 +67,34 @@ final class DegradedDiskTest {
 
     cluster.appendRecords("q.in", List.of("a"));
     assertThat(cluster.getNode("q.in").instances().getFirst().primary()).isNotEqualTo("data-1");
+  }
+
+  @Test
+  void movesALogOffADiskBelowItsReserve() {
+    ScriptedCluster cluster = createCluster(3);
+    limitFreeSpace(getDisk(cluster, "data-1"), BELOW_RESERVE_BYTES);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isNotEqualTo("data-1");
+    cluster.appendRecords("p.in", List.of("a"));
+
+    limitFreeSpace(getDisk(cluster, "data-1"), 50 << 20);
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isEqualTo("data-1");
+  }
+
+  @Test
+  void placesNoPartitionOnAnIdleServerBelowItsReserve() {
+    ScriptedCluster cluster = createCluster(4);
+    limitFreeSpace(getDisk(cluster, "data-4"), BELOW_RESERVE_BYTES);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    String definition = ("{" + INGESTOR + ", 'partitions': 8}").replace('\'', '"');
+    cluster.applyChange(List.of(Operation.put("q.in", definition)));
+
+    assertThat(cluster.getNode("q.in").instances())
+        .hasSize(8)
+        .noneMatch(instance -> instance.primary().equals("data-4"));
   }
 
   @Test

@@ -436,7 +436,8 @@ final class SimulatedCluster {
       process.execute(() ->
           agent[0].startHealthMonitor(
               process.createMachineProbe(),
-              () -> logs.stream().mapToLong(ReplicaManager::getWriteAgeNanos).max().orElseThrow()));
+              () -> logs.stream().mapToLong(ReplicaManager::getWriteAgeNanos).max().orElseThrow(),
+              () -> logs.getFirst().pollDiskFull()));
     }
     SimulatedDataPlanes dataPlane = hasDataRole ? new SimulatedDataPlanes(shards, planes) : null;
     ServerInfo info =
