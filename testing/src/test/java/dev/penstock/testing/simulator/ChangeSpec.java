@@ -34,7 +34,9 @@ record ChangeSpec(
                 node.getNodeId(),
                 node.toDefinitionJson(
                     i -> edits.getOrDefault(i, base.get(i)).getNodeId(), hasSmallBacklogs),
-                resetIndexes.contains(index)));
+                resetIndexes.contains(index),
+                // As in a drafted revert, because the former definition has no renamedFrom.
+                renamesNode(node) && !node.isRenamed() ? base.get(index).getNodeId() : null));
       }
     });
     if (allowsStateReset) {
