@@ -67,6 +67,8 @@ public final class RecordSelections {
   /** Tests whether a node ends the marked paths. */
   private final Predicate<String> startsStream;
 
+  private final boolean comparesStreams;
+
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
 
   /** Unlike {@link Output#writesByNodeId}, it names the fields of all steps except a window. */
@@ -81,7 +83,7 @@ public final class RecordSelections {
       Function<String, @Nullable String> definitionLookup,
       Set<String> ingestorIds,
       @Nullable String markedId) {
-    this(definitionLookup, ingestorIds, markedId, false, _ -> false);
+    this(definitionLookup, ingestorIds, markedId, false, null);
   }
 
   private RecordSelections(
@@ -89,8 +91,9 @@ public final class RecordSelections {
       Set<String> ingestorIds,
       @Nullable String markedId,
       boolean startsAtRelease,
-      Predicate<String> startsStream) {
-    this.startsStream = startsStream;
+      @Nullable Predicate<String> startsStream) {
+    comparesStreams = startsStream != null;
+    this.startsStream = startsStream == null ? _ -> false : startsStream;
     this.startsAtRelease = startsAtRelease;
     this.markedId = markedId;
     this.definitionLookup = definitionLookup;
@@ -102,7 +105,7 @@ public final class RecordSelections {
    */
   static RecordSelections createAfterRelease(
       Function<String, @Nullable String> definitionLookup, String junctionId) {
-    return new RecordSelections(definitionLookup, Set.of(junctionId), null, true, _ -> false);
+    return new RecordSelections(definitionLookup, Set.of(junctionId), null, true, null);
   }
 
   /**
@@ -202,7 +205,10 @@ public final class RecordSelections {
       if (selectsRecords(step)) {
         paths = addCondition(paths, step.toString(), findInputWords(step), writes, dominatorIds);
       }
-      if (!step.has("filter") && !step.has("set") && !step.has("drop")) {
+      if (comparesStreams && (step.has("sort") || step.has("state") || step.has("deduplicate"))) {
+        // A needless wait between two sorts would interrupt their order.
+        ownWrites.addAll(listAssignments(step));
+      } else if (!step.has("filter") && !step.has("set") && !step.has("drop")) {
         ownWrites.add(new FieldWrite(null, step));
       }
     }

@@ -45,7 +45,7 @@ public final class SortBypasses {
   }
 
   /** A window consumes its records, so paths start at its output and end at its input. */
-  private static List<GraphNode> findBypassed(Graph graph, GraphNode sort) {
+  static List<GraphNode> findBypassed(Graph graph, GraphNode sort) {
     List<String> startIds =
         Streams.stream(
                 Traverser.<GraphNode>forGraph(node ->

@@ -260,6 +260,32 @@ class WindowEffectsTest {
         .contains("the state of p.sum");
   }
 
+  @Test
+  void reportsADrainOnlyForADestinationThatStaysSorted() {
+    commitFilteredSort();
+    graph.commit(putJunction("p.totals", WINDOW, "sorted"));
+    assertThat(commitAndFindInterruption(putFilter("p.sorted", 1, "sort")))
+        .contains("drains the sort in p.sort", "the sink of p.final", "allowReorder");
+    assertThat(commitAndFindInterruption(putEmitter("p.final", "final", "totals"))).isNull();
+    assertThat(commitAndFindInterruption(putFilter("p.sorted", 2, "sort"))).isNull();
+    assertThat(commitAndFindInterruption(putEmitter("p.raw", "raw", "sort"))).isNull();
+    assertThat(commitAndFindInterruption(putJunction("p.sort", "'steps':[]", "a"))).isNull();
+  }
+
+  @Test
+  void reportsASinkThatMovesToAnotherSort() {
+    commitFilteredSort();
+    graph.commit(putJunction("p.other", SORT, "a"));
+
+    assertThat(commitAndFindInterruption(putEmitter("p.final", "moved", "sorted"))).isNull();
+    assertThat(commitAndFindInterruption(putEmitter("p.final", "moved", "other")))
+        .contains("the sort in p.sort holds", "the sink of p.final");
+  }
+
+  private String commitAndFindInterruption(Operation operation) {
+    return SortInterruptions.findConflict(graph.getGraph(), graph.commit(operation));
+  }
+
   /** Parsing every ingestor's definition for each ingestor allocated twice the bound. */
   @Test
   void parsesNoOtherIngestorForAnEditBehindASort() {

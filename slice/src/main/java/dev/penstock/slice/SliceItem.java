@@ -176,6 +176,7 @@ public sealed interface SliceItem {
    *     wait for this segment; 0 if it is open or an operator has forced that activation
    * @param committedNanos for a stateful junction, when {@code openRevision} committed; otherwise,
    *     or if that is unknown, 0
+   * @param closesWaitCycle whether its predecessors can wait for the held rows of older segments
    */
   record Segment(
       long openRevision,
@@ -187,7 +188,8 @@ public sealed interface SliceItem {
       boolean paused,
       long omittedRevision,
       long alignedRevision,
-      long committedNanos) {
+      long committedNanos,
+      boolean closesWaitCycle) {
     public boolean closed() {
       return closeRevision != 0;
     }

@@ -29,7 +29,9 @@ abstract class ChangeCommand extends ApiCommand {
           "Deliver the backlogs of the emitters that the change moves to their new sinks, in order; with =false, leave them. A new host or scheme needs one of the two.")
   private @Nullable Boolean redirectBacklog;
 
-  @Option(names = "--allow-reorder", description = "Accept paths both through and around a sort.")
+  @Option(
+      names = "--allow-reorder",
+      description = "Accept a drain of a sort, and paths both through and around one.")
   private boolean allowReorder;
 
   @Option(

@@ -10,6 +10,7 @@ import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ServerRecord;
+import dev.penstock.control.state.SortExchanges;
 import dev.penstock.control.state.SourceEdit;
 import dev.penstock.control.state.WaitScope;
 import dev.penstock.graph.FlowNode;
@@ -22,6 +23,7 @@ import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.graph.SortBypasses;
+import dev.penstock.graph.SortInterruptions;
 import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
@@ -215,7 +217,11 @@ final class ChangePlanner {
 
   private static @Nullable String findOrderConflict(
       ChangeRequest request, Graph graph, PlanResult.Plan plan) {
-    return request.requiresOrder() ? SortBypasses.findConflict(graph, plan) : null;
+    if (!request.requiresOrder()) {
+      return null;
+    }
+    String conflict = SortBypasses.findConflict(graph, plan);
+    return conflict != null ? conflict : SortInterruptions.findConflict(graph, plan);
   }
 
   private static @Nullable String findKeyMoveConflict(ChangeRequest request, PlanSummary plan) {
@@ -242,6 +248,13 @@ final class ChangePlanner {
         new InstallationLocks(context.state).findConflict(request, plan.edit().lockedNodeIds());
     if (lock != null) {
       return createConflict(lock);
+    }
+    String exchange =
+        request.requiresOrder()
+            ? SortExchanges.findConflict(context.state, plan.baseGraph(), plan.result())
+            : null;
+    if (exchange != null) {
+      return createConflict(exchange);
     }
     List<NodeProblem> problems = new ArrayList<>();
     for (GraphNode node : plan.delta().upserts()) {

@@ -8,6 +8,7 @@ import dev.penstock.control.state.OrderGroup;
 import dev.penstock.control.state.PredecessorFinder;
 import dev.penstock.control.state.RevisionList;
 import dev.penstock.control.state.SegmentId;
+import dev.penstock.control.state.WaitCycles;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SharedSink;
@@ -160,7 +161,11 @@ final class FlowRenderer {
         isForced(flow, segment) ? 0 : segment.closeRevision(),
         state.getFlows().getProgram(segment.version().signature()).stateId() == 0
             ? 0
-            : state.getHistory().getCommittedNanos(segment.openRevision()));
+            : state.getHistory().getCommittedNanos(segment.openRevision()),
+        segment.hasPredecessors()
+            && segment.version().destination() != null
+            && flow.readsJunctionStream()
+            && new WaitCycles(state).closesCycle(flow, segment));
   }
 
   /**
@@ -293,7 +298,7 @@ final class FlowRenderer {
     Set<SliceKey.Predecessors> keys = new LinkedHashSet<>();
     for (SegmentId id : segment.predecessors()) {
       OrderGroup awaited = new OrderGroup(group.domain(), id.flowId().ingestorKey());
-      keys.add(new SliceKey.Predecessors(awaited, emitter, segment.openRevision(), false));
+      keys.add(new SliceKey.Predecessors(awaited, emitter, segment.getWaitRevision(id), false));
       if (segment.mirrors(id)) {
         keys.add(new SliceKey.Predecessors(awaited, emitter, segment.openRevision(), true));
       }

@@ -147,6 +147,11 @@ final class BacklogEditor {
 
   /** Gives the emitters' segments the predecessors that they have at their new destinations. */
   void orderSegments(List<NodeRecord> emitters) {
+    // The moved segments can close one of the WaitCycles at a flow that the repair leaves alone.
+    state.flows.getAll().stream()
+        .filter(FlowRecord::readsJunctionStream)
+        .filter(flow -> flow.segments().stream().anyMatch(FlowRecord.Segment::hasPredecessors))
+        .forEach(flow -> delta.flowIds().add(flow.id()));
     revisions.addPredecessors(
         emitters.stream()
             .flatMap(node -> state.flows.getIdsByNode(node.getKey()).stream())

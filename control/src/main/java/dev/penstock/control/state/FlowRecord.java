@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -43,6 +44,8 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    *     and which may therefore have later records
    * @param consumed for a stateless node, whether a consumer has finished its part of this segment
    *     without a discard, and has therefore dropped the records that fail
+   * @param inheritedRevisions for each stream that it awaits only because an earlier segment does,
+   *     by key, the opening revision of that segment
    */
   public record Segment(
       long openRevision,
@@ -50,14 +53,15 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
       Version version,
       List<SegmentId> predecessors,
       List<String> overtakenAt,
-      boolean consumed) {
+      boolean consumed,
+      Map<Long, Long> inheritedRevisions) {
     public Segment(
         long openRevision,
         long closeRevision,
         Version version,
         List<SegmentId> predecessors,
         List<String> overtakenAt) {
-      this(openRevision, closeRevision, version, predecessors, overtakenAt, false);
+      this(openRevision, closeRevision, version, predecessors, overtakenAt, false, Map.of());
     }
 
     public boolean isClosed() {
@@ -77,11 +81,22 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     }
 
     public Segment withPredecessors(List<SegmentId> ids) {
-      return new Segment(openRevision, closeRevision, version, ids, overtakenAt, consumed);
+      return withPredecessors(ids, inheritedRevisions);
+    }
+
+    Segment withPredecessors(List<SegmentId> ids, Map<Long, Long> inherited) {
+      return new Segment(
+          openRevision, closeRevision, version, ids, overtakenAt, consumed, inherited);
+    }
+
+    /** Returns the revision by which the awaited segments of a predecessor's stream have closed. */
+    public long getWaitRevision(SegmentId predecessor) {
+      return inheritedRevisions.getOrDefault(predecessor.flowId().ingestorKey(), openRevision);
     }
 
     Segment withClose(long revision) {
-      return new Segment(openRevision, revision, version, predecessors, overtakenAt, consumed);
+      return new Segment(
+          openRevision, revision, version, predecessors, overtakenAt, consumed, inheritedRevisions);
     }
 
     /** A repair that moves the segment to a destination has accepted the order there. */
@@ -90,16 +105,36 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           overtakenAt.stream()
               .filter(destination -> !destination.equals(newVersion.destination()))
               .toList();
-      return new Segment(openRevision, closeRevision, newVersion, predecessors, others, consumed);
+      return new Segment(
+          openRevision,
+          closeRevision,
+          newVersion,
+          predecessors,
+          others,
+          consumed,
+          inheritedRevisions);
     }
 
     Segment withOvertakenAt(List<String> destinations) {
       return new Segment(
-          openRevision, closeRevision, version, predecessors, destinations, consumed);
+          openRevision,
+          closeRevision,
+          version,
+          predecessors,
+          destinations,
+          consumed,
+          inheritedRevisions);
     }
 
     public Segment withConsumed() {
-      return new Segment(openRevision, closeRevision, version, predecessors, overtakenAt, true);
+      return new Segment(
+          openRevision,
+          closeRevision,
+          version,
+          predecessors,
+          overtakenAt,
+          true,
+          inheritedRevisions);
     }
   }
 

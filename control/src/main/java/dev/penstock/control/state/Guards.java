@@ -38,7 +38,9 @@ public final class Guards {
         false,
         operations,
         Objects.requireNonNull(change.guard()).scopes(),
-        true,
+        // The way back from a drain of a sort is another one.
+        plan.windows().stream()
+            .noneMatch(windows -> windows.effect() == PlanSummary.WindowEffect.DRAIN),
         !change.redirectsAlias());
   }
 

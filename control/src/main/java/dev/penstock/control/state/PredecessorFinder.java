@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which segments must finish before another one starts, so that a key that moves from one
  * flow to another keeps its order. A segment waits only for segments that closed at or before its
- * opening revision, so waits cannot form a cycle. An instance caches what it has read, and is valid
- * until a segment is added, removed or given another version.
+ * opening revision, so waits form a cycle only through held rows ({@link WaitCycles}). An instance
+ * caches what it has read, and is valid until a segment is added, removed or given another version.
  */
 public final class PredecessorFinder {
   /**
@@ -172,12 +172,40 @@ public final class PredecessorFinder {
     Map<Long, SegmentId> idsByIngestor = new TreeMap<>();
     segment.predecessors().forEach(id -> idsByIngestor.put(id.flowId().ingestorKey(), id));
     int storedCount = idsByIngestor.size();
+    Map<Long, Long> inheritedRevisions = new TreeMap<>(segment.inheritedRevisions());
+    if (previous != null) {
+      // A discarded segment finishes without passing its gate, so the next one inherits its waits.
+      for (SegmentId id : previous.predecessors()) {
+        long streamKey = id.flowId().ingestorKey();
+        long revision = previous.getWaitRevision(id);
+        if (hasPredecessors(new OrderGroup(group.domain(), streamKey), revision)) {
+          if (idsByIngestor.putIfAbsent(streamKey, id) == null) {
+            inheritedRevisions.put(streamKey, revision);
+          } else {
+            inheritedRevisions.computeIfPresent(
+                streamKey, (_, stored) -> Math.max(stored, revision));
+          }
+        }
+      }
+    }
     for (SegmentId id : findPredecessorIds(flow, previous, segment, group)) {
-      idsByIngestor.putIfAbsent(id.flowId().ingestorKey(), id);
+      long streamKey = id.flowId().ingestorKey();
+      idsByIngestor.putIfAbsent(streamKey, id);
+      inheritedRevisions.remove(streamKey);
     }
     return idsByIngestor.size() == storedCount
+            && inheritedRevisions.equals(segment.inheritedRevisions())
         ? null
-        : segment.withPredecessors(List.copyOf(idsByIngestor.values()));
+        : segment.withPredecessors(
+            List.copyOf(idsByIngestor.values()),
+            inheritedRevisions.isEmpty() ? Map.of() : inheritedRevisions);
+  }
+
+  /** Returns whether a predecessor in {@code group} or an alias has closed by {@code revision}. */
+  boolean hasPredecessors(OrderGroup group, long revision) {
+    return listAliases(group).stream()
+        .flatMap(alias -> listPredecessors(alias).stream())
+        .anyMatch(other -> other.segment.closeRevision() <= revision);
   }
 
   private List<SegmentId> findPredecessorIds(
@@ -186,16 +214,6 @@ public final class PredecessorFinder {
       FlowRecord.Segment segment,
       OrderGroup group) {
     List<SegmentId> ids = new ArrayList<>();
-    if (previous != null) {
-      // A discarded segment finishes without passing its gate, so the next one inherits its waits.
-      for (SegmentId id : previous.predecessors()) {
-        if (listAliases(new OrderGroup(group.domain(), id.flowId().ingestorKey())).stream()
-            .flatMap(alias -> listPredecessors(alias).stream())
-            .anyMatch(other -> other.segment.closeRevision() <= previous.openRevision())) {
-          ids.add(id);
-        }
-      }
-    }
     Predecessor sibling = findSibling(flow, previous, segment, group);
     if (sibling != null) {
       ids.add(sibling.getId());

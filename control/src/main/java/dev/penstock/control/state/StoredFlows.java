@@ -112,7 +112,8 @@ public record StoredFlows(List<FlowNode> templates, List<byte[]> blocks) {
               version,
               segment.predecessors(),
               segment.overtakenAt(),
-              segment.consumed()));
+              segment.consumed(),
+              segment.inheritedRevisions()));
     }
     return flow.withSegments(segments);
   }

@@ -1,8 +1,13 @@
 package dev.penstock.control.state;
 
+import dev.penstock.graph.FlowChange;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.RecordSelections;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,9 +78,22 @@ final class StreamMoves {
       return true;
     }
     return !state.flows.getSelection(previous).equals(state.flows.getSelection(segment))
-        && (!backlog.remainingIds.containsAll(sharedIds)
+        && ((!backlog.remainingIds.containsAll(sharedIds)
+                && closesAt(other, segment.openRevision(), sharedIds))
             || maySelectOtherRecords(
                 segment, new StreamRecords(flow.ingestorId(), Set.copyOf(sharedIds))));
+  }
+
+  /** Returns whether {@code revision} ends a segment of {@code flow} with any of the ingestors. */
+  private boolean closesAt(FlowRecord flow, long revision, List<String> ingestorIds) {
+    int index = flow.countSegmentsBefore(revision) - 1;
+    if (index < 0 || flow.segments().get(index).closeRevision() != revision) {
+      return false;
+    }
+    FlowRecord.Segment closed = flow.segments().get(index);
+    return !Collections.disjoint(
+        ingestorIds,
+        state.history.followRenames(Set.copyOf(flow.getIngestorIds(closed)), revision));
   }
 
   /** Only the graph of the latest revision is known. A repair can ask about earlier ones. */
@@ -88,6 +106,32 @@ final class StreamMoves {
         .mayWidenAt(state.flows.getProgram(segment.version().signature()).nodeId());
   }
 
+  /**
+   * Returns whether {@code plan} can bring a stream's flow other records of {@code ingestorIds}.
+   */
+  static boolean mayWidenFlow(
+      Graph base, PlanResult.Plan plan, FlowChange change, Set<String> ingestorIds) {
+    FlowNode old = change.oldNode();
+    if (old == null
+        || !Objects.equals(
+            old.destination(), Objects.requireNonNull(change.newNode()).destination())) {
+      return true;
+    }
+    Map<String, String> renames = plan.summary().renames();
+    return new Selections(
+            selectRecords(
+                base, ingestorIds, renames.getOrDefault(change.ingestorId(), change.ingestorId())),
+            selectRecords(plan.graph(), ingestorIds, change.ingestorId()),
+            renames)
+        .mayWidenAt(change.nodeId());
+  }
+
+  private static RecordSelections selectRecords(
+      Graph graph, Set<String> ingestorIds, String streamId) {
+    return RecordSelections.createForStream(
+        id -> findDefinition(graph, id), ingestorIds, streamId, id -> startsStream(graph, id));
+  }
+
   private Selections readSelections(StreamRecords records) {
     ChangeRecord change =
         state.history.copyCommittedAfter(state.history.getRevision() - 1).getFirst();
@@ -98,22 +142,21 @@ final class StreamMoves {
     plan.renames().forEach((newId, oldId) -> newIds.put(oldId, newId));
     return new Selections(
         RecordSelections.createForStream(
-            id -> oldDefinitions.getOrDefault(id, findDefinition(id)),
+            id -> oldDefinitions.getOrDefault(id, findDefinition(state.graph, id)),
             records.ingestorIds,
             plan.renames().getOrDefault(records.streamId, records.streamId),
-            id -> startsStream(newIds.getOrDefault(id, id))),
-        RecordSelections.createForStream(
-            this::findDefinition, records.ingestorIds, records.streamId, this::startsStream),
+            id -> startsStream(state.graph, newIds.getOrDefault(id, id))),
+        selectRecords(state.graph, records.ingestorIds, records.streamId),
         plan.renames());
   }
 
-  private boolean startsStream(String nodeId) {
-    GraphNode node = state.graph.findNode(nodeId);
-    return node != null && state.graph.startsStream(node.nodeKey());
+  private static boolean startsStream(Graph graph, String nodeId) {
+    GraphNode node = graph.findNode(nodeId);
+    return node != null && graph.startsStream(node.nodeKey());
   }
 
-  private @Nullable String findDefinition(String nodeId) {
-    GraphNode node = state.graph.findNode(nodeId);
+  private static @Nullable String findDefinition(Graph graph, String nodeId) {
+    GraphNode node = graph.findNode(nodeId);
     return node == null ? null : node.definitionJson();
   }
 

@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 
 /**
  * Orders the rows of a lane's overlapping segments. They follow the stream, unless a segment of the
- * lane or of its shared sink waits for predecessors, which can in turn wait for older rows that
- * follow in the stream. All rows from its revision on are then <i>deferred</i>, in whichever
- * segment, until the older ones are delivered.
+ * lane or of its shared sink waits for predecessors that in turn wait for older rows that follow in
+ * the stream. All rows from its revision on are then <i>deferred</i>, in whichever segment, until
+ * the older ones are delivered.
  */
 final class ReaderOrder {
   private static final long NONE = Long.MAX_VALUE;

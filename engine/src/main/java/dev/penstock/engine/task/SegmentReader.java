@@ -29,7 +29,10 @@ final class SegmentReader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
   private static final Mark[] NO_MARKS = {};
 
-  /** A deferral interrupts the order of a sort, so a shorter wait for predecessors causes none. */
+  /**
+   * A deferral interrupts the order of a sort, and a cycle of waits can have ended before it
+   * retires.
+   */
   private static final long DEFERRAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A reader moves through the states in this order, and can skip to {@link #EXHAUSTED}. */
@@ -131,11 +134,13 @@ final class SegmentReader {
   }
 
   /**
-   * Returns whether it waits for predecessors at a point that rows of older segments can follow.
+   * Returns whether its predecessors can wait for rows of older segments that follow in the stream.
    */
   boolean waitsBeforeHeldRows() {
-    return hasDeferralDelayExpired
+    SliceItem.Segment known = hasDeferralDelayExpired ? findSliceSegment() : null;
+    return known != null
         && !gate.isOpen()
+        && known.closesWaitCycle()
         && inputs.getPassedMark().holdsRowsBefore(key.openRevision());
   }
 

@@ -126,7 +126,8 @@ final class StateInstaller {
             false,
             operations,
             context.request.scopes(),
-            true,
+            // The reset drains a sort before the junctions.
+            false,
             false);
     return context.callWithRetries(() -> {
       ChangeView view = awaitResult(control.submitChange(request));

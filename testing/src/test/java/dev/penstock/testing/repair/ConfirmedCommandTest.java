@@ -162,7 +162,8 @@ final class ConfirmedCommandTest extends RepairFixture {
 
   @Test
   void countsTheRecordsThatASortWillReleaseIntoAnEndedRange() throws IOException {
-    String steps = "{set: {time: timestamp(value + %d)}}, {sort: {time: time, lateness: 1h}}";
+    String steps =
+        "{set: {time: timestamp(value + %d)}}, {set: {copy: time}}, {sort: {time: time, lateness: 1h}}";
     Pipeline pipeline = createPipeline("sorted");
     pipeline.applyGraph(steps.formatted(0), "sorted");
     pipeline.sendValues(1, 3);
@@ -178,7 +179,8 @@ final class ConfirmedCommandTest extends RepairFixture {
     assertThat(countBacklog("sorted.out")).containsExactly(7L, 0L);
 
     api.post("/v1/nodes/sorted.out/backlog/discard", parseJson("{}"));
-    pipeline.applyGraph(steps.formatted(1).replace("1h", "2h"), "sorted");
+    pipeline.applyReorderingGraph(
+        steps.formatted(1).replace("time: time,", "time: copy,"), "sorted");
 
     waitUntil(() -> assertThat(countBacklog("sorted.out")).containsExactly(0L));
     assertThat(sink.getValues("sorted", "value")).containsExactlyInAnyOrder(8L, 9L);
@@ -206,13 +208,14 @@ final class ConfirmedCommandTest extends RepairFixture {
 
   @Test
   void countsInterleavedRecordsInTheirOwnRanges() throws IOException {
-    String steps = "{set: {time: timestamp(value + %d)}}, {sort: {time: time, lateness: %dh}}";
+    String steps =
+        "{set: {time: timestamp(value + %d)}}, {set: {copy: time}}, {sort: {time: %s, lateness: 1h}}";
     Pipeline pipeline = createPipeline("mixed");
-    pipeline.applyGraph(steps.formatted(0, 1), "dead");
+    pipeline.applyGraph(steps.formatted(0, "time"), "dead");
     pipeline.sendValues(1, 3);
-    pipeline.applyGraph(steps.formatted(1, 1), "dead");
+    pipeline.applyGraph(steps.formatted(1, "time"), "dead");
     pipeline.sendValues(4, 8);
-    pipeline.applyGraph(steps.formatted(1, 2), "mixed");
+    pipeline.applyReorderingGraph(steps.formatted(1, "copy"), "mixed");
 
     waitUntil(() -> assertThat(countBacklog("mixed.step")).containsExactly(0L));
     waitUntil(() -> assertThat(countBacklog("mixed.out")).containsExactly(3L, 5L, 0L));
@@ -228,21 +231,22 @@ final class ConfirmedCommandTest extends RepairFixture {
 
   @Test
   void continuesTheStreamOfASortWhoseBacklogIsDiscarded() throws IOException {
-    String steps = "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: %dh}}";
+    String steps =
+        "{set: {time: timestamp(value)}}, {set: {copy: time}}, {sort: {time: %s, lateness: 1h}}";
     Pipeline pipeline = createPipeline("skipped");
-    pipeline.applyGraph(steps.formatted(1), "skipped");
+    pipeline.applyGraph(steps.formatted("time"), "skipped");
     pipeline.sendValues(1, 2);
     waitUntil(() -> assertThat(countBacklog("skipped.step")).containsExactly(0L));
     pauseJunction(pipeline, "skipped.step");
     pipeline.sendValues(3, 4);
-    pipeline.applyGraph(steps.formatted(2), "skipped");
+    pipeline.applyReorderingGraph(steps.formatted("copy"), "skipped");
     pipeline.sendValues(5, 6);
-    pipeline.applyGraph(steps.formatted(3), "skipped");
+    pipeline.applyReorderingGraph(steps.formatted("time"), "skipped");
     pipeline.sendValues(7, 8);
 
     api.post("/v1/nodes/skipped.step/backlog/discard", parseJson("{}"));
     pipeline.runJson("resume", "skipped.step", "--yes");
-    pipeline.applyGraph(steps.formatted(4), "skipped");
+    pipeline.applyReorderingGraph(steps.formatted("copy"), "skipped");
 
     waitUntil(() -> assertThat(countBacklog("skipped.out")).containsExactly(0L));
     assertThat(sink.getValues("skipped", "value")).containsExactlyInAnyOrder(1L, 2L, 7L, 8L);

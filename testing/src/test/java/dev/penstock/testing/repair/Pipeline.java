@@ -85,6 +85,17 @@ final class Pipeline {
     return applyFile(writeGraph(steps, sinkPath));
   }
 
+  /** Like {@link #applyGraph}, for a change that drains a sort. */
+  void applyReorderingGraph(String steps, String sinkPath) throws IOException {
+    runJson(
+        "apply",
+        "--yes",
+        "--preview-timeout=0",
+        "--allow-reorder",
+        "-f",
+        writeGraph(steps, sinkPath));
+  }
+
   String applyText(String graph) throws IOException {
     return applyFile(Files.writeString(directory.resolve(name + ".yaml"), graph).toString());
   }

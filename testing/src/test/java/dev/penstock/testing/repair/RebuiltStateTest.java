@@ -188,7 +188,7 @@ class RebuiltStateTest extends ReplayFixture {
             .toList();
 
     pipeline.ingestorProperties = "partitions: 3";
-    pipeline.applyGraph(PASS + steps, name);
+    pipeline.applyReorderingGraph(PASS + steps, name);
     JsonNode replay =
         pipeline.runJson(
             "replay",

@@ -54,7 +54,7 @@ abstract class ReplayFixture extends RepairFixture {
   final String resetStep(String name, String steps) throws IOException {
     ObjectNode change =
         parseJson(
-            "{'id':'%s','operations':[{'op':'put','node':'%1$s.step','resetState':true}]}"
+            "{'id':'%s','allowReorder':true,'operations':[{'op':'put','node':'%1$s.step','resetState':true}]}"
                 .formatted(name));
     change
         .withObject("/operations/0")

@@ -57,6 +57,110 @@ final class SortedOrderTest {
     assertThat(listCounts()).containsExactly(1L, 2L, null, 3L);
   }
 
+  @Test
+  void refusesAnEditOfTheStateBehindTheSort() {
+    createSort(SORT + ", " + COUNTER);
+
+    assertThat(
+            submitChange(createJunction("sort", "'a'", SORT + ", " + COUNTER.replace("+ 1", "+ 2")))
+                .detail())
+        .contains("drains the sort in p.sort", "allowReorder=true");
+  }
+
+  @Test
+  void passesHeldRecordsInOrderAfterTheSinkHasWaitedForAnotherSort() {
+    createTwoSorts();
+    cluster.appendTimes("p.border", 500);
+    cluster.appendTimes("p.b", 5);
+    moveBorderToSouth();
+    cluster.appendTimes("p.b", 3, 100);
+
+    assertThat(awaitSeconds()).containsExactly(500L, 3L, 5L, 100L);
+  }
+
+  @Test
+  void awaitsNoLaterRecordsOfAnotherSortAfterAChangeThatMovesNoKey() {
+    createTwoSorts();
+    cluster.appendTimes("p.a", 500);
+    moveBorderToSouth();
+    cluster.appendTimes("p.a", 550);
+    cluster.appendTimes("p.b", 5);
+    applyChange(createJunction("both", "'north', 'south'", FILTER));
+    cluster.appendTimes("p.b", 3, 100);
+    cluster.appendTimes("p.a", 570);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listSeconds()).containsExactly(500L, 3L, 5L);
+  }
+
+  @Test
+  void refusesToReturnAnIngestorUntilItsMoveHasRetired() {
+    createTwoSorts();
+    cluster.appendTimes("p.a", 500);
+    moveBorderToSouth();
+    Operation[] revert = {
+      createJunction("north", "'a', 'border'", SORT), createJunction("south", "'b'", SORT)
+    };
+
+    assertThat(submitChange(revert).detail()).contains("p.north", "allowReorder=true");
+    assertThat(awaitSeconds()).containsExactly(500L);
+    applyChange(revert);
+  }
+
+  @Test
+  void deliversTheRecordsOfSortsThatExchangeIngestorsWithAllowReorder() {
+    createTwoSorts();
+    cluster.appendTimes("p.a", 505);
+    cluster.appendTimes("p.b", 5);
+    Operation[] exchange = {
+      createJunction("north", "'b', 'border'", SORT), createJunction("south", "'a'", SORT)
+    };
+
+    assertThat(submitChange(exchange).detail()).contains("allowReorder=true");
+    cluster.applyChange(List.of(exchange));
+    cluster.appendTimes("p.b", 3);
+    cluster.appendTimes("p.a", 4);
+
+    assertThat(awaitSeconds()).containsExactlyInAnyOrder(505L, 5L, 3L, 4L);
+  }
+
+  @Test
+  void movesNoKeyAtAPinWhileASortHoldsRecordsForARemovedEmitter() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.a", "data-1", INGESTOR),
+            createJunction("north", "'a'", "{'filter': 'size(key) == 1'}, " + SORT),
+            createJunction("south", "'a'", "{'filter': 'size(key) > 1'}, " + SORT),
+            createJunction("both", "'north', 'south'", ""),
+            createJunction("none", "'both'", "{'filter': 'size(key) == 0'}"),
+            createEmitter("out", "both"),
+            createEmitter("removed", "none")));
+    cluster.appendRecords("p.a", List.of("other"));
+    cluster.appendTimes("p.a", 5);
+    applyChange(Operation.delete("p.removed"));
+    applyChange(createNode("p.a", "data-2", INGESTOR));
+    cluster.appendTimes("p.a", 3, 100);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listSeconds()).containsExactly(3L, 5L);
+  }
+
+  private void createTwoSorts() {
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createNode("p.b", "data-1", INGESTOR),
+        createNode("p.border", "data-1", INGESTOR),
+        createJunction("north", "'a', 'border'", SORT),
+        createJunction("south", "'b'", SORT),
+        createJunction("both", "'north', 'south'", ""),
+        createEmitter("out", "both"));
+  }
+
+  private void moveBorderToSouth() {
+    applyChange(
+        createJunction("north", "'a'", SORT), createJunction("south", "'b', 'border'", SORT));
+  }
+
   /** Sends 0 and 2 before the change and 1 and 3 after it. */
   private void checkCountsAcross(Operation change) {
     cluster.appendTimes("p.a", 0, 2);
@@ -108,6 +212,10 @@ final class SortedOrderTest {
   /** Returns the delivered event times, once idleTimeout has released all records. */
   private List<Long> awaitSeconds() {
     cluster.simulation.runFor(Duration.ofSeconds(90));
+    return listSeconds();
+  }
+
+  private List<Long> listSeconds() {
     return cluster.getOutputs().stream()
         .map(output -> (Long) Objects.requireNonNull(output.fields().get("time")))
         .map(TimeUnit.NANOSECONDS::toSeconds)

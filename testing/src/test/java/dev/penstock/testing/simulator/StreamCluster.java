@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -143,13 +144,42 @@ final class StreamCluster {
       String description, List<Operation> operations, StreamGraph graph, Runnable onActive) {
     long revision = history.getLastRevision() + 1;
     String requestId = logAction("revision=" + revision + " " + description);
-    cluster.submitUntilActive(
-        new ChangeRequest(requestId, "operator", "", null, null, false, operations),
+    Consumer<ChangeView> onChangeActive =
         view -> {
           RunChecker.requireEqual("P6: revision of " + requestId, revision, view.revision());
           history.graphs.add(graph);
           locateIngestors(onActive);
+        };
+    ChangeRequest ordered = createRequest(requestId, operations, true);
+    cluster.call(
+        member -> member.control().submitChange(ordered),
+        view -> {
+          if (view.refusal() != null && view.refusal().detail().contains("allowReorder=true")) {
+            history.reorderingRevisions.add(revision);
+            cluster.submitUntilActive(
+                createRequest(logAction("allowReorder"), operations, false), onChangeActive);
+          } else if (view.activeNanos() != 0) {
+            onChangeActive.accept(view);
+          } else {
+            cluster.submitUntilActive(ordered, onChangeActive);
+          }
         });
+  }
+
+  private static ChangeRequest createRequest(
+      String id, List<Operation> operations, boolean requiresOrder) {
+    return new ChangeRequest(
+        id,
+        "operator",
+        "",
+        null,
+        List.of(),
+        null,
+        false,
+        operations,
+        List.of(),
+        requiresOrder,
+        false);
   }
 
   private void locateIngestors(Runnable onDone) {

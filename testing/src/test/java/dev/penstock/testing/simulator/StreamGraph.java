@@ -141,15 +141,13 @@ final class StreamGraph {
         .anyMatch(index -> bypasses.findDestinations(index).contains(destination));
   }
 
-  /** Returns whether edges lead to {@code destination} around a holder, or through a later one. */
-  boolean hasOtherStream(int holderIndex, String destination) {
-    return hasBypass(holderIndex, destination)
-        || findNodes(node ->
-                node.index() == holderIndex
-                    ? !node.hasHolder()
-                    : node.hasHolder() && isUpstream(holderIndex, node))
-            .stream()
-            .anyMatch(node -> findDestinations(node.index()).contains(destination));
+  /** Returns whether {@code sortIndex} is a sort, and edges lead from it to {@code destination}. */
+  boolean hasSortBefore(int sortIndex, String destination) {
+    StreamNode sort = nodes.get(sortIndex);
+    return sort != null
+        && sort.hasSort()
+        && (sort.listDestinations().contains(destination)
+            || findDestinations(sortIndex).contains(destination));
   }
 
   /** Returns all that an ingestor's records pass up to a node's output; empty without a flow. */

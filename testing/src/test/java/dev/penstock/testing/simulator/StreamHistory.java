@@ -82,6 +82,9 @@ final class StreamHistory {
   /** The revisions whose change has {@code keepWindows}. */
   final Set<Long> keepingRevisions = new HashSet<>();
 
+  /** The revisions whose change was refused without {@code allowReorder}. */
+  final Set<Long> reorderingRevisions = new HashSet<>();
+
   final Set<Long> renamingRevisions = new HashSet<>();
   final Map<Long, Integer> redirectedIndexesByRevision = new HashMap<>();
 

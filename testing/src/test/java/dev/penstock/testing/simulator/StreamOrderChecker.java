@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 final class StreamOrderChecker {
   private final StreamHistory history;
   private final StreamRules rules;
+  private final SortRules sortRules;
   private final Map<String, String> violations;
 
   /** A row, and the ranges of its readings. */
@@ -33,6 +34,7 @@ final class StreamOrderChecker {
   StreamOrderChecker(StreamHistory history, StreamRules rules, Map<String, String> violations) {
     this.history = history;
     this.rules = rules;
+    sortRules = new SortRules(history, rules);
     this.violations = violations;
   }
 
@@ -98,37 +100,13 @@ final class StreamOrderChecker {
         && !history.mayBeOverdue(second)
         // A later sort finds a key idle while an earlier one still holds its records.
         && !(firstSorts.size() > 1 && history.mayBeIdle(second))
-        && !mayWaitForOtherPath(destination, firstSorts, readings.getFirst(), readings.getLast())
-        && !mayBeDrained(firstSorts.getLast(), readings.getFirst(), readings.getLast())) {
+        && !mayBeInterrupted(
+            destination, firstSorts.getLast(), readings.getFirst(), readings.getLast())) {
       return true;
     }
     return isSentEarlier
         && (isOlder || Collections.disjoint(firstSorts, secondSorts))
         && hasOneOrderedPath(destination, readings, 0);
-  }
-
-  /**
-   * Returns whether a change can have made {@code older} wait for another path to the destination.
-   * The records of earlier revisions then pass it, in send order.
-   */
-  private boolean mayWaitForOtherPath(
-      String destination, List<String> sorts, Reading older, Reading newer) {
-    int sortIndex = getSortIndex(sorts.getLast());
-    return older.revision() > newer.revision()
-        && LongStream.rangeClosed(1, older.revision())
-            .anyMatch(revision ->
-                history.getGraph(revision).hasOtherStream(sortIndex, destination)
-                    || deletesSort(revision, sortIndex, destination));
-  }
-
-  /** A sort that is added again has another stream, so a backlog of the former is another path. */
-  private boolean deletesSort(long revision, int sortIndex, String destination) {
-    return !history.getGraph(revision).nodes.containsKey(sortIndex)
-        && LongStream.range(1, revision)
-            .mapToObj(history::getGraph)
-            .anyMatch(graph ->
-                graph.nodes.containsKey(sortIndex)
-                    && graph.findDestinations(sortIndex).contains(destination));
   }
 
   private static int getSortIndex(String sortName) {
@@ -163,9 +141,11 @@ final class StreamOrderChecker {
   }
 
   /**
-   * Returns whether a drain can have released {@code newer}, or made it late, before {@code older}.
+   * Returns whether a change can have delivered {@code newer}, or made it late, before {@code
+   * older}.
    */
-  private boolean mayBeDrained(String sortName, Reading older, Reading newer) {
+  private boolean mayBeInterrupted(
+      String destination, String sortName, Reading older, Reading newer) {
     int sortIndex = getSortIndex(sortName);
     long minRevision =
         history.getReadings(newer.recordClass().meter()).tailMap(newer.seconds()).values().stream()
@@ -183,7 +163,7 @@ final class StreamOrderChecker {
         .filter(revision ->
             revision <= older.revision()
                 || !rules.editsFlow(revision, older.recordClass().ingestorIndex(), sortIndex))
-        .anyMatch(revision -> rules.mayDrain(revision, sortIndex));
+        .anyMatch(revision -> sortRules.mayInterruptOrder(revision, sortIndex, destination));
   }
 
   /** Returns the number of ingestors upstream of a node, before or after a change. */

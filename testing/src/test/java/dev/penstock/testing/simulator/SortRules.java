@@ -1,0 +1,133 @@
+package dev.penstock.testing.simulator;
+
+import dev.penstock.testing.simulator.NodeSpec.Input;
+import dev.penstock.testing.simulator.StreamNode.Selector;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The documented cases in which a change interrupts the order of a sort at a destination. */
+final class SortRules {
+  private final StreamHistory history;
+  private final StreamRules rules;
+  private final Map<List<Object>, Boolean> answersByQuery = new HashMap<>();
+
+  SortRules(StreamHistory history, StreamRules rules) {
+    this.history = history;
+    this.rules = rules;
+  }
+
+  /**
+   * Returns whether the held records can precede all later ones. That needs a drain or a cycle of
+   * waits, and allowReorder, on this change or for paths through and around the sort.
+   */
+  boolean mayInterruptOrder(long revision, int sortIndex, String destination) {
+    return answersByQuery.computeIfAbsent(
+        List.of(revision, sortIndex, destination),
+        _ ->
+            !history.getGraph(revision).hasSortBefore(sortIndex, destination)
+                ? mayLeaveSort(revision, sortIndex, destination)
+                : (history.reorderingRevisions.contains(revision)
+                        || hasPathAround(history.getGraph(revision - 1), sortIndex, destination))
+                    && (rules.mayDrain(revision, sortIndex)
+                        || mayExchangeKeys(revision, sortIndex, destination)));
+  }
+
+  /**
+   * A destination that returns to a sort first gets what was held when it left, if that was drained
+   * or the records of another path come between.
+   */
+  private boolean mayLeaveSort(long revision, int sortIndex, String destination) {
+    return rules.mayDrain(revision, sortIndex)
+        || !listPaths(history.getGraph(revision), destination).isEmpty();
+  }
+
+  /**
+   * Returns whether the sort can gain keys at the change, and another stream can have gained any.
+   */
+  private boolean mayExchangeKeys(long revision, int sortIndex, String destination) {
+    return streamWidenedStreams(revision, destination).anyMatch(index -> index == sortIndex)
+        && LongStream.rangeClosed(2, revision)
+            .anyMatch(earlier ->
+                streamWidenedStreams(earlier, destination).anyMatch(index -> index != sortIndex));
+  }
+
+  /** Returns the indexes of the streams that have a new path to {@code destination}. */
+  private Stream<Integer> streamWidenedStreams(long revision, String destination) {
+    Set<Path> oldPaths = listPaths(history.getGraph(revision - 1), destination);
+    return listPaths(history.getGraph(revision), destination).stream()
+        .filter(path -> !oldPaths.contains(path))
+        .map(Path::streamIndex);
+  }
+
+  /**
+   * The way of an ingestor's records to an emitter.
+   *
+   * @param selection the ingestor, the emitter, and the filters and routes between them
+   */
+  private record Path(int streamIndex, List<Object> selection) {}
+
+  private static Set<Path> listPaths(StreamGraph graph, String destination) {
+    Set<Path> paths = new HashSet<>();
+    graph
+        .findNodes(node -> node.listDestinations().contains(destination))
+        .forEach(node -> collectPaths(graph, node, new Path(-1, List.of(node.index())), paths));
+    return paths;
+  }
+
+  private static void collectPaths(StreamGraph graph, StreamNode node, Path path, Set<Path> paths) {
+    for (Input input : node.inputs()) {
+      StreamNode source = graph.nodes.get(input.index());
+      List<Object> selection = new ArrayList<>(path.selection);
+      if (!input.route().isEmpty()) {
+        selection.add(List.of(input.route(), source.logic().route()));
+      }
+      if (source.logic().filter() != Selector.ALL) {
+        selection.add(source.logic().filter());
+      }
+      boolean startsStream = source.hasHolder() || source.isKeyedRelay() || !source.isInner();
+      if (startsStream) {
+        selection.add(
+            List.of(
+                source.index(),
+                source.hasWindow() ? source.logic().holder() : source.hasSort(),
+                source.parameter()));
+      }
+      Path longer =
+          new Path(
+              path.streamIndex < 0 && startsStream ? source.index() : path.streamIndex, selection);
+      if (source.isInner()) {
+        collectPaths(graph, source, longer, paths);
+      } else {
+        paths.add(longer);
+      }
+    }
+  }
+
+  /** Returns whether the records of an ingestor or a window also reach it around the sort. */
+  private static boolean hasPathAround(StreamGraph graph, int sortIndex, String destination) {
+    StreamNode sort = graph.nodes.get(sortIndex);
+    return sort != null
+        && graph.findNodes(node -> node.listDestinations().contains(destination)).stream()
+            .filter(node -> node.index() != sortIndex)
+            .flatMap(node -> streamOrigins(graph, node, sortIndex))
+            .anyMatch(origin -> streamOrigins(graph, sort, sortIndex).anyMatch(origin::equals));
+  }
+
+  /** Returns the nearest ingestors and windows upstream, on paths without {@code omittedIndex}. */
+  private static Stream<StreamNode> streamOrigins(
+      StreamGraph graph, StreamNode node, int omittedIndex) {
+    return node.inputs().stream()
+        .filter(input -> input.index() != omittedIndex)
+        .map(input -> graph.nodes.get(input.index()))
+        .flatMap(source ->
+            source.isInner() && !source.hasWindow()
+                ? streamOrigins(graph, source, omittedIndex)
+                : Stream.of(source));
+  }
+}
