@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -240,14 +241,35 @@ class S3UploadTest {
         .contains(expectedProblem);
   }
 
+  @ParameterizedTest
+  @CsvSource({"north.other, parquet", "south.other, parquet", "north.other, json"})
+  void writesABacklogWhileAnotherEmitterFails(String failingNodeId, String format) {
+    statusByPath = path -> path.contains("/down/") ? 503 : 200;
+    SinkConnection failing = openSink(failingNodeId, "down");
+    var _ = fixture.sendRecords(failing, 100_000, "json", false);
+    failing.flush();
+    await().until(() -> failing.getError() != null);
+
+    openSink("up");
+    var outcome = fixture.sendRecords(sink, 200_000, format, false);
+    sink.flush();
+
+    assertThat(outcome).succeedsWithin(Duration.ofSeconds(90)).isEqualTo(List.of());
+    failing.close();
+  }
+
   private void openSink(String prefix) {
-    sink =
-        fixture.openSink(
-            """
-            {'type': 's3', 'endpoint': 'http://127.0.0.1:%d', 'bucket': 'lake', 'prefix': '%s',
-             'accessKeyId': 'id', 'secretAccessKey': {'file': 'key'}, 'sessionToken': {'file': 'token'}}
-            """
-                .formatted(server.getAddress().getPort(), prefix));
+    sink = openSink("north.billing", prefix);
+  }
+
+  private SinkConnection openSink(String nodeId, String prefix) {
+    return fixture.openSink(
+        nodeId,
+        """
+        {'type': 's3', 'endpoint': 'http://127.0.0.1:%d', 'bucket': 'lake', 'prefix': '%s',
+         'accessKeyId': 'id', 'secretAccessKey': {'file': 'key'}, 'sessionToken': {'file': 'token'}}
+        """
+            .formatted(server.getAddress().getPort(), prefix));
   }
 
   private CompletableFuture<List<RecordFailure>> sendRow(

@@ -94,6 +94,11 @@ public final class ConnectionQuota {
         || (buffer != null && buffer.blocksSmallerUser());
   }
 
+  /** Returns whether another sink of the buffer's account waits for one. */
+  public boolean blocksSiblingBuffer() {
+    return buffer != null && buffer.hasWaitingSibling();
+  }
+
   public void releaseBuffer() {
     if (buffer != null) {
       buffer.release();

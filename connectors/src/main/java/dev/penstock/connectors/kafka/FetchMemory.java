@@ -68,13 +68,20 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
   static FetchMemory installPool(
       KafkaConsumer<?, ?> consumer, Session session, SourceWriter<?> writer)
       throws IllegalAccessException {
-    Object client = DecompressionLimit.readConsumerField(consumer, "client");
-    Object network = findField(ConsumerNetworkClient.class, "client").get(client);
-    Selector selector = (Selector) findField(NetworkClient.class, "selector").get(network);
+    Selector selector = getSelector(consumer);
     FetchMemory memory =
         new FetchMemory(session, writer, selector, DecompressionLimit.getFetchBuffer(consumer));
     findField(Selector.class, "memoryPool").set(selector, memory);
     return memory;
+  }
+
+  static Object getNetworkClient(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
+    return findField(ConsumerNetworkClient.class, "client")
+        .get(DecompressionLimit.readConsumerField(consumer, "client"));
+  }
+
+  static Selector getSelector(KafkaConsumer<?, ?> consumer) throws IllegalAccessException {
+    return (Selector) findField(NetworkClient.class, "selector").get(getNetworkClient(consumer));
   }
 
   boolean hasReservation() {

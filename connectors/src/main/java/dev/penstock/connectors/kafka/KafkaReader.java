@@ -192,7 +192,8 @@ final class KafkaReader implements SessionThread.Body {
         KafkaConsumer<byte[], byte[]> consumer,
         TopicIdObserver topicIds,
         FetchMemory memory,
-        Executor helper) {
+        Executor helper)
+        throws ReflectiveOperationException {
       this.memory = memory;
       this.topicIds = topicIds;
       this.poller = new MessagePoller(consumer, memory, pollLimit, helper);
@@ -217,7 +218,8 @@ final class KafkaReader implements SessionThread.Body {
           resetOffsets(e);
         }
         memory.releaseUnusedMemory();
-        if (!memory.hasReservation()) { // The lag is outdated during a large reception.
+        // The lag is outdated during a large or slow reception.
+        if (!memory.hasReservation() && !poller.hasSlowReception()) {
           detector.checkConsumer(consumer);
         }
         long nowNanos = System.nanoTime();

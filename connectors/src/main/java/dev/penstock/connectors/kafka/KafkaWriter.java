@@ -4,6 +4,7 @@ import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread.Session;
 import dev.penstock.core.data.Records;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Properties;
@@ -19,13 +20,15 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one message per record with an idempotent producer.
  *
  * <p>The producer continues with later batches after one has failed, which would reorder a key. So
  * batches never expire, one request per broker is in flight, and a failure closes the producer
- * before its next request.
+ * before its next request. So does the end of a lease, after which a batch could follow a
+ * successor's newer records.
  */
 final class KafkaWriter implements SessionSink.Writer {
   private static final int MAX_BLOCK_MILLIS = 1000;
@@ -45,6 +48,11 @@ final class KafkaWriter implements SessionSink.Writer {
 
   /** An estimate of the most that {@link #producer} has had in flight, which its pool retains. */
   private long peakBytes;
+
+  /** The chunk whose messages {@link #producer} has, or null. */
+  private volatile @Nullable Chunk pendingChunk;
+
+  private volatile boolean isFenced;
 
   private KafkaWriter(Session session) {
     this.session = session;
@@ -76,6 +84,24 @@ final class KafkaWriter implements SessionSink.Writer {
     if (!settings.allowsUnsafeTopic()) {
       topicMonitor.checkTopic();
     }
+    pendingChunk = chunk;
+    try {
+      sendChunk(chunk);
+      pendingChunk = null; // After a failure, the producer may still have messages.
+    } catch (ExecutionException e) {
+      throw isFenced ? new IOException("The emitter's lease has ended before a request", e) : e;
+    }
+  }
+
+  private boolean checkPermit() {
+    Chunk chunk = pendingChunk;
+    if (chunk != null && !chunk.isPermitted()) {
+      isFenced = true;
+    }
+    return !isFenced;
+  }
+
+  private void sendChunk(Chunk chunk) throws Exception {
     KafkaProducer<byte[], byte[]> target = producer;
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     AtomicInteger pendingCount = new AtomicInteger(chunk.getRowCount());
@@ -198,6 +224,8 @@ final class KafkaWriter implements SessionSink.Writer {
 
   private KafkaProducer<byte[], byte[]> createProducer() {
     config.put("batch.size", Math.min(memory.batchBytes(), settings.maxMessageBytes()));
-    return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    var created = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    SendFence.installFence(created, this::checkPermit);
+    return created;
   }
 }

@@ -22,12 +22,15 @@ final class MessagePoller {
   private final FetchMemory memory;
   private final PollSizeLimit pollLimit;
   private final Executor helper;
+  private final ReceptionMonitor receptions;
 
   MessagePoller(
       KafkaConsumer<byte[], byte[]> consumer,
       FetchMemory memory,
       PollSizeLimit pollLimit,
-      Executor helper) {
+      Executor helper)
+      throws ReflectiveOperationException {
+    receptions = new ReceptionMonitor(consumer);
     this.consumer = consumer;
     this.memory = memory;
     this.pollLimit = pollLimit;
@@ -53,6 +56,11 @@ final class MessagePoller {
     handler.handleMessages(polled);
   }
 
+  /** See {@link ReceptionMonitor#hasSlowReception}. */
+  boolean hasSlowReception() {
+    return receptions.hasSlowReception();
+  }
+
   /** A poll could idle while other sources wait for the reservation, so it is skipped then. */
   private ConsumerRecords<byte[], byte[]> prefetchMessages() {
     return memory.hasReservation() ? ConsumerRecords.empty() : pollMessages();
@@ -61,7 +69,9 @@ final class MessagePoller {
   private ConsumerRecords<byte[], byte[]> pollMessages() {
     memory.allowSeveralResponses(false);
     pollLimit.startPoll();
-    return consumer.poll(POLL_TIMEOUT);
+    ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
+    receptions.recordProgress();
+    return polled;
   }
 
   private static ConsumerRecords<byte[], byte[]> waitForPoll(

@@ -15,22 +15,33 @@ final class DropMonitor {
 
   private static final Duration WARNING_DURATION = Duration.ofHours(1);
 
+  /** A single unanswered subscription may be the fault of the network. */
+  private static final int MAX_UNANSWERED_COUNT = 2;
+
   private long brokerCount;
   private long observedCount;
   private long untakenCount;
 
   /** Some brokers disconnect a client that subscribes to a topic that it may not read. */
-  private boolean isSubscriptionUnanswered;
+  private int unansweredCount;
 
   /** Starts from an earlier value of the broker's counter, or from {@link #UNKNOWN}. */
   DropMonitor(long brokerCount) {
     this.brokerCount = brokerCount;
   }
 
-  /** Subscribes, unless an earlier connection has ended without an answer to that. */
+  /** Subscribes, except on one connection after those that have ended without an answer to that. */
   synchronized void watchLink(MqttLink link, Session session) {
-    if (!isSubscriptionUnanswered) {
-      isSubscriptionUnanswered = true;
+    if (unansweredCount == MAX_UNANSWERED_COUNT) {
+      unansweredCount--;
+      if (brokerCount != UNKNOWN) {
+        session.reportWarning(
+            "The MQTT broker has not answered the subscription to %s, so dropped messages are reported only after the next reconnection"
+                .formatted(TOPIC),
+            WARNING_DURATION);
+      }
+    } else {
+      unansweredCount++;
       var _ =
           link.watchTopic(TOPIC, payload -> recordValue(payload, session))
               .thenRun(this::recordAnswer);
@@ -49,7 +60,7 @@ final class DropMonitor {
   }
 
   private synchronized void recordAnswer() {
-    isSubscriptionUnanswered = false;
+    unansweredCount = 0;
   }
 
   private synchronized void recordValue(byte[] payload, Session session) {

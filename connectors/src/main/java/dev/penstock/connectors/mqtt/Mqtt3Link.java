@@ -40,16 +40,19 @@ final class Mqtt3Link extends MqttLink {
 
   @Override
   CompletableFuture<?> subscribe(List<String> filters, boolean needsRetained) {
-    return client
-        .subscribeWith()
-        .addSubscriptions(
-            filters.stream()
-                .map(filter ->
-                    Mqtt3Subscription.builder()
-                        .topicFilter(filter)
-                        .qos(MqttQos.AT_LEAST_ONCE)
-                        .build()))
-        .send()
+    var request =
+        client
+            .toRx()
+            .subscribeWith()
+            .addSubscriptions(
+                filters.stream()
+                    .map(filter ->
+                        Mqtt3Subscription.builder()
+                            .topicFilter(filter)
+                            .qos(MqttQos.AT_LEAST_ONCE)
+                            .build()))
+            .applySubscribe();
+    return sendRequest(request)
         .exceptionallyCompose(failure ->
             failure instanceof Mqtt3SubAckException refusal
                     && refusal.getMqttMessage().getReturnCodes().size() == filters.size()
@@ -67,25 +70,26 @@ final class Mqtt3Link extends MqttLink {
 
   @Override
   CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
-    return client
-        .subscribeWith()
-        .topicFilter(topic)
-        .qos(MqttQos.AT_MOST_ONCE)
-        .callback(
-            message -> payloadReceiver.accept(PublishRewriter.readPayload(message.getPayload())))
-        .send()
-        .exceptionallyCompose(failure ->
-            failure instanceof Mqtt3SubAckException
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(failure));
+    return watchUntilDisconnection(
+        client
+            .toRx()
+            .subscribePublishesWith()
+            .topicFilter(topic)
+            .qos(MqttQos.AT_MOST_ONCE)
+            .applySubscribe()
+            .mapBoth(Mqtt3Publish::getPayload, ack -> ack),
+        payloadReceiver);
   }
 
   @Override
   CompletableFuture<?> unsubscribe(List<String> filters) {
-    return client
-        .unsubscribeWith()
-        .addTopicFilters(filters.stream().map(MqttTopicFilter::of))
-        .send();
+    return sendRequest(
+        client
+            .toRx()
+            .unsubscribeWith()
+            .addTopicFilters(filters.stream().map(MqttTopicFilter::of))
+            .applyUnsubscribe()
+            .toSingleDefault(true));
   }
 
   @Override

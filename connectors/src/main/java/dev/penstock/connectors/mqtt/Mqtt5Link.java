@@ -61,20 +61,23 @@ final class Mqtt5Link extends MqttLink {
 
   @Override
   CompletableFuture<?> subscribe(List<String> filters, boolean needsRetained) {
-    return client
-        .subscribeWith()
-        .addSubscriptions(
-            filters.stream()
-                .map(filter ->
-                    Mqtt5Subscription.builder()
-                        .topicFilter(filter)
-                        .qos(MqttQos.AT_LEAST_ONCE)
-                        .retainHandling(
-                            needsRetained
-                                ? Mqtt5RetainHandling.SEND
-                                : Mqtt5RetainHandling.DO_NOT_SEND)
-                        .build()))
-        .send()
+    var request =
+        client
+            .toRx()
+            .subscribeWith()
+            .addSubscriptions(
+                filters.stream()
+                    .map(filter ->
+                        Mqtt5Subscription.builder()
+                            .topicFilter(filter)
+                            .qos(MqttQos.AT_LEAST_ONCE)
+                            .retainHandling(
+                                needsRetained
+                                    ? Mqtt5RetainHandling.SEND
+                                    : Mqtt5RetainHandling.DO_NOT_SEND)
+                            .build()))
+            .applySubscribe();
+    return sendRequest(request)
         .exceptionallyCompose(failure ->
             failure instanceof Mqtt5SubAckException refusal
                     && refusal.getMqttMessage().getReasonCodes().size() == filters.size()
@@ -93,25 +96,25 @@ final class Mqtt5Link extends MqttLink {
 
   @Override
   CompletableFuture<?> watchTopic(String topic, Consumer<byte[]> payloadReceiver) {
-    return client
-        .subscribeWith()
-        .topicFilter(topic)
-        .qos(MqttQos.AT_MOST_ONCE)
-        .callback(
-            message -> payloadReceiver.accept(PublishRewriter.readPayload(message.getPayload())))
-        .send()
-        .exceptionallyCompose(failure ->
-            failure instanceof Mqtt5SubAckException
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(failure));
+    return watchUntilDisconnection(
+        client
+            .toRx()
+            .subscribePublishesWith()
+            .topicFilter(topic)
+            .qos(MqttQos.AT_MOST_ONCE)
+            .applySubscribe()
+            .mapBoth(Mqtt5Publish::getPayload, ack -> ack),
+        payloadReceiver);
   }
 
   @Override
   CompletableFuture<?> unsubscribe(List<String> filters) {
-    return client
-        .unsubscribeWith()
-        .addTopicFilters(filters.stream().map(MqttTopicFilter::of))
-        .send()
+    return sendRequest(
+            client
+                .toRx()
+                .unsubscribeWith()
+                .addTopicFilters(filters.stream().map(MqttTopicFilter::of))
+                .applyUnsubscribe())
         .exceptionallyCompose(
             failure -> CompletableFuture.failedFuture(ReasonCodes.addReason(failure)));
   }

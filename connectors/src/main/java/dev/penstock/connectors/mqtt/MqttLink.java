@@ -6,16 +6,21 @@ import com.hivemq.client.mqtt.MqttClientExecutorConfig;
 import com.hivemq.client.mqtt.MqttClientSslConfig;
 import com.hivemq.client.mqtt.exceptions.MqttDecodeException;
 import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedContext;
+import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3SubAckException;
+import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5SubAckException;
+import com.hivemq.client.rx.FlowableWithSingle;
 import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.PacketHeader;
 import io.netty.channel.Channel;
 import io.reactivex.Flowable;
+import io.reactivex.Single;
 import io.reactivex.disposables.Disposable;
 import io.reactivex.schedulers.Schedulers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -188,9 +193,39 @@ abstract class MqttLink implements Closeable {
     return answer;
   }
 
+  /**
+   * Cancels the request at a disconnection, since it would keep the library's event loop and its
+   * thread.
+   */
+  final <T> CompletableFuture<T> sendRequest(Single<T> request) {
+    CompletableFuture<T> answer = failOnDisconnection(new CompletableFuture<>());
+    Disposable pending = request.subscribe(answer::complete, answer::completeExceptionally);
+    var _ = answer.whenComplete((_, _) -> pending.dispose());
+    return answer;
+  }
+
+  /** A subscription of a persistent session would keep the event loop too. */
+  final CompletableFuture<?> watchUntilDisconnection(
+      FlowableWithSingle<Optional<ByteBuffer>, ?> payloads, Consumer<byte[]> payloadReceiver) {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    Disposable reception =
+        payloads
+            .doOnSingle(_ -> answer.complete(true))
+            .subscribe(
+                payload -> payloadReceiver.accept(PublishRewriter.readPayload(payload)),
+                failure -> {
+                  if (failure instanceof Mqtt5SubAckException
+                      || failure instanceof Mqtt3SubAckException) {
+                    answer.complete(false);
+                  }
+                });
+    var _ = disconnection.thenRun(reception::dispose);
+    return failOnDisconnection(answer);
+  }
+
   /** Completes when the broker has read every earlier packet of this link. */
   final CompletableFuture<?> startRoundTrip() {
-    return failOnDisconnection(unsubscribe(List.of(UNUSED_FILTER)));
+    return unsubscribe(List.of(UNUSED_FILTER));
   }
 
   /** The library would wait forever for a broker that does not read the DISCONNECT. */

@@ -26,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * @param sql inserts the missing rows, and updates those that the user may update
  * @param errorsById why each such row may differ from its correction afterwards
  * @param certainError the error of a row that is known to differ, or null
+ * @param checks one for each update in {@code sql}
  */
-record RowCorrection(String sql, Map<String, String> errorsById, @Nullable String certainError) {
+record RowCorrection(
+    String sql,
+    Map<String, String> errorsById,
+    @Nullable String certainError,
+    List<UpdateCheck> checks) {
   /**
    * Whether this transaction has written to a table other than the given one and its descendants.
    */
@@ -60,6 +65,14 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
               .formatted(table.name());
       redirectedIds.forEach(id -> correction.errorsById.put(id, error));
     }
+    String skipError =
+        "A row-level security policy or a trigger of table %s may have kept the row's former values; allow the user's UPDATE, or delete the row"
+            .formatted(table.name());
+    for (UpdateCheck check : correction.checks) {
+      check
+          .findSkippedIds(connection, table)
+          .forEach(id -> correction.errorsById.putIfAbsent(id, skipError));
+    }
     return correction;
   }
 
@@ -85,7 +98,15 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
     Map<String, String> errorsById = new HashMap<>();
     String candidateCondition = Objects.requireNonNullElse(difference, "true");
     List<String> differingIds = queryIds(connection, "JOIN", table, candidateCondition);
-    if (replacement == null) {
+    List<UpdateCheck> checks = new ArrayList<>();
+    if (replacement != null) {
+      checks.add(
+          new UpdateCheck(
+              differingIds,
+              candidateCondition,
+              difference != null,
+              table.formatUpdateStatement(schema, List.of())));
+    } else {
       String error =
           difference != null && !table.hasTriggers()
               ? differenceError
@@ -110,6 +131,12 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
         staleIds.forEach(id -> errorsById.putIfAbsent(id, error));
       } else {
         staleIds.forEach(id -> resetsById.computeIfAbsent(id, _ -> new HashSet<>()).add(column));
+        checks.add(
+            new UpdateCheck(
+                staleIds,
+                column.staleCondition(),
+                column.isCertain(),
+                table.formatUpdateStatement(null, List.of(column))));
       }
     }
     var undecidedNames = sink.readValue(SinkConnection.FORMER_FIELDS_PROPERTY).propertyNames();
@@ -139,19 +166,24 @@ record RowCorrection(String sql, Map<String, String> errorsById, @Nullable Strin
     return new RowCorrection(
         String.join("; ", statements),
         errorsById,
-        errorsById.containsValue(differenceError) && !table.hasTriggers() ? differenceError : null);
+        errorsById.containsValue(differenceError) && !table.hasTriggers() ? differenceError : null,
+        checks);
   }
 
   /** Returns the id of each staged record {@code s} whose row {@code t} meets {@code condition}. */
-  private static List<String> queryIds(
+  static List<String> queryIds(
       Connection connection, String joinType, TargetTable table, String condition)
       throws SQLException {
+    return queryIds(
+        connection,
+        "SELECT s._id FROM %s s %s %s t ON t._id = s._id WHERE %s"
+            .formatted(TargetTable.STAGING_TABLE, joinType, table.name(), condition));
+  }
+
+  static List<String> queryIds(Connection connection, String query) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      ResultSet row =
-          statement.executeQuery(
-              "SELECT s._id FROM %s s %s %s t ON t._id = s._id WHERE %s"
-                  .formatted(TargetTable.STAGING_TABLE, joinType, table.name(), condition));
+      ResultSet row = statement.executeQuery(query);
       List<String> ids = new ArrayList<>();
       while (row.next()) {
         ids.add(row.getString(1));

@@ -14,6 +14,9 @@ import java.util.List;
  * @param hasTriggers whether the table or a descendant has a user's trigger
  * @param hasChildren whether it has inheritance children, which its unique indexes do not cover
  * @param hasBeforeInsertTrigger whether a row trigger of the table itself precedes each insert
+ * @param hasInsertTriggers whether a user's trigger in the table or a descendant may change an
+ *     inserted row
+ * @param hasRowSecurity whether policies may hide rows from an UPDATE
  * @param hasRules whether a rule rewrites its INSERT or UPDATE statements
  */
 record TableTraits(
@@ -21,6 +24,8 @@ record TableTraits(
     boolean hasTriggers,
     boolean hasChildren,
     boolean hasBeforeInsertTrigger,
+    boolean hasInsertTriggers,
+    boolean hasRowSecurity,
     boolean hasRules) {
 
   /**
@@ -44,6 +49,9 @@ record TableTraits(
               AND n.nspname !~ '^_timescaledb' AND c.relname !~ '_[0-9]+_chunk$'),
             pg_catalog.bool_or(is_root AND EXISTS (SELECT FROM pg_catalog.pg_trigger
               WHERE tgrelid = id AND tgtype & 7 = 7 AND tgenabled <> 'D')),
+            pg_catalog.bool_or(EXISTS (SELECT FROM pg_catalog.pg_trigger
+              WHERE tgrelid = id AND NOT tgisinternal AND tgtype & 4 = 4)),
+            pg_catalog.bool_or(c.relrowsecurity),
             pg_catalog.bool_or(is_root AND EXISTS (SELECT FROM pg_catalog.pg_rewrite
               WHERE ev_class = id AND ev_type IN ('2', '3') AND ev_enabled <> 'D'))
           FROM tree JOIN pg_catalog.pg_class c ON c.oid = id
@@ -60,7 +68,9 @@ record TableTraits(
           row.getBoolean(2),
           row.getBoolean(3),
           row.getBoolean(4),
-          row.getBoolean(5));
+          row.getBoolean(5),
+          row.getBoolean(6),
+          row.getBoolean(7));
     }
   }
 

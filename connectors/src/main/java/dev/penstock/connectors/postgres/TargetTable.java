@@ -197,8 +197,17 @@ record TargetTable(
   }
 
   static void deleteStagedRows(Connection connection, Collection<String> ids) throws SQLException {
+    deleteStagedRows(connection, "_id = ANY (?)", ids);
+  }
+
+  static void retainStagedRows(Connection connection, Collection<String> ids) throws SQLException {
+    deleteStagedRows(connection, "_id NOT IN (SELECT pg_catalog.unnest(?))", ids);
+  }
+
+  private static void deleteStagedRows(
+      Connection connection, String condition, Collection<String> ids) throws SQLException {
     try (PreparedStatement deletion =
-        connection.prepareStatement("DELETE FROM " + STAGING_TABLE + " WHERE _id = ANY (?)")) {
+        connection.prepareStatement("DELETE FROM " + STAGING_TABLE + " WHERE " + condition)) {
       deletion.setArray(1, connection.createArrayOf("text", ids.toArray()));
       deletion.execute();
     }

@@ -53,6 +53,7 @@ final class S3Sink implements SinkStream, SessionThread.Body {
   private final Semaphore wakeups = new Semaphore(0);
 
   private long lastPlanBytes;
+  private long lastFixedBytes;
   private volatile boolean isCheckDue;
   private volatile boolean isWaitingForBudget;
 
@@ -146,7 +147,9 @@ final class S3Sink implements SinkStream, SessionThread.Body {
 
   @Override
   public boolean isTurnOver() {
-    return quota.isTurnOver() || quota.blocksSmallerUser();
+    return quota.isTurnOver()
+        || quota.blocksSmallerUser()
+        || (thread.getError() != null && quota.blocksSiblingBuffer());
   }
 
   @Override
@@ -178,20 +181,8 @@ final class S3Sink implements SinkStream, SessionThread.Body {
   /** Encodes the next plan while the previous one is uploaded, or else finishes that. */
   private void writePlan(Session session, ObjectUploader uploader)
       throws IOException, InterruptedException {
-    quota.releaseBuffer();
-    long maxBytes =
-        quota.getAvailableBufferBytes() / (CONCURRENT_PLAN_COUNT + ENCODER_MEMORY_FACTOR);
-    ObjectPlan plan =
-        new ObjectPlan(queue, template, Math.clamp(maxBytes, MIN_PLAN_BYTES, MAX_PLAN_BYTES));
-    long uploadBytes = uploader.hasUploads() ? lastPlanBytes : 0;
+    ObjectPlan plan = reservePlan(session, uploader);
     lastPlanBytes = plan.getEstimatedBytes();
-    acquireBuffer(
-        session,
-        uploadBytes
-            + lastPlanBytes
-            + plan.getFixedEncoderBytes()
-            + ENCODER_MEMORY_FACTOR * Math.min(lastPlanBytes, ParquetEncoder.ROW_GROUP_BYTES));
-
     List<PendingObject> objects = plan.listObjects();
     String rejection = plan.getRejection();
     if (!objects.isEmpty() || uploader.hasUploads()) {
@@ -205,6 +196,41 @@ final class S3Sink implements SinkStream, SessionThread.Body {
     } else {
       waitForWakeup();
     }
+  }
+
+  /**
+   * Waits only for the smallest plan and without uploads, because larger users yield to no more
+   * than they hold.
+   */
+  private ObjectPlan reservePlan(Session session, ObjectUploader uploader)
+      throws InterruptedException {
+    quota.releaseBuffer();
+    long uploadBytes = uploader.hasUploads() ? lastPlanBytes : 0;
+    long maxBytes =
+        (quota.getAvailableBufferBytes() - lastFixedBytes)
+            / (CONCURRENT_PLAN_COUNT + ENCODER_MEMORY_FACTOR);
+    ObjectPlan plan =
+        new ObjectPlan(queue, template, Math.clamp(maxBytes, MIN_PLAN_BYTES, MAX_PLAN_BYTES));
+    lastFixedBytes = plan.getFixedEncoderBytes();
+    if (quota.acquireBuffer(uploadBytes + getRequiredBytes(plan))) {
+      return plan;
+    }
+    quota.releaseBuffer();
+    var _ = quota.acquireBuffer(uploadBytes);
+    uploader.finishUploads();
+    quota.releaseBuffer();
+    discardPlans();
+    refreshQueue();
+    plan = new ObjectPlan(queue, template, MIN_PLAN_BYTES);
+    acquireBuffer(session, getRequiredBytes(plan));
+    return plan;
+  }
+
+  private static long getRequiredBytes(ObjectPlan plan) {
+    return plan.getEstimatedBytes()
+        + plan.getFixedEncoderBytes()
+        + ENCODER_MEMORY_FACTOR
+            * Math.min(plan.getEstimatedBytes(), ParquetEncoder.ROW_GROUP_BYTES);
   }
 
   private void acquireBuffer(Session session, long sizeBytes) throws InterruptedException {

@@ -71,6 +71,9 @@ public final class SourceWriter<M> {
   private final MessageFilter recentMessages;
   private final Semaphore window = new Semaphore(SourceConnection.MAX_PENDING_SUBMISSION_COUNT);
   private final List<Batch> batches = new ArrayList<>();
+  private int rowCount;
+
+  /** Until the submission, they count the preceding rows of all partitions. */
   private final List<SourceConnection.Undecodable> undecodables = new ArrayList<>();
 
   private final List<Run<M>> runs = new ArrayList<>();
@@ -193,6 +196,7 @@ public final class SourceWriter<M> {
       if (redeliveryError == null) {
         redeliveryCount.incrementAndGet();
       } else {
+        decodeJoinedMessages();
         addDeadLetter(message, key, redeliveryError);
       }
       return;
@@ -227,7 +231,7 @@ public final class SourceWriter<M> {
   /** Adds a dead letter that tells of messages that the external system has lost or may have. */
   public void addGap(String error, String location) {
     String data = JsonMapper.shared().createObjectNode().put("location", location).toString();
-    undecodables.add(new SourceConnection.Undecodable(error, data));
+    undecodables.add(new SourceConnection.Undecodable(error, data, rowCount));
   }
 
   /** Returns whether the added messages should be submitted before another is added. */
@@ -288,17 +292,23 @@ public final class SourceWriter<M> {
     List<SourceConnection.Part> parts = new ArrayList<>();
     long submissionBytes =
         Math.max(sizeBytes, batches.stream().mapToLong(Batch::getSizeBytes).sum());
-    if (!batches.isEmpty()) {
-      Batch all = Batch.concatenate(batches);
-      for (Share share : Share.splitBatch(all, context.keyField(), context.partitionCount())) {
-        long[] identities = hasher == null ? null : hasher.hashRows(share.batch());
-        parts.add(new SourceConnection.Part(share.partitionIndex(), share.batch(), identities));
-      }
+    List<Share> shares =
+        batches.isEmpty()
+            ? List.of()
+            : Share.splitBatch(
+                Batch.concatenate(batches), context.keyField(), context.partitionCount());
+    for (Share share : shares) {
+      long[] identities = hasher == null ? null : hasher.hashRows(share.batch());
+      parts.add(new SourceConnection.Part(share.partitionIndex(), share.batch(), identities));
     }
+    int[] ownRows =
+        shares.isEmpty() || shares.getFirst().partitionIndex() != 0
+            ? new int[0]
+            : shares.getFirst().sourceRows();
     SourceConnection.Submission submission =
         new SourceConnection.Submission(
             parts,
-            List.copyOf(undecodables),
+            undecodables.stream().map(letter -> letter.selectRows(ownRows)).toList(),
             new TreeMap<>(positions),
             recentMessages.copyPendingHashes(),
             // Dead letters must still wait for their log.
@@ -392,6 +402,7 @@ public final class SourceWriter<M> {
   private void discardMessages() {
     recentMessages.discardPendingHashes();
     batches.clear();
+    rowCount = 0;
     undecodables.clear();
     runs.clear();
     deferred = null;
@@ -423,7 +434,7 @@ public final class SourceWriter<M> {
     for (Run<M> run : runs) {
       Batch batch = run.batch.exceptionally(_ -> null).join();
       if (batch != null) {
-        batches.add(batch);
+        addBatch(batch);
         continue;
       }
       for (int index = 0; index < run.messages.size(); index++) {
@@ -457,11 +468,16 @@ public final class SourceWriter<M> {
         deferred = new Deferred<>(message, prepared, fieldValues);
         return;
       }
-      batches.add(batch);
+      addBatch(batch);
       sizeBytes += Math.max(payload.length, batch.getSizeBytes());
     } catch (FormatException e) {
       addDeadLetter(message, prepared.key(), String.valueOf(e.getMessage()));
     }
+  }
+
+  private void addBatch(Batch batch) {
+    batches.add(batch);
+    rowCount += batch.rowCount();
   }
 
   private void addDeadLetter(M message, byte @Nullable [] key, String error) {
@@ -479,7 +495,8 @@ public final class SourceWriter<M> {
       data.put("keyBase64", Base64.getEncoder().encodeToString(key));
       sizeBytes += 2L * key.length;
     }
-    undecodables.add(new SourceConnection.Undecodable(shortenError(error), data.toString()));
+    undecodables.add(
+        new SourceConnection.Undecodable(shortenError(error), data.toString(), rowCount));
     sizeBytes += 2L * kept.length + location.length() + MAX_ERROR_LENGTH + LETTER_OVERHEAD_BYTES;
   }
 

@@ -8,7 +8,10 @@ import static org.awaitility.Awaitility.await;
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.exceptions.MqttEncodeException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
+import dev.penstock.connectors.PropertyReader;
+import dev.penstock.connectors.session.AccessSettings;
 import dev.penstock.connectors.session.PacketHeader;
+import dev.penstock.connectors.tls.TlsCredentials;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -25,12 +28,17 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class Mqtt5LinkTest {
   /** A CONNACK with Topic Alias Maximum 10 and Maximum Packet Size 100. */
   private static final byte[] CONNACK = HexFormat.of().parseHex("200b00000822000a2700000064");
 
+  private static final int SUBSCRIBE = 0x82;
+  private static final int UNSUBSCRIBE = 0xa2;
   private static final byte SUCCESS = 0;
   private static final byte NO_MATCHING_SUBSCRIBERS = 0x10;
   private static final byte QUOTA_EXCEEDED = (byte) 0x97;
@@ -152,6 +160,70 @@ class Mqtt5LinkTest {
         await().atMost(Duration.ofSeconds(25)).until(link::isDisconnected);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsItsThreadAfterADisconnectionWithPendingRequests(boolean isVersion5) throws Exception {
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String clientId = MqttLink.generateClientId();
+      try (MqttLink link = createLink(broker, isVersion5, clientId);
+          Socket socket = acceptSession(broker, link)) {
+        var _ = link.watchTopic(DropMonitor.TOPIC, _ -> {});
+        var _ = link.subscribe(List.of("a"), false);
+        var _ = link.startRoundTrip();
+        for (int index = 0; index < 3; index++) {
+          readPacket(socket.getInputStream());
+        }
+        assertThat(Thread.getAllStackTraces().keySet())
+            .anyMatch(thread -> thread.getName().endsWith(clientId));
+      }
+      await()
+          .atMost(Duration.ofSeconds(50))
+          .untilAsserted(() ->
+              assertThat(Thread.getAllStackTraces().keySet())
+                  .noneMatch(thread -> thread.getName().endsWith(clientId)));
+    }
+  }
+
+  @Test
+  void watchesTheDropCounterAgainAfterUnansweredSubscriptions() throws Exception {
+    DropMonitor drops = new DropMonitor(DropMonitor.UNKNOWN);
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      for (boolean isSubscriptionExpected : List.of(true, true, false, true, false, true)) {
+        try (MqttLink link = createLink(broker, true, "test");
+            Socket socket = acceptSession(broker, link)) {
+          drops.watchLink(link, null);
+          var _ = link.startRoundTrip();
+          assertThat(socket.getInputStream().read())
+              .isEqualTo(isSubscriptionExpected ? SUBSCRIBE : UNSUBSCRIBE);
+        }
+      }
+    }
+  }
+
+  private static MqttLink createLink(ServerSocket broker, boolean isVersion5, String clientId)
+      throws IOException {
+    var properties =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("address", "127.0.0.1:" + broker.getLocalPort())
+            .put("version", isVersion5 ? "5" : "3.1.1");
+    return MqttLink.create(
+        MqttSettings.read(PropertyReader.of(properties)),
+        clientId,
+        new AccessSettings.Credentials("", new TlsCredentials(null, null, null, null)));
+  }
+
+  private static Socket acceptSession(ServerSocket broker, MqttLink link) throws Exception {
+    var connection = link.connect(_ -> {});
+    Socket socket = broker.accept();
+    readPacket(socket.getInputStream());
+    socket
+        .getOutputStream()
+        .write(link instanceof Mqtt5Link ? CONNACK : HexFormat.of().parseHex("20020000"));
+    connection.get();
+    return socket;
   }
 
   private static Mqtt5Link createLink(ServerSocket broker) {

@@ -6,6 +6,7 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -141,6 +142,17 @@ public interface SourceConnection {
    */
   record Part(int partitionIndex, Batch batch, long @Nullable [] identities) {}
 
-  /** A message for the dead-letter log. */
-  record Undecodable(String error, String dataJson) {}
+  /**
+   * A message for the dead-letter log.
+   *
+   * @param precedingRowCount how many rows of the submission's part for partition 0 were read
+   *     before it
+   */
+  record Undecodable(String error, String dataJson, int precedingRowCount) {
+    /** Returns this letter for a part of which only the ascending {@code rows} remain. */
+    public Undecodable selectRows(int[] rows) {
+      int index = Arrays.binarySearch(rows, precedingRowCount);
+      return new Undecodable(error, dataJson, index < 0 ? -index - 1 : index);
+    }
+  }
 }

@@ -10,7 +10,9 @@ import dev.penstock.protocol.RecordCodec;
 import dev.penstock.slice.Barrier;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The encoded records of a stream entry, in two arrays so that the rows are copied only once. */
@@ -35,6 +37,22 @@ public record EntryBody(byte[] prefix, byte[] rows) {
   /** Encodes a partition's records. */
   public static EntryBody encode(byte[] partitionPrefix, Batch batch) {
     return batch.rowCount() == 0 ? EMPTY : new EntryBody(partitionPrefix, BatchCodec.encode(batch));
+  }
+
+  /** Encodes a partition's records, which skip the numbers at {@code skippedIndexes}. */
+  public static EntryBody encode(
+      Barrier.IngestorLogic logic, Origin origin, Batch batch, BitSet skippedIndexes) {
+    if (skippedIndexes.previousSetBit(batch.rowCount() - 1) < 0) {
+      return encode(encodePartitionPrefix(logic), batch);
+    }
+    int[] originRows =
+        IntStream.iterate(
+                skippedIndexes.nextClearBit(0), index -> skippedIndexes.nextClearBit(index + 1))
+            .limit(batch.rowCount())
+            .toArray();
+    Column keys = batch.columns().get(logic.schema().indexOf(logic.keyField()));
+    return encode(
+        new Junction.Output(new Records(origin, batch, originRows, keys, null), null, List.of()));
   }
 
   /** Encodes the output of a node that owns a log. */

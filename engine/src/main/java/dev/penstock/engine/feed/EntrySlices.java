@@ -29,8 +29,6 @@ public final class EntrySlices {
       StreamHeader header, Junction.Output output, int sliceBytes, boolean hasRecordPositions) {
     this.output = output;
     records = output.records();
-    this.hasRecordPositions =
-        hasRecordPositions && records.getRowCount() < Mark.POSITIONS_PER_ENTRY;
     this.header = header;
 
     Batch batch = records.batch();
@@ -41,6 +39,8 @@ public final class EntrySlices {
       rows.add(row);
     }
     boundaries = rows.add(batch.rowCount()).build().toArray();
+    this.hasRecordPositions =
+        hasRecordPositions && countPrecedingNumbers(getCount()) < Mark.POSITIONS_PER_ENTRY;
   }
 
   /**
@@ -72,15 +72,15 @@ public final class EntrySlices {
   StreamHeader createHeader(int index) {
     long firstNumber = header.origin().firstRecordNumber();
     return header.selectRange(
-        firstNumber + boundaries[index],
-        firstNumber + boundaries[index + 1],
+        firstNumber + countPrecedingNumbers(index),
+        firstNumber + countPrecedingNumbers(index + 1),
         index == 0 ? header.previousPosition() : getPosition(index - 1),
         getPosition(index));
   }
 
   Junction.Output selectRecords(int index) {
     return RecordMerger.selectRange(
-        output, boundaries[index], boundaries[index + 1], boundaries[index]);
+        output, boundaries[index], boundaries[index + 1], countPrecedingNumbers(index));
   }
 
   /**
@@ -123,7 +123,12 @@ public final class EntrySlices {
   private long getPosition(int index) {
     return header.mark().position()
         - (hasRecordPositions
-            ? records.getRowCount() - boundaries[index + 1]
+            ? countPrecedingNumbers(getCount()) - countPrecedingNumbers(index + 1)
             : getCount() - 1 - index);
+  }
+
+  /** Returns the record numbers before the slice {@code index}, which include dead letters. */
+  private int countPrecedingNumbers(int index) {
+    return index == 0 ? 0 : records.originRows()[boundaries[index] - 1] + 1;
   }
 }

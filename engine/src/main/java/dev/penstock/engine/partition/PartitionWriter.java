@@ -25,6 +25,7 @@ import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -302,7 +303,8 @@ public final class PartitionWriter {
     AppendResult result =
         receipts.addReceipt(
             share.request(), share.batch().rowCount(), origin.firstRecordNumber(), schema, updates);
-    appendWithLetters(origin, fit.batch().rowCount() == 0 ? null : fit.batch(), letters, updates);
+    appendWithLetters(
+        origin, fit.batch().rowCount() == 0 ? null : fit.batch(), letters, new BitSet(), updates);
     respondAfterDeadLetters(share.callback(), result);
   }
 
@@ -396,15 +398,18 @@ public final class PartitionWriter {
     }
   }
 
+  /** Numbers records and letters in the order of their messages, which an upsert relies on. */
   private void appendWithUndecodables(
       @Nullable Batch batch,
       List<SourceConnection.Undecodable> undecodables,
       List<StateUpdate> updates) {
     Origin origin = createOrigin();
-    int rowCount = batch == null ? 0 : batch.rowCount();
     List<RecordFailure> letters = new ArrayList<>();
+    BitSet letterIndexes = new BitSet();
     for (SourceConnection.Undecodable message : undecodables) {
-      String id = origin.getRecordId(rowCount + letters.size());
+      int index = message.precedingRowCount() + letters.size();
+      letterIndexes.set(index);
+      String id = origin.getRecordId(index);
       letters.add(
           new RecordFailure(
               id,
@@ -414,14 +419,18 @@ public final class PartitionWriter {
               null,
               origin.ingestTimeNanos()));
     }
-    appendWithLetters(origin, batch, letters, updates);
+    appendWithLetters(origin, batch, letters, letterIndexes, updates);
   }
 
-  /** Appends one entry, in which {@code letters} have the record numbers after {@code batch}. */
+  /**
+   * Appends one entry, whose records skip the numbers at {@code letterIndexes}. Any other {@code
+   * letters} have the numbers after them.
+   */
   private void appendWithLetters(
       Origin origin,
       @Nullable Batch batch,
       List<RecordFailure> letters,
+      BitSet letterIndexes,
       List<StateUpdate> updates) {
     int rowCount = batch == null ? 0 : batch.rowCount();
     long nextRecordNumber = origin.firstRecordNumber() + rowCount + letters.size();
@@ -429,9 +438,10 @@ public final class PartitionWriter {
         batch == null
             ? EntryBody.EMPTY
             : EntryBody.encode(
-                EntryBody.encodePartitionPrefix(
-                    Objects.requireNonNull(state.getPartition().getLogic())),
-                batch);
+                Objects.requireNonNull(state.getPartition().getLogic()),
+                origin,
+                batch,
+                letterIndexes);
     failures.appendWithFailures(
         letters,
         updates,

@@ -1,7 +1,6 @@
 package dev.penstock.engine.source;
 
 import dev.penstock.core.connector.SourceConnection;
-import dev.penstock.core.data.Batch;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.state.HashRing;
 import java.util.Arrays;
@@ -47,16 +46,11 @@ final class IdentityFilter {
     this.state = state;
   }
 
-  /** Returns the rows of {@code part} whose identities are new, and records those. */
-  Batch selectNewRows(SourceConnection.Part part) {
-    Batch batch = part.batch();
-    long[] identities = part.identities();
-    if (identities == null) {
-      return batch;
-    }
-    int[] rows =
-        IntStream.range(0, batch.rowCount()).filter(row -> addIdentity(identities, row)).toArray();
-    return rows.length == batch.rowCount() ? batch : batch.selectRows(rows, rows.length);
+  /** Returns the indexes of the rows whose {@code identities} are new, and records those. */
+  int[] selectNewRows(long[] identities) {
+    return IntStream.range(0, identities.length / 2)
+        .filter(row -> addIdentity(identities, row))
+        .toArray();
   }
 
   /** Records {@code row} as the latest of its identity, and returns whether it is no repetition. */

@@ -217,18 +217,23 @@ final class SourceRunner {
   private void appendSubmission(Submission submission) {
     IdentityFilter filter = getIdentityFilter();
     Map<Integer, Batch> batches = new TreeMap<>();
+    List<SourceConnection.Undecodable> undecodables = submission.undecodables();
     for (SourceConnection.Part part : submission.parts()) {
+      Batch batch = part.batch();
       if (part.identities() != null) {
         filter.setFieldsHash(identityFieldsHash);
+        int[] rows = filter.selectNewRows(part.identities());
+        batch = rows.length == batch.rowCount() ? batch : batch.selectRows(rows, rows.length);
+        if (part.partitionIndex() == 0) {
+          undecodables = undecodables.stream().map(letter -> letter.selectRows(rows)).toList();
+        }
       }
-      Batch batch = filter.selectNewRows(part);
       duplicateCount += part.batch().rowCount() - batch.rowCount();
       if (batch.rowCount() > 0) {
         batches.put(part.partitionIndex(), batch);
         recordCount += batch.rowCount();
       }
     }
-    List<SourceConnection.Undecodable> undecodables = submission.undecodables();
     failureCount += undecodables.size();
     List<StateUpdate> updates = new ArrayList<>();
     filter.collectUpdate(updates);

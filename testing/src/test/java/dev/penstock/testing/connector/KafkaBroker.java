@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -38,7 +39,7 @@ final class KafkaBroker extends ExternalServer {
       controller.quorum.voters=1@127.0.0.1:%3$d
       controller.listener.names=CONTROLLER
       listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
-      advertised.listeners=PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d
+      advertised.listeners=PLAINTEXT://127.0.0.1:%5$d,SASL_SSL://127.0.0.1:%2$d
       listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
       log.dirs=data
       auto.create.topics.enable=false
@@ -68,7 +69,13 @@ final class KafkaBroker extends ExternalServer {
   private final List<String> javaCommand;
 
   KafkaBroker(String... javaOptions) throws Exception {
+    this(Optional.empty(), javaOptions);
+  }
+
+  /** The plain listener advertises {@code proxy}. */
+  KafkaBroker(Optional<ThrottledProxy> proxy, String... javaOptions) throws Exception {
     super("kafka");
+    proxy.ifPresent(present -> present.start(plainPort));
     Path classPathFile = directory.resolve("classpath");
     runProgram(
         List.of(
@@ -82,7 +89,12 @@ final class KafkaBroker extends ExternalServer {
     javaCommand.addAll(List.of("-cp", Files.readString(classPathFile)));
     Files.writeString(
         directory.resolve("server.properties"),
-        CONFIG.formatted(plainPort, tlsPort, LoopbackPorts.reservePort(), PLAIN_PASSWORD));
+        CONFIG.formatted(
+            plainPort,
+            tlsPort,
+            LoopbackPorts.reservePort(),
+            PLAIN_PASSWORD,
+            proxy.map(ThrottledProxy::getPort).orElse(plainPort)));
     runProgram(
         createJavaCommand(
             "kafka.tools.StorageTool",

@@ -606,6 +606,52 @@ class PostgresSinkTest {
     assertThat(outcome).isNotDone();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          skips_update | UPDATE           | RETURN NULL                              | 1 | 1, 2, 30
+          keeps_values | UPDATE           | RETURN OLD                               | 1 | 1, 2, 30
+          only_inserts | INSERT OR UPDATE | RETURN CASE TG_OP WHEN 'INSERT' THEN NEW END | 1 | 1, 2, 30
+          negates      | INSERT OR UPDATE | NEW.value = -abs(NEW.value); RETURN NEW  | 0 | -1, -20, -30
+          """)
+  void reportsOnlyTheCorrectionsThatATriggerSkips(
+      String table, String events, String body, int expectedFailureCount, String expectedValues)
+      throws Exception {
+    isReplay = true;
+    server.execute(
+        """
+        CREATE TABLE %1$s (_id text UNIQUE, value bigint);
+        CREATE FUNCTION run_%1$s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %3$s; END $$;
+        CREATE TRIGGER t BEFORE %2$s ON %1$s FOR EACH ROW EXECUTE FUNCTION run_%1$s()
+        """
+            .formatted(table, events, body));
+    assertThat(sendCorrections(table)).hasSize(expectedFailureCount);
+    assertThat(countRows("%s WHERE value IN (%s)".formatted(table, expectedValues))).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hidden_null, NULL", "hidden_random, random()::text"})
+  void reportsAResetThatAPolicySkips(String table, String defaultValue) throws Exception {
+    username = table;
+    isReplay = true;
+    isCorrection = true;
+    resetColumns = List.of("lost");
+    server.execute(
+        """
+        CREATE USER %1$s IN ROLE trusted; CREATE TABLE %1$s (_id text UNIQUE, value bigint, lost text DEFAULT %2$s);
+        INSERT INTO %1$s VALUES ('%3$s', 1, 'x'); GRANT ALL ON %1$s TO %1$s; ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY inserts ON %1$s FOR INSERT WITH CHECK (true); CREATE POLICY selects ON %1$s FOR SELECT USING (true)
+        """
+            .formatted(table, defaultValue, Origin.getIdPrefix(4096) + nextRecordNumber));
+    SinkConnection sink = openSink(table);
+    assertThat(sendValues(sink, "int", "1", "2").get())
+        .singleElement()
+        .matches(failure -> failure.error().contains("policy"));
+    sink.close();
+  }
+
   @Test
   void reportsACorrectionThatATriggerRedirectsAndAddsNoSecondRow() throws Exception {
     createRedirectionTarget("forwarded", "(LIKE forwarded)");
