@@ -335,6 +335,7 @@
           <systemPropertyVariables>
             <!-- A busy machine can exceed the default of 10 s. -->
             <awaitility.defaultTimeout>PT50S</awaitility.defaultTimeout>
+            <jdk.httpclient.allowRestrictedHeaders>host</jdk.httpclient.allowRestrictedHeaders>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.penstock.connectors.delivery.PeerAddress;
+import dev.penstock.connectors.tls.TlsCredentials;
 import dev.penstock.runtime.system.LoopbackPorts;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
@@ -12,8 +15,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.X509KeyManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +50,70 @@ class AddressFailoverTest {
         failing.stop(0);
         healthy.stop(0);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadsToTheSecondAddressUnderTheNameOfTheEndpoint(
+      boolean hasMatchingCertificate, @TempDir Path secrets) throws Exception {
+    Process openssl =
+        new ProcessBuilder(
+                "sh",
+                "-ec",
+                "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=s3 -addext subjectAltName=DNS:%s -keyout key -out crt"
+                    .formatted(hasMatchingCertificate ? TestNameService.HOST : "other.test"))
+            .directory(secrets.toFile())
+            .start();
+    assertThat(openssl.waitFor()).isZero();
+    String certificate = Files.readString(secrets.resolve("crt"));
+    HttpsServer server =
+        HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.3"), port), 0);
+    SSLContext context = SSLContext.getInstance("TLS");
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    var identity =
+        (X509KeyManager)
+            new TlsCredentials(null, certificate, Files.readString(secrets.resolve("key")), null)
+                .createKeyManagers()
+                .getKeyManagers()[0];
+    String alias = identity.chooseClientAlias(new String[] {"RSA"}, null, null);
+    store.setKeyEntry(
+        "s3", identity.getPrivateKey(alias), new char[0], identity.getCertificateChain(alias));
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(store, new char[0]);
+    context.init(keys.getKeyManagers(), null, null);
+    server.setHttpsConfigurator(new HttpsConfigurator(context));
+    CompletableFuture<String> host = new CompletableFuture<>();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            host.complete(exchange.getRequestHeaders().getFirst("Host"));
+            exchange.getResponseHeaders().add("ETag", "a");
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
+    server.start();
+    try (SinkFixture fixture = new SinkFixture(secrets)) {
+      String authority = TestNameService.HOST + ":" + port;
+      var sink =
+          fixture.openSink(
+              "{'type':'s3','endpoint':'https://%s','bucket':'lake','trustedCertificates':'%s'}"
+                  .formatted(authority, certificate.replace("\n", "\\n")));
+      var outcome = fixture.sendRecords(sink, 1, "json", false);
+      sink.flush();
+      if (hasMatchingCertificate) {
+        assertThat(outcome.get()).isEmpty();
+        assertThat(host).isCompletedWithValue(authority);
+      } else {
+        await().untilAsserted(() -> assertThat(sink.getError()).contains("subject alternative"));
+        assertThat(host).isNotDone();
+      }
+      sink.close();
+    } finally {
+      server.stop(0);
     }
   }
 

@@ -21,6 +21,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,31 @@ class ClientCertificateTest {
     issueCertificate(CREATE_KEY, "first");
     runScript("(" + command + ") > combined; mv combined crt");
     assertThat(sendRecord(fixture.openSink(formatSink(CERTIFICATE)))).isEqualTo("CN=first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "3.1.1"})
+  void presentsAnEdDsaKeyToAnMqttBroker(String version) throws Exception {
+    issueCertificate("openssl genpkey -algorithm ed25519 -out key", "first");
+    var sockets = server.getHttpsConfigurator().getSSLContext().getServerSocketFactory();
+    try (var broker =
+        (SSLServerSocket) sockets.createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      broker.setNeedClientAuth(true);
+      broker.setSoTimeout(50_000);
+      SinkConnection sink =
+          fixture.openSink(
+              "{'type':'mqtt','address':'127.0.0.1:%d','version':'%s','topic':'t','maxMessageBytes':'1KiB','tls':true,'trustedCertificates':'%s'%s}"
+                  .formatted(
+                      broker.getLocalPort(),
+                      version,
+                      readFile("root.crt").replace("\n", "\\n"),
+                      IDENTITY));
+      var _ = fixture.sendRecords(sink, 1, "json", false);
+      try (SSLSocket client = (SSLSocket) broker.accept()) {
+        assertThat(client.getSession().getPeerPrincipal().getName()).isEqualTo("CN=first");
+      }
+      sink.close();
+    }
   }
 
   @Test

@@ -46,6 +46,7 @@ class HttpSinkTest {
   private final AtomicInteger maxConcurrency = new AtomicInteger();
   private volatile ToIntFunction<Request> behavior = _ -> 200;
   private volatile String retryAfter = "";
+  private volatile String errorText = "refused";
   private HttpServer server;
   private SinkFixture fixture;
 
@@ -162,6 +163,15 @@ class HttpSinkTest {
             () -> String.valueOf(sink.getError()).startsWith("HTTP 400 for record 7-5: refused"));
     assertThat(outcome).isNotDone();
     behavior = _ -> 200;
+    fixture.assertDeliveredInOrder();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"The SSL certificate error", "No required SSL certificate was sent"})
+  void rejectsNoRecordAfterARefusalOfTheCertificate(String title) {
+    errorText = "<html><head><title>400 %s</title></head></html>".formatted(title);
+    behavior = _ -> requests.size() <= 5 ? 400 : 200;
+    var _ = fixture.sendRecords(openSink(""), 4, "json", true);
     fixture.assertDeliveredInOrder();
   }
 
@@ -335,7 +345,7 @@ class HttpSinkTest {
         exchange.sendResponseHeaders(status, 0);
         exchange
             .getResponseBody()
-            .write(("refused\n" + request.authorization).getBytes(StandardCharsets.UTF_8));
+            .write((errorText + "\n" + request.authorization).getBytes(StandardCharsets.UTF_8));
       }
     }
   }

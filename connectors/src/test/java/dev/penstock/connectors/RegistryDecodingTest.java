@@ -3,6 +3,8 @@ package dev.penstock.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.TextFormat;
 import com.sun.net.httpserver.HttpServer;
 import dev.penstock.connectors.schemaregistry.IngestorPaths;
 import dev.penstock.connectors.schemaregistry.RegistryClient;
@@ -25,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -141,6 +144,10 @@ class RegistryDecodingTest {
           'string' | 'é\\'\\\\\\n' | string | 'é\\'\\\\\\n'
           'bytes' | '\\u00ff' | bytes | '/w=='
           'string' | 'open' | bytes | 'b3Blbg=='
+          {'type':'fixed','name':'F','size':4} | 'open' | string | 'open'
+          {'type':'fixed','name':'F','size':4} | 'open' | bytes | 'b3Blbg=='
+          {'type':'fixed','name':'F','size':16,'logicalType':'uuid'} | '0123456789abcdef' | string | '30313233-3435-3637-3839-616263646566'
+          {'type':'bytes','logicalType':'decimal','precision':9,'scale':'3'} | '\\u0004\\u00d2' | double | 1.234
           ['null','int'] | null | int? | null
           ['null','int'] | {'int':3} | int? | 3
           {'type':'enum','name':'E','symbols':['A','B']} | 'B' | string | 'B'
@@ -292,6 +299,73 @@ class RegistryDecodingTest {
 
     assertThat(decodeRows(decoder, null, message))
         .isEqualTo("{'wh':2,'energy_unit':null,'previous_energy':1}");
+  }
+
+  @Test
+  void resolvesTheAliasOfARecordWhoseNameStartsAnotherField() throws IOException {
+    byte[] message =
+        encodeAvro(
+            "{'type':'record','name':'R','fields':[{'name':'energy','aliases':['reading'],'type':"
+                + "{'type':'record','name':'E','fields':[{'name':'wh','type':'int'}]}}]}",
+            "{'energy':{'wh':2}}");
+    assertThat(
+            decodeRows(
+                createDecoder("avro", "reading_wh:int? energy_source:string?", ""), null, message))
+        .isEqualTo("{'reading_wh':2,'energy_source':null}");
+  }
+
+  @Test
+  void readsTheOnlyFieldOfAnAvroKeyAsText() throws IOException {
+    byte[] message = encodeAvro("{'type':'record','name':'R','fields':[]}", "{}");
+    byte[] key =
+        encodeAvro(
+            "{'type':'record','name':'K','fields':[{'name':'id','type':'bytes'}]}", "{'id':'m7'}");
+    assertThat(
+            decodeRows(createDecoder("avro", "meter:string", ",'keyField':'meter'"), key, message))
+        .isEqualTo("{'meter':'m7'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({", 00, a", ", 02, ", ", 04, b", "declared, 02, b", "descriptor, 02, a"})
+  void selectsAMessageAfterAMapOnlyByAnUnambiguousIndex(
+      String numbering, String indexHex, String expectedField) {
+    registryProperties = numbering == null ? "" : ",'messageIndexes':'%s'".formatted(numbering);
+    int id =
+        registerSchema(
+            "PROTOBUF",
+            "syntax = 'proto3'; message M { map<string, string> tags = 1; message A { int32 a = 1; } message B { int32 b = 1; } }");
+    MessageDecoder decoder = createDecoder("protobuf", "a:int? b:int?", "");
+    byte[] message = frameHex(id, "04 00" + indexHex + "0807");
+    if (expectedField == null) {
+      assertThatThrownBy(() -> decodeRows(decoder, null, message))
+          .hasMessageContaining("messageIndexes");
+    } else {
+      assertThat(decodeRows(decoder, null, message)).contains("'%s':7".formatted(expectedField));
+    }
+  }
+
+  @Test
+  void readsProtobufSchemasThatAreDescriptorsInBase64() throws Exception {
+    registerSubject(
+        "v.proto",
+        encodeDescriptor(
+            "message_type { name: 'V' field { name: 'wh' number: 1 type: TYPE_INT32 } }"));
+    int id =
+        registerSchema(
+            "PROTOBUF",
+            encodeDescriptor(
+                "dependency: 'v.proto' message_type { name: 'M' field { name: 'v' number: 1 type_name: '.V' } }"),
+            "v.proto");
+    assertThat(
+            decodeRows(
+                createDecoder("protobuf", "v_wh:int", ""), null, frameHex(id, "00 0a020807")))
+        .isEqualTo("{'v_wh':7}");
+  }
+
+  private static String encodeDescriptor(String text) throws Exception {
+    return Base64.getEncoder()
+        .encodeToString(
+            TextFormat.parse("syntax: 'proto3' " + text, FileDescriptorProto.class).toByteArray());
   }
 
   @Test

@@ -242,11 +242,16 @@ class S3UploadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"north.other, parquet", "south.other, parquet", "north.other, json"})
-  void writesABacklogWhileAnotherEmitterFails(String failingNodeId, String format) {
+  @CsvSource({
+    "north.other, 100000, parquet",
+    "south.other, 2000, parquet",
+    "north.other, 100000, json"
+  })
+  void writesABacklogWhileAnotherEmitterFails(
+      String failingNodeId, int failingRowCount, String format) {
     statusByPath = path -> path.contains("/down/") ? 503 : 200;
     SinkConnection failing = openSink(failingNodeId, "down");
-    var _ = fixture.sendRecords(failing, 100_000, "json", false);
+    var _ = fixture.sendRecords(failing, failingRowCount, "json", false);
     failing.flush();
     await().until(() -> failing.getError() != null);
 

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,13 @@ final class HttpLane implements HttpConnection.Listener {
    * A connection whose requests keep failing is replaced at this age, by one to the next address.
    */
   private static final long MAX_FAILING_AGE_MILLIS = 2_000;
+
+  /**
+   * The pages with which nginx, Apache and Go refuse a connection's TLS, whatever its records are.
+   */
+  private static final Pattern CONNECTION_REFUSAL =
+      Pattern.compile(
+          "The SSL certificate error|No required SSL certificate was sent|plain HTTP request was sent to HTTPS port|speaking plain HTTP to an SSL-enabled server|Client sent an HTTP request to an HTTPS server");
 
   private record Request(
       HttpConnection connection, Chunk chunk, int bodyBytes, Credentials credentials) {}
@@ -213,7 +221,9 @@ final class HttpLane implements HttpConnection.Listener {
     if (isTooLarge && chunk.getRowCount() > 1) {
       sizer.recordTooLarge(chunk.getEstimatedBytes());
     }
-    if (isTooLarge || status == 400 || status == 422) {
+    if (isTooLarge
+        || (status == 400 && !CONNECTION_REFUSAL.matcher(body).find())
+        || status == 422) {
       handleRejection(chunk, cause);
       return;
     }

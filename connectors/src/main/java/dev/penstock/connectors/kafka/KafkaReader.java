@@ -125,7 +125,7 @@ final class KafkaReader implements SessionThread.Body {
     }
     Admin admin = Admin.create(config);
     try {
-      TopicIdObserver topicIds = new TopicIdObserver(settings.keyField() != null);
+      TopicIdObserver topicIds = new TopicIdObserver(pollLimit);
       KafkaConsumer<byte[], byte[]> consumer = createConsumer(config, topicIds);
       try (FetchMemory memory = FetchMemory.installPool(consumer, session, writer);
           ExecutorService poller = session.createHelper();

@@ -17,10 +17,12 @@ final class PollSizeLimit implements Deserializer<byte[]> {
   private static final int MAX_POLL_BYTES = 8 << 20;
 
   private long sizeBytes;
+  private int unchargedKeyBytes;
   private int limitBytes = MAX_POLL_BYTES;
 
   void startPoll() {
     sizeBytes = 0;
+    unchargedKeyBytes = 0;
     limitBytes = SourceMemory.scaleLimit(MAX_POLL_BYTES);
   }
 
@@ -31,13 +33,24 @@ final class PollSizeLimit implements Deserializer<byte[]> {
 
   @Override
   public byte[] deserialize(String topic, Headers headers, ByteBuffer value) {
-    if (sizeBytes >= limitBytes) {
-      throw new SerializationException("The poll is full: sizeBytes=" + sizeBytes);
-    }
+    requireCapacity();
     sizeBytes += value.remaining();
     for (Header header : headers) {
       sizeBytes += header.value() == null ? 0 : header.value().length;
     }
     return Utils.toArray(value);
+  }
+
+  /** A key counts from the next one on, so that it does not keep its own value out of the poll. */
+  void chargeKey(int keyBytes) {
+    sizeBytes += unchargedKeyBytes;
+    unchargedKeyBytes = keyBytes;
+    requireCapacity();
+  }
+
+  private void requireCapacity() {
+    if (sizeBytes >= limitBytes) {
+      throw new SerializationException("The poll is full: sizeBytes=" + sizeBytes);
+    }
   }
 }

@@ -29,10 +29,10 @@ final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceList
   private final Set<TopicId> observedIds = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Metadata metadata;
 
-  private final boolean readsKeys;
+  private final PollSizeLimit pollLimit;
 
-  TopicIdObserver(boolean readsKeys) {
-    this.readsKeys = readsKeys;
+  TopicIdObserver(PollSizeLimit pollLimit) {
+    this.pollLimit = pollLimit;
   }
 
   /** Must precede the assignment of a partition. */
@@ -76,11 +76,14 @@ final class TopicIdObserver implements Deserializer<byte[]>, ClusterResourceList
     return key;
   }
 
-  /** Copies no unused key, and of an oversized one only enough to recognize it. */
+  /**
+   * Any key may be needed for a dead letter. Of an oversized one it copies only enough to recognize
+   * it.
+   */
   @Override
-  public byte @Nullable [] deserialize(String topic, Headers headers, ByteBuffer key) {
-    return readsKeys
-        ? Utils.toArray(key, Math.min(key.remaining(), MessageKeys.MAX_KEY_BYTES + 1))
-        : null;
+  public byte[] deserialize(String topic, Headers headers, ByteBuffer key) {
+    int keyBytes = Math.min(key.remaining(), MessageKeys.MAX_KEY_BYTES + 1);
+    pollLimit.chargeKey(keyBytes);
+    return Utils.toArray(key, keyBytes);
   }
 }

@@ -1,6 +1,7 @@
 package dev.penstock.connectors.mqtt;
 
 import dev.penstock.connectors.session.MessageDecoders;
+import dev.penstock.connectors.session.MessageFilter;
 import dev.penstock.connectors.session.RepetitionFilter;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
@@ -17,11 +18,17 @@ record AmbiguityDetector(MqttSource source, JsonNode ingestor, Schema schema) {
   static final String ERROR =
       "The message is either a redelivery of an appended one or an equal new one, so replay it only if its publisher has sent it twice. To prevent this, add a time or a counter to 'identity', or set 'redelivery' to drop or deliver";
 
-  boolean isAmbiguous(Collection<MqttLink.Received> messages) {
-    if (ingestor.path("source").has("redelivery")
-        || schema.fields().stream()
-            .anyMatch(field ->
-                field.type() == FieldType.TIMESTAMP && source.identity().contains(field.name()))) {
+  static final String NEW_ADDRESS_ERROR =
+      "The message equals an appended one from the source's former address, so replay it only if the new address is another broker";
+
+  /** {@code redelivery} and a time state nothing about the messages of another broker. */
+  boolean isAmbiguous(Collection<MqttLink.Received> messages, MessageFilter filter) {
+    if (!filter.isSessionUnproven()
+        && (ingestor.path("source").has("redelivery")
+            || schema.fields().stream()
+                .anyMatch(field ->
+                    field.type() == FieldType.TIMESTAMP
+                        && source.identity().contains(field.name())))) {
       return false;
     }
     MessageDecoders decoders =

@@ -1,5 +1,7 @@
 package dev.penstock.connectors.mqtt;
 
+import com.hivemq.client.internal.mqtt.MqttClientConfig;
+import com.hivemq.client.internal.mqtt.mqtt3.Mqtt3ClientConfigView;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
@@ -15,6 +17,7 @@ import com.hivemq.client.mqtt.mqtt3.message.publish.Mqtt3Publish;
 import com.hivemq.client.mqtt.mqtt3.message.subscribe.Mqtt3Subscription;
 import com.hivemq.client.mqtt.mqtt3.message.subscribe.suback.Mqtt3SubAckReturnCode;
 import io.reactivex.Flowable;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +151,17 @@ final class Mqtt3Link extends MqttLink {
   @Override
   CompletableFuture<?> tryEndSession() {
     return client.disconnect();
+  }
+
+  @Override
+  MqttClientConfig getConfig() {
+    try {
+      Field delegate = Mqtt3ClientConfigView.class.getDeclaredField("delegate");
+      delegate.setAccessible(true);
+      return (MqttClientConfig) delegate.get(client.getConfig());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot read the MQTT client's configuration", e);
+    }
   }
 
   @Override

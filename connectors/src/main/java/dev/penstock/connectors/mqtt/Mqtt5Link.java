@@ -1,5 +1,6 @@
 package dev.penstock.connectors.mqtt;
 
+import com.hivemq.client.internal.mqtt.MqttClientConfig;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
@@ -190,6 +191,11 @@ final class Mqtt5Link extends MqttLink {
   @Override
   CompletableFuture<?> tryEndSession() {
     return client.disconnectWith().sessionExpiryInterval(0).send();
+  }
+
+  @Override
+  MqttClientConfig getConfig() {
+    return (MqttClientConfig) client.getConfig();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.mqtt;
 
+import com.hivemq.client.internal.mqtt.MqttClientConfig;
 import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientBuilder;
 import com.hivemq.client.mqtt.MqttClientExecutorConfig;
@@ -86,6 +87,10 @@ abstract class MqttLink implements Closeable {
         settings.isVersion5()
             ? new Mqtt5Link(builder, username, password)
             : new Mqtt3Link(builder, username, password);
+    if (credentials.tls().clientCertificate() != null) {
+      // The library's own context would use BoringSSL, which presents no EdDSA certificate.
+      link.getConfig().setCurrentSslContext(credentials.tls().createNettyContext());
+    }
     var _ =
         link.disconnection.thenRun(() -> {
           if (!link.channel.isDone()) {
@@ -300,6 +305,8 @@ abstract class MqttLink implements Closeable {
 
   /** Returns whether {@code failure} says that a message itself is invalid. */
   abstract boolean isRejection(@Nullable Throwable failure);
+
+  abstract MqttClientConfig getConfig();
 
   abstract Flowable<Received> receiveMessages();
 

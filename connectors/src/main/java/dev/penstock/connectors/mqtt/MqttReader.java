@@ -329,8 +329,16 @@ final class MqttReader implements SessionThread.Body {
                 .filter(message ->
                     filter.matchesStored(
                         message.topic().toString(), message.payload(), message.header()))
-                .toList())) {
-      writer.rejectRedeliveries(AmbiguityDetector.ERROR);
+                .toList(),
+            filter)) {
+      writer.rejectRedeliveries(
+          filter.isSessionUnproven()
+              ? AmbiguityDetector.NEW_ADDRESS_ERROR
+              : AmbiguityDetector.ERROR);
+    } else if (filter.isSessionUnproven()
+        && !hadRedeliveries
+        && filter.hasPreviewedRedeliveries()) {
+      filter.finishPreview(false); // If they are redeliveries, identity drops their readings.
     }
     return inbox.previewed.isEmpty() ? null : inbox.previewed.removeFirst();
   }

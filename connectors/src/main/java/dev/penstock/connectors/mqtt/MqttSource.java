@@ -168,7 +168,7 @@ public record MqttSource(
                   matchCount.incrementAndGet();
                   matches.add(message);
                   if (!filter.isPreviewPending() && !startsWithNewMessage.isDone()) {
-                    if (ambiguity.isAmbiguous(matches)) {
+                    if (filter.isSessionUnproven() || ambiguity.isAmbiguous(matches, filter)) {
                       startsWithNewMessage.complete(true);
                     } else {
                       matches.forEach(match -> match.acknowledger().run());

@@ -3,6 +3,7 @@ package dev.penstock.connectors.s3;
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.delivery.StreamSink;
+import dev.penstock.connectors.http.FailoverHttpClient;
 import dev.penstock.connectors.tls.TlsCredentials;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,8 @@ import java.nio.file.FileSystemException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -59,18 +62,18 @@ final class BucketClient implements AutoCloseable {
   private final S3Settings settings;
   private final SecretResolver secrets;
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-  private final HttpClient http;
+  private final FailoverHttpClient http;
 
   BucketClient(S3Settings settings, SecretResolver secrets, TlsCredentials tls) {
     this.settings = settings;
     this.secrets = secrets;
     http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .followRedirects(HttpClient.Redirect.NEVER)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(tls.createSslContext())
-            .build();
+        new FailoverHttpClient(
+            HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .followRedirects(HttpClient.Redirect.NEVER)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(tls.createSslContext()));
   }
 
   /**
@@ -149,7 +152,7 @@ final class BucketClient implements AutoCloseable {
 
   @Override
   public void close() {
-    http.shutdownNow();
+    http.close();
   }
 
   private SdkHttpRequest.Builder createRequest(SdkHttpMethod method, String suffix) {
@@ -177,14 +180,18 @@ final class BucketClient implements AutoCloseable {
           values.forEach(value -> request.header(name, value));
         }
       });
-      return http.send(request.build(), handler);
-    } catch (ConnectException e) {
-      throw new IOException(
-          "Cannot connect to %s: %s".formatted(settings.endpoint(), describeConnectFailure(e)));
-    } catch (IOException | IllegalArgumentException e) {
+      return http.sendRequest(request.build(), handler, Long.MAX_VALUE);
+    } catch (ExecutionException | TimeoutException | IllegalArgumentException e) {
+      if (e.getCause() instanceof ConnectException refusal) {
+        throw new IOException(
+            "Cannot connect to %s: %s"
+                .formatted(settings.endpoint(), describeConnectFailure(refusal)));
+      }
       throw createFailure(
           "The request to %s failed: %s"
-              .formatted(settings.endpoint(), Transport.describeCauses(e)),
+              .formatted(
+                  settings.endpoint(),
+                  Transport.describeCauses(e instanceof ExecutionException ? e.getCause() : e)),
           secretValues);
     }
   }

@@ -5,6 +5,7 @@ import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.JsonWriter;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
@@ -49,12 +51,13 @@ final class AvroTranscoder implements Transcoder {
   private final ValueCopier root;
 
   /** A field that is not in {@code paths} takes the name of an alias that is. */
-  AvroTranscoder(RegisteredSchema schema, IngestorPaths paths) {
+  AvroTranscoder(RegisteredSchema schema, IngestorPaths ingestorPaths, boolean isKey) {
     // The registry has accepted the schema, perhaps with an older and less strict parser.
     Schema.Parser parser =
         new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     schema.references().values().stream().distinct().forEach(parser::parse);
     Schema parsed = parser.parse(schema.text());
+    IngestorPaths paths = isKey ? selectKeyPaths(parsed, ingestorPaths) : ingestorPaths;
     // Confluent's serializers write a message of the type bytes without its length.
     root =
         parsed.getType() == Schema.Type.BYTES
@@ -81,6 +84,17 @@ final class AvroTranscoder implements Transcoder {
         | UnsupportedOperationException e) {
       throw new FormatException("Invalid Avro message: " + e.getMessage());
     }
+  }
+
+  /** The only field of a key is parsed as text, whatever its name is. */
+  private static IngestorPaths selectKeyPaths(Schema key, IngestorPaths paths) {
+    Map<String, FieldType> types = new HashMap<>(paths.typesByPath());
+    for (Schema branch : key.isUnion() ? key.getTypes() : List.of(key)) {
+      if (branch.getType() == Schema.Type.RECORD && branch.getFields().size() == 1) {
+        types.put(branch.getFields().getFirst().name(), FieldType.STRING);
+      }
+    }
+    return new IngestorPaths(types, Map.of(), null);
   }
 
   private ValueCopier createCopier(Schema schema, IngestorPaths paths) {
@@ -166,20 +180,42 @@ final class AvroTranscoder implements Transcoder {
   }
 
   private static String selectName(Schema parent, Schema.Field field, IngestorPaths parentPaths) {
-    return Stream.concat(
-            Stream.of(field.name()),
-            field.aliases().stream().filter(alias -> parent.getField(alias) == null))
+    return listNames(parent, field)
         .filter(name -> isRead(field.schema(), parentPaths.selectMember(name)))
         .findFirst()
         .orElse(field.name());
   }
 
+  private static Stream<String> listNames(Schema parent, Schema.Field field) {
+    return Stream.concat(
+        Stream.of(field.name()),
+        field.aliases().stream().filter(alias -> parent.getField(alias) == null));
+  }
+
   /** Returns whether the ingestor reads a value of {@code schema}, or a path inside it. */
   private static boolean isRead(Schema schema, IngestorPaths paths) {
+    if (paths.equals(IngestorPaths.NONE)) {
+      return false;
+    }
+    if (paths.findFieldType() != null || paths.isRecordsPath()) {
+      return true;
+    }
     return switch (schema.getType()) {
-      case RECORD, ARRAY, MAP -> !paths.equals(IngestorPaths.NONE);
+      case RECORD ->
+          schema.getFields().stream()
+              .anyMatch(field ->
+                  listNames(schema, field)
+                      .anyMatch(name -> isRead(field.schema(), paths.selectMember(name))));
+      case ARRAY ->
+          paths.listMemberNames().stream()
+              .anyMatch(name ->
+                  name.matches("[0-9]+")
+                      && isRead(schema.getElementType(), paths.selectMember(name)));
+      case MAP ->
+          paths.listMemberNames().stream()
+              .anyMatch(name -> isRead(schema.getValueType(), paths.selectMember(name)));
       case UNION -> schema.getTypes().stream().anyMatch(branch -> isRead(branch, paths));
-      default -> paths.findFieldType() != null;
+      default -> false;
     };
   }
 
@@ -216,20 +252,44 @@ final class AvroTranscoder implements Transcoder {
       Schema schema, IngestorPaths paths, LengthReader length) {
     boolean isString = schema.getType() == Schema.Type.STRING;
     if (!isString && "decimal".equals(schema.getProp("logicalType"))) {
-      int scale = schema.getObjectProp("scale") instanceof Integer declared ? declared : 0;
+      int scale = readScale(schema);
       return (input, output) ->
           Transcoder.writeDecimal(readBytes(input, length.readLength(input)), scale, output);
     }
     // Avro promotes string to bytes, and bytes to string, as UTF-8.
-    if (isString
-        ? paths.findFieldType() != FieldType.BYTES
-        : schema.getType() == Schema.Type.BYTES && paths.findFieldType() == FieldType.STRING) {
+    FieldType fieldType = paths.findFieldType();
+    if (fieldType == null ? isString : fieldType != FieldType.BYTES) {
+      String logicalType = schema.getProp("logicalType");
+      if (schema.getType() == Schema.Type.FIXED
+          && "uuid".equals(logicalType)
+          && schema.getFixedSize() == 2 * Long.BYTES) {
+        return (input, output) -> {
+          ByteBuffer bits = ByteBuffer.wrap(readBytes(input, length.readLength(input)));
+          output.writeString(new UUID(bits.getLong(), bits.getLong()).toString());
+        };
+      }
+      if ("duration".equals(logicalType) || "big-decimal".equals(logicalType)) {
+        return (_, _) -> {
+          throw new FormatException(
+              "An Avro value of logicalType=%s can only fill a bytes field".formatted(logicalType));
+        };
+      }
       return (input, output) -> {
         byte[] utf8 = readBytes(input, length.readLength(input));
         output.writeString(utf8, utf8.length);
       };
     }
     return (input, output) -> output.writeBase64(readBytes(input, length.readLength(input)));
+  }
+
+  /** Registries accept a scale that is a string. */
+  private static int readScale(Schema decimal) {
+    String scale = Objects.toString(decimal.getObjectProp("scale"), "0");
+    try {
+      return Integer.parseInt(scale);
+    } catch (NumberFormatException _) {
+      throw new FormatException("a decimal has scale=%s, which is no integer".formatted(scale));
+    }
   }
 
   /** Checks the untrusted {@code length} before the allocation. */

@@ -7,11 +7,13 @@ import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.EmptyProto;
 import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.SourceContextProto;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
@@ -45,6 +47,8 @@ import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
 import dev.penstock.core.format.FormatException;
+import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -54,11 +58,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds descriptors from the {@code .proto} text that a registry returns, which protobuf-java
- * cannot parse. Services, extensions and options other than {@code map_entry} are omitted, so an
- * import that only defines options need not be registered.
+ * cannot parse, or from a descriptor in base64. Services, extensions and options other than {@code
+ * map_entry} are omitted, so an import that only defines options need not be registered.
  */
 final class ProtoFiles {
   private static final String ROOT_NAME = "schema.proto";
+  private static final String ENTRY_PREFIX = "_";
 
   /** Serializers do not register these imports. */
   private static final List<FileDescriptor> WELL_KNOWN_FILES =
@@ -107,11 +112,12 @@ final class ProtoFiles {
     WELL_KNOWN_FILES.forEach(file -> files.filesByName.put(file.getName(), file));
     CONFLUENT_FILES.forEach((name, text) -> files.addFile(name, "syntax = \"proto3\"; " + text));
     schema.references().forEach(files::addFile);
-    ProtoFileElement root = parseFile(ROOT_NAME, schema.text());
+    FileDescriptorProto root = parseFile(ROOT_NAME, schema.text());
     // The message indexes of a file that only exports another one refer to that.
     FileDescriptor exported =
-        root.getTypes().isEmpty() && root.getPublicImports().size() == 1
-            ? files.filesByName.get(root.getPublicImports().getFirst())
+        root.getMessageTypeCount() + root.getEnumTypeCount() == 0
+                && root.getPublicDependencyCount() == 1
+            ? files.filesByName.get(root.getDependency(root.getPublicDependency(0)))
             : null;
     return exported == null ? files.buildFile(ROOT_NAME, root) : exported;
   }
@@ -122,21 +128,46 @@ final class ProtoFiles {
     }
   }
 
-  private static ProtoFileElement parseFile(String name, String text) {
-    return ProtoParser.Companion.parse(Location.get(name), text);
+  /** Returns false for the entry type of a {@code map<>} in a schema's text. */
+  static boolean isDeclared(Descriptor type) {
+    return !type.getOptions().getMapEntry() || !type.getName().startsWith(ENTRY_PREFIX);
   }
 
-  private FileDescriptor buildFile(String name, ProtoFileElement parsed) {
+  private static FileDescriptorProto parseFile(String name, String text) {
+    // A declaration has a space, which base64 has not.
+    if (text.strip().matches("[A-Za-z0-9+/]++={0,2}")) {
+      try {
+        return FileDescriptorProto.parseFrom(Base64.getDecoder().decode(text.strip()));
+      } catch (InvalidProtocolBufferException e) {
+        throw new FormatException("%s is no descriptor: %s".formatted(name, e.getMessage()));
+      }
+    }
+    ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
     FileDescriptorProto.Builder file =
         FileDescriptorProto.newBuilder()
-            .setName(name)
-            .setSyntax(parsed.getSyntax() == Syntax.PROTO_3 ? "proto3" : "proto2")
-            .addAllDependency(filesByName.keySet());
+            .setSyntax(parsed.getSyntax() == Syntax.PROTO_3 ? "proto3" : "proto2");
+    parsed
+        .getPublicImports()
+        .forEach(path -> file.addPublicDependency(file.getDependencyCount()).addDependency(path));
     if (parsed.getPackageName() != null) {
       file.setPackage(parsed.getPackageName());
     }
     DescriptorProto.Builder types = convertTypes(parsed.getTypes());
-    file.addAllMessageType(types.getNestedTypeList()).addAllEnumType(types.getEnumTypeList());
+    return file.addAllMessageType(types.getNestedTypeList())
+        .addAllEnumType(types.getEnumTypeList())
+        .build();
+  }
+
+  private FileDescriptor buildFile(String name, FileDescriptorProto parsed) {
+    FileDescriptorProto.Builder file =
+        parsed.toBuilder()
+            .setName(name)
+            .clearService()
+            .clearExtension()
+            .clearPublicDependency()
+            .clearWeakDependency()
+            .clearDependency()
+            .addAllDependency(filesByName.keySet());
     try {
       return FileDescriptor.buildFrom(
           file.build(), filesByName.values().toArray(FileDescriptor[]::new));
@@ -187,7 +218,32 @@ final class ProtoFiles {
         message.addOneofDeclBuilder().setName("_" + field.getName());
       }
     }
+    sortNestedTypes(message, element);
     return message.build();
+  }
+
+  /** As in a compiler's descriptor, the entry type of a map has the position of its field. */
+  private static void sortNestedTypes(DescriptorProto.Builder message, MessageElement element) {
+    Map<String, Location> locationsByName = new HashMap<>();
+    element
+        .getFields()
+        .forEach(field -> locationsByName.put(formatEntryName(field), field.getLocation()));
+    element
+        .getNestedTypes()
+        .forEach(type -> locationsByName.put(type.getName(), type.getLocation()));
+    List<DescriptorProto> sorted =
+        message.getNestedTypeList().stream()
+            .sorted(
+                Comparator.comparing(
+                    type -> locationsByName.getOrDefault(type.getName(), element.getLocation()),
+                    Comparator.comparingInt(Location::getLine)
+                        .thenComparingInt(Location::getColumn)))
+            .toList();
+    message.clearNestedType().addAllNestedType(sorted);
+  }
+
+  private static String formatEntryName(FieldElement map) {
+    return ENTRY_PREFIX + map.getName() + "Entry";
   }
 
   private static FieldDescriptorProto.Builder addField(
@@ -197,7 +253,7 @@ final class ProtoFiles {
     ProtoType type = ProtoType.get(element.getType());
     if (type.isMap()) {
       DescriptorProto.Builder entry =
-          message.addNestedTypeBuilder().setName("_" + element.getName() + "Entry");
+          message.addNestedTypeBuilder().setName(formatEntryName(element));
       entry.getOptionsBuilder().setMapEntry(true);
       setType(entry.addFieldBuilder().setName("key").setNumber(1), type.getKeyType());
       setType(entry.addFieldBuilder().setName("value").setNumber(2), type.getValueType());

@@ -32,7 +32,10 @@ final class ProtobufTranscoder implements Transcoder {
   private final Map<Descriptor, MessageWriter> writersByType = new HashMap<>();
   private final List<MessageType> types;
 
-  ProtobufTranscoder(RegisteredSchema schema) {
+  private final String messageIndexes;
+
+  ProtobufTranscoder(RegisteredSchema schema, String messageIndexes) {
+    this.messageIndexes = messageIndexes;
     types = createTypes(ProtoFiles.parseSchema(schema).getMessageTypes());
   }
 
@@ -68,7 +71,7 @@ final class ProtobufTranscoder implements Transcoder {
       int indexCount = input.readSInt32();
       MessageType type = selectType(types, indexCount <= 0 ? indexCount : input.readSInt32());
       for (int depth = 1; depth < indexCount; depth++) {
-        type = selectType(type.nestedTypes, input.readSInt32());
+        type = selectNestedType(type.nestedTypes, input.readSInt32());
       }
       message.position(HEADER_LENGTH + input.getTotalBytesRead());
       return type;
@@ -79,6 +82,32 @@ final class ProtobufTranscoder implements Transcoder {
 
   private static FormatException createError(Exception cause) {
     return new FormatException("Invalid Protobuf message: " + cause.getMessage());
+  }
+
+  /**
+   * Some serializers count the entry type of each map, as descriptors do, and others only the
+   * declared messages.
+   */
+  private MessageType selectNestedType(List<MessageType> all, int index) throws IOException {
+    List<MessageType> declared =
+        all.stream().allMatch(type -> ProtoFiles.isDeclared(type.descriptor))
+            ? all
+            : all.stream().filter(type -> ProtoFiles.isDeclared(type.descriptor)).toList();
+    MessageType counted = selectType(all, index);
+    if (messageIndexes.equals("declared") || !ProtoFiles.isDeclared(counted.descriptor)) {
+      return selectType(declared, index);
+    }
+    if (messageIndexes.isEmpty()
+        && index < declared.size()
+        && !declared.get(index).descriptor.equals(counted.descriptor)) {
+      throw new IOException(
+          "index=%d is %s if the producer counts map entries, and otherwise %s; set schemaRegistry.messageIndexes to descriptor or declared"
+              .formatted(
+                  index,
+                  counted.descriptor.getFullName(),
+                  declared.get(index).descriptor.getFullName()));
+    }
+    return counted;
   }
 
   private static MessageType selectType(List<MessageType> candidates, int index)

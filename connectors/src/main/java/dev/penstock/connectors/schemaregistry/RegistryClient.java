@@ -2,6 +2,7 @@ package dev.penstock.connectors.schemaregistry;
 
 import dev.penstock.client.protocol.Transport;
 import dev.penstock.connectors.SecretResolver;
+import dev.penstock.connectors.http.FailoverHttpClient;
 import dev.penstock.core.Problem;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
@@ -45,17 +46,17 @@ public final class RegistryClient implements AutoCloseable {
 
   private final String url;
   private final @Nullable String authorization;
-  private final HttpClient client;
+  private final FailoverHttpClient client;
 
   /** Throws {@link IllegalArgumentException} if a secret is unreadable or invalid. */
   RegistryClient(RegistrySettings settings, SecretResolver secrets) {
     url = settings.url();
     authorization = createAuthorization(settings, secrets);
     client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(settings.tls().resolveCredentials(secrets).createSslContext())
-            .build();
+        new FailoverHttpClient(
+            HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(settings.tls().resolveCredentials(secrets).createSslContext()));
   }
 
   /** Returns a problem if the registry refuses the credentials, or the TLS handshake fails. */
@@ -102,7 +103,7 @@ public final class RegistryClient implements AutoCloseable {
 
   @Override
   public void close() {
-    client.shutdownNow();
+    client.close();
   }
 
   private void fetchReferences(
@@ -158,11 +159,10 @@ public final class RegistryClient implements AutoCloseable {
     }
     try {
       HttpResponse<byte[]> response =
-          client
-              .sendAsync(
-                  request.build(),
-                  BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES))
-              .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+          client.sendRequest(
+              request.build(),
+              BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES),
+              TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
       return new Response(response.statusCode(), parseBody(response.body()));
     } catch (ExecutionException e) {
       throw new IOException("GET " + url + path + " failed", e.getCause());

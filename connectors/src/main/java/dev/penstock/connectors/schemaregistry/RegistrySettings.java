@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * A source's {@code schemaRegistry}.
  *
  * @param url has no trailing slash
+ * @param messageIndexes how producers number nested Protobuf messages, or empty if that is unknown
  */
 public record RegistrySettings(
     String url,
     TlsSettings tls,
     String username,
     @Nullable Secret password,
-    @Nullable Secret token) {
+    @Nullable Secret token,
+    String messageIndexes) {
   /** The formats of registered schemas. */
   public static final List<String> FORMATS = List.of("avro", "protobuf", "json");
 
@@ -34,7 +36,8 @@ public record RegistrySettings(
             TlsSettings.read(properties, target != null && target.tls()),
             properties.readName("username", ""),
             properties.readSecret("password"),
-            properties.readSecret("token"));
+            properties.readSecret("token"),
+            properties.readChoice("messageIndexes", List.of("declared", "descriptor"), ""));
     settings.tls.validateTrust(properties);
     if (settings.url.matches(".*[?#,].*")) {
       properties.addProblem("url", "Expected one url, without a query or fragment");

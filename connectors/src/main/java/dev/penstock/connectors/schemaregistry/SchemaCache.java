@@ -39,6 +39,8 @@ public final class SchemaCache {
   private record Entry(
       @Nullable String format, Transcoder transcoder, @Nullable Long expiryNanos) {}
 
+  private record Usage(RegisteredSchema schema, boolean isKey) {}
+
   private final RegistrySettings settings;
   private final SecretResolver secrets;
   private final IngestorPaths paths;
@@ -47,7 +49,7 @@ public final class SchemaCache {
   private final Map<String, Int2ObjectHashMap<Entry>> entriesByTopicAndId = new HashMap<>();
 
   /** Lets topics share a transcoder. */
-  private final Map<RegisteredSchema, Entry> entriesBySchema = new HashMap<>();
+  private final Map<Usage, Entry> entriesBySchema = new HashMap<>();
 
   private int entryCount;
   private long delayStartNanos = System.nanoTime() - DELAY_INTERVAL_NANOS;
@@ -88,7 +90,7 @@ public final class SchemaCache {
         entriesBySchema.clear();
         entryCount = 0;
       }
-      entry = loadEntry(schemaId, topic + (format == null ? "-key" : "-value"));
+      entry = loadEntry(schemaId, topic, format == null);
       entryCount += getEntries(topic).put(entryId, entry) == null ? 1 : 0;
     }
     return format == null || entry.format == null || format.equals(entry.format)
@@ -102,10 +104,10 @@ public final class SchemaCache {
     return entriesByTopicAndId.computeIfAbsent(topic, _ -> new Int2ObjectHashMap<>());
   }
 
-  private Entry loadEntry(int schemaId, String subject) {
+  private Entry loadEntry(int schemaId, String topic, boolean isKey) {
     RegisteredSchema schema;
     try (RegistryClient client = new RegistryClient(settings, secrets)) {
-      schema = client.fetchSchema(schemaId, subject);
+      schema = client.fetchSchema(schemaId, topic + (isKey ? "-key" : "-value"));
     } catch (FormatException e) {
       return createUnsupportedEntry(schemaId, e);
     } catch (IOException | IllegalArgumentException e) {
@@ -116,16 +118,17 @@ public final class SchemaCache {
     }
     try {
       return entriesBySchema.computeIfAbsent(
-          schema, added -> new Entry(added.format(), createTranscoder(added), null));
+          new Usage(schema, isKey),
+          added -> new Entry(added.schema.format(), createTranscoder(added.schema, isKey), null));
     } catch (RuntimeException e) { // The parsers throw several unchecked types.
       return createUnsupportedEntry(schemaId, e);
     }
   }
 
-  private Transcoder createTranscoder(RegisteredSchema schema) {
+  private Transcoder createTranscoder(RegisteredSchema schema, boolean isKey) {
     return switch (schema.format()) {
-      case "avro" -> new AvroTranscoder(schema, paths);
-      case "protobuf" -> new ProtobufTranscoder(schema);
+      case "avro" -> new AvroTranscoder(schema, paths, isKey);
+      case "protobuf" -> new ProtobufTranscoder(schema, settings.messageIndexes());
       case "json" ->
           (message, output) ->
               output.writeLiteral(

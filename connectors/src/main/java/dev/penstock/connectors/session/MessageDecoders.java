@@ -4,6 +4,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.Decoder;
+import dev.penstock.core.format.Format;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.core.format.MessageKeys;
@@ -66,7 +67,7 @@ public final class MessageDecoders {
     mergedOptions = IngestorOptions.mergeOptions(ingestorOptions, options, payloadFormat, Set.of());
     String keyField = ingestor.path("source").path("keyField").asString("");
     keys = schema.indexOf(keyField) < 0 ? null : new MessageKeys(schema, keyField, mergedOptions);
-    this.schema = keys == null ? schema : keys.createPayloadSchema();
+    this.schema = schema;
     ingestorOptions.remove("constant." + keyField);
     getDecoder(Map.of());
   }
@@ -116,10 +117,12 @@ public final class MessageDecoders {
     Map<String, String> all = new TreeMap<>(options);
     all.putAll(addedOptions);
     fieldValues.forEach((field, value) -> all.put("constant." + field, value));
-    return Formats.getByName(payloadFormat)
-        .createDecoder(
-            schema,
-            IngestorOptions.mergeOptions(ingestorOptions, all, payloadFormat, fieldValues.keySet())
-                .withFieldNameFallback());
+    Format payloads = Formats.getByName(payloadFormat);
+    DecodeOptions merged =
+        IngestorOptions.mergeOptions(ingestorOptions, all, payloadFormat, fieldValues.keySet())
+            .withFieldNameFallback();
+    return keys == null
+        ? payloads.createDecoder(schema, merged)
+        : keys.createPayloadDecoder(payloads, merged);
   }
 }

@@ -103,6 +103,11 @@ public final class MessageFilter {
     return isAppended;
   }
 
+  /** Returns whether apparent redeliveries may be new messages of another broker. */
+  public boolean isSessionUnproven() {
+    return session.isUnproven();
+  }
+
   /** If not set, every message is new. Hashes are still stored, for a later definition. */
   public void setDropsRedeliveries(boolean dropsRedeliveries) {
     this.dropsRedeliveries = dropsRedeliveries;
@@ -199,6 +204,13 @@ public final class MessageFilter {
       return false;
     }
     endRedeliveries();
+    if (isSessionUnproven() && pending.stream().allMatch(SessionHashes::isMarker)) {
+      if (header.isDuplicate() && findLatest(hash, header) != null) {
+        previousPacketId = 0; // It may be a redelivery, which is no early reuse.
+      } else if (Math.floorMod(header.packetId() - lastPacketId, PACKET_ID_MASK) != 1) {
+        endSession(); // The same broker would have continued its identifiers.
+      }
+    }
     checkPacketId(header.packetId());
     pending.add(setPacketId(hash, header.packetId()));
     return true;

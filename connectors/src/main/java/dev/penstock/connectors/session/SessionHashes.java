@@ -26,6 +26,7 @@ final class SessionHashes {
   private final long sessionId;
   private long nextMarker = CONTINUATION_MARKER;
   private boolean isMarked;
+  private boolean hasUnprovenHashes;
   private int unmarkedCount = MARKER_INTERVAL;
 
   SessionHashes(long sessionId) {
@@ -34,7 +35,7 @@ final class SessionHashes {
 
   /**
    * Returns the session's hashes. An unknown session may be the latest one under another address.
-   * It gets that one's hashes only if messages do not repeat, so that a match proves it.
+   * It gets that one's hashes; see {@link #isUnproven}.
    */
   List<UUID> selectHashes(List<UUID> stored) {
     Map<Long, List<UUID>> hashesBySession = new HashMap<>();
@@ -50,13 +51,21 @@ final class SessionHashes {
       }
     }
     List<UUID> own = hashesBySession.get(sessionId);
-    if (own == null
-        ? hashesBySession.isEmpty() || hasDistinctMessages(current)
-        : own.equals(current)) {
+    if (own == null || own.equals(current)) {
+      hasUnprovenHashes =
+          own == null && !hashesBySession.isEmpty() && !hasDistinctMessages(current);
       return current;
     }
     nextMarker = SWITCH_MARKER;
-    return own == null ? List.of() : own;
+    return own;
+  }
+
+  /**
+   * Returns whether the hashes are those of another address, and repeat so often that another
+   * broker's messages could match them.
+   */
+  boolean isUnproven() {
+    return hasUnprovenHashes && !isMarked;
   }
 
   /** Returns the marker that must precede the next hashes, if any. */

@@ -120,12 +120,30 @@ class MessageFilterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void dropsRedeliveriesAtANewAddressOnlyIfMessagesDoNotRepeat(boolean isDistinct) {
+  void provesRedeliveriesAtANewAddressOnlyIfMessagesDoNotRepeat(boolean isDistinct) {
     hasDistinctPayloads = isDistinct;
     countNewMessages(1, 300, false);
     sessionId = 1;
     restartFilter();
-    assertThat(countNewMessages(291, 300, true)).isEqualTo(isDistinct ? 0 : 10);
+    assertThat(countNewMessages(291, 300, true)).isZero();
+    assertThat(filter.isSessionUnproven()).isEqualTo(!isDistinct);
+    assertThat(countNewMessages(301, 310, false)).isEqualTo(10);
+    sessionId = 0;
+    restartFilter();
+    assertThat(countNewMessages(305, 310, true)).isZero();
+  }
+
+  @Test
+  void keepsTheHashesOfAnotherBrokersExistingSessionApart() {
+    countNewMessages(1, 300, false);
+    sessionId = 1;
+    restartFilter();
+    assertThat(countNewMessages(1, 10, false)).isEqualTo(10);
+    restartFilter();
+    assertThat(countNewMessages(5, 10, true)).isZero();
+    sessionId = 0;
+    restartFilter();
+    assertThat(countNewMessages(291, 301, true)).isOne();
   }
 
   @Test

@@ -21,6 +21,12 @@ final class AvroFormat implements Format {
 
   @Override
   public Supplier<StreamDecoder> createStreamDecoders(Schema schema, DecodeOptions options) {
+    return createStreamDecoders(schema, options, schema);
+  }
+
+  /** Also reads the single objects of {@code writerSchema}, which has the same field names. */
+  Supplier<StreamDecoder> createStreamDecoders(
+      Schema schema, DecodeOptions options, Schema writerSchema) {
     Schema renamed = AvroSchemas.renameFields(schema);
     TargetSchema target = new TargetSchema(schema, options, renamed);
     target.requireDistinctColumns();
@@ -31,7 +37,10 @@ final class AvroFormat implements Format {
             renamed);
     List<AvroDecoder.MessageType> messageTypes = new ArrayList<>();
     // Release 0.1.0 wrote messages with the original names.
-    for (Schema writer : Stream.of(renamed, schema).distinct().toList()) {
+    for (Schema writer :
+        Stream.of(renamed, schema, AvroSchemas.renameFields(writerSchema), writerSchema)
+            .distinct()
+            .toList()) {
       for (boolean withIdentity : List.of(false, true)) {
         messageTypes.add(
             new AvroDecoder.MessageType(

@@ -19,8 +19,7 @@ public interface Format {
    * @throws FormatException if {@code options} do not fit {@code schema}
    */
   default Decoder createDecoder(Schema schema, DecodeOptions options) {
-    Supplier<StreamDecoder> decoders = createStreamDecoders(schema, options);
-    return (data, offset, length) -> decoders.get().decode(data, offset, length, true).batch();
+    return StreamDecoder.toDecoder(createStreamDecoders(schema, options));
   }
 
   /** Like {@link #createDecoder}, for inputs that arrive in pieces. Each input needs its own. */

@@ -33,10 +33,18 @@ public final class MessageKeys {
   }
 
   /** Returns the schema for decoding a payload, in which the field is optional. */
-  public Schema createPayloadSchema() {
+  private Schema createPayloadSchema() {
     List<Field> fields = new ArrayList<>(schema.fields());
     fields.set(fieldIndex, new Field(field.name(), field.type(), true));
     return new Schema(fields);
+  }
+
+  /** Returns a decoder for the payload schema. An Avro message may name the declared one. */
+  public Decoder createPayloadDecoder(Format format, DecodeOptions payloadOptions) {
+    return format instanceof AvroFormat avro
+        ? StreamDecoder.toDecoder(
+            avro.createStreamDecoders(createPayloadSchema(), payloadOptions, schema))
+        : format.createDecoder(createPayloadSchema(), payloadOptions);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.penstock.core.format;
 
 import dev.penstock.core.data.Batch;
+import java.util.function.Supplier;
 
 /** Decodes one input piece by piece, with the result of decoding it at once. Not thread-safe. */
 public interface StreamDecoder {
@@ -28,4 +29,9 @@ public interface StreamDecoder {
 
   /** A decoder's state between two calls, independent of its schema. Immutable. */
   interface Position {}
+
+  /** Returns a decoder of whole inputs, each with its own of {@code decoders}. */
+  static Decoder toDecoder(Supplier<StreamDecoder> decoders) {
+    return (data, offset, length) -> decoders.get().decode(data, offset, length, true).batch();
+  }
 }

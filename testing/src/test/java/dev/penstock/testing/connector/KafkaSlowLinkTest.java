@@ -123,6 +123,8 @@ final class KafkaSlowLinkTest {
                 Map.of(),
                 new long[0],
                 RestoreEpoch.NONE,
+                false,
+                List.of(),
                 submission -> {
                   submission.parts().forEach(part -> received.complete(part.batch()));
                   submission.onDurable().run();
