@@ -69,6 +69,13 @@ final class JsonDecoder implements StreamDecoder {
         if (!last && data[position] < 0 && limit - position < 3) {
           break; // Possibly an incomplete byte-order mark.
         }
+        if (data[position] == 0
+            && position == limit - 1
+            && (state == State.IN_SEQUENCE || state == State.AFTER_ARRAY)) {
+          // The terminator of a C string. Only the last chunk shows that nothing follows it.
+          position = last ? limit : position;
+          break;
+        }
         state = getStateAfterPunctuation(data, offset, position++, limit);
         continue;
       }

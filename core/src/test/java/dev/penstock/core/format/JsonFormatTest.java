@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -42,6 +43,20 @@ class JsonFormatTest {
     } catch (FormatException e) {
       return e.getMessage();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"id\":\"a\"}", "{\"id\":\"a\"}`", "[{\"id\":\"a\"}]"})
+  void acceptsOnlyATerminatingNul(String text) {
+    assertThat(Samples.toRows(decode(text + "\0", ""))).isEqualTo(Samples.toRows(decode(text, "")));
+    for (String invalid : List.of("\0", text + "\0\0", text + "\0" + text)) {
+      assertThatThrownBy(() -> decode(invalid, "")).isInstanceOf(FormatException.class);
+    }
+
+    byte[] data = (text + "\0").replace('`', '\n').getBytes(StandardCharsets.UTF_8);
+    StreamDecoder decoder = Formats.JSON.createStreamDecoders(READING, DecodeOptions.DEFAULT).get();
+    assertThat(decoder.decode(data, 0, data.length, false).batch().rowCount()).isOne();
+    assertThat(decoder.decode(data, data.length - 1, 1, true).batch().rowCount()).isZero();
   }
 
   @Test
