@@ -12,4 +12,4 @@
 
 **Cost.** Those steps run twice.
 
-**Still open.** A version that fails on its own values, or in a later junction, is a dead letter, and a sum of `change` lacks it.
+**Still open.** A version that fails on its own values, or in a later junction, is a dead letter, and a sum of `change` lacks it: `StepKnownBugsTest.keepsASumOfChangesRightIfAVersionFailsInALaterStep`.

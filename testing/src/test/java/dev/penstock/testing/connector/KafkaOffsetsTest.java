@@ -73,6 +73,7 @@ final class KafkaOffsetsTest {
   private int closedSourceCount;
   private String topic;
   private JsonNode ingestor;
+  private RestoreEpoch restoreEpoch;
 
   /** Runs on the source's thread when it submits records. */
   private volatile Runnable recordListener;
@@ -96,6 +97,7 @@ final class KafkaOffsetsTest {
     acceptance = CompletableFuture.completedFuture(true);
     isBacklogFull = false;
     isHeldBack = false;
+    restoreEpoch = RestoreEpoch.NONE;
     errors.clear();
     recordListener = () -> {};
     kafka.createTopic(topic, 1 << 20);
@@ -125,6 +127,18 @@ final class KafkaOffsetsTest {
     assertThat(readAndFinish("p.first", firstPositions, 0)).containsExactly(0L);
     assertThat(readAndFinish("p.second", new ConcurrentHashMap<>(), 1)).containsExactly(1L);
     assertThat(readAndFinish("p.first", firstPositions, 2)).containsExactly(2L);
+  }
+
+  @Test
+  void skipsWhatAnotherIngestorReadBeforeARestore() {
+    Map<String, Long> firstPositions = new ConcurrentHashMap<>();
+    readAndFinish("p.first", firstPositions, 0);
+    readAndFinish("p.second", new ConcurrentHashMap<>(), 1);
+    restoreEpoch = new RestoreEpoch(1);
+
+    List<Object> numbers = readAndFinish("p.first", firstPositions, 2);
+
+    expectFailure("J19", () -> assertThat(numbers).containsExactly(2L));
   }
 
   @Test
@@ -644,6 +658,47 @@ final class KafkaOffsetsTest {
   }
 
   @Test
+  void confirmsNothingOnceASinksTopicIsUnsafe() throws Exception {
+    String replicatedTopic = topic + "-replicated";
+    Map<String, Object> definition =
+        Map.of(
+            "type", "kafka", "brokers", ingestor.at("/source/brokers"), "topic", replicatedTopic);
+    Process second = kafka.startSecondBroker();
+    SinkConnection sink = registry.openSink("p.out", JsonMapper.shared().valueToTree(definition));
+    try {
+      waitUntil(() -> assertThat(kafka.admin.describeCluster().nodes().get()).hasSize(2));
+      String setting = "min.insync.replicas";
+      NewTopic replicated =
+          new NewTopic(replicatedTopic, Map.of(0, List.of(1, 2))).configs(Map.of(setting, "2"));
+      kafka.admin.createTopics(List.of(replicated)).all().get();
+      deliverRecords(sink);
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, replicatedTopic);
+      var edit = new AlterConfigOp(new ConfigEntry(setting, "1"), AlterConfigOp.OpType.SET);
+      kafka.admin.incrementalAlterConfigs(Map.of(resource, List.of(edit))).all().get();
+      waitUntil(() ->
+          assertThat(
+                  kafka
+                      .admin
+                      .describeConfigs(List.of(resource))
+                      .all()
+                      .get()
+                      .get(resource)
+                      .get(setting)
+                      .value())
+              .isEqualTo("1"));
+
+      CompletableFuture<List<RecordFailure>> outcome = sendRecords(sink);
+
+      waitUntil(() -> assertThat(outcome.isDone() || sink.getError() != null).isTrue());
+      expectFailure("J2", () -> assertThat(outcome).isNotDone());
+    } finally {
+      sink.close();
+      second.destroyForcibly().waitFor();
+      kafka.admin.unregisterBroker(2).all().get();
+    }
+  }
+
+  @Test
   void deliversBeforeTheTimeoutToATopicThatIsCreatedAgainWithFewerPartitions() throws Exception {
     Map<String, Object> definition =
         Map.of(
@@ -686,11 +741,16 @@ final class KafkaOffsetsTest {
   }
 
   private static void deliverRecords(SinkConnection sink) throws Exception {
+    assertThat(sendRecords(sink)).succeedsWithin(ExternalServer.TIMEOUT).isEqualTo(List.of());
+  }
+
+  private static CompletableFuture<List<RecordFailure>> sendRecords(SinkConnection sink)
+      throws Exception {
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
     sink.send(
         new SinkConnection.Delivery(
             ConnectorBenchmark.createRecords(1000).getFirst(), "json", false, outcome::complete));
-    assertThat(outcome).succeedsWithin(ExternalServer.TIMEOUT).isEqualTo(List.of());
+    return outcome;
   }
 
   /** Publishes the reading {@code number}, and returns the numbers that a source reads up to it. */
@@ -730,7 +790,7 @@ final class KafkaOffsetsTest {
             1,
             Map.copyOf(positions),
             new long[0],
-            RestoreEpoch.NONE,
+            restoreEpoch,
             false,
             List.of(),
             submission -> applySubmission(generation, submission, positions, numbers)));

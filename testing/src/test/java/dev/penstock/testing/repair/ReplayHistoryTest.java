@@ -1,5 +1,6 @@
 package dev.penstock.testing.repair;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -107,6 +108,14 @@ class ReplayHistoryTest extends ReplayFixture {
 
     void replayExactly(String revision, String... options) {
       assertThat(replayFrom(pipeline, name, revision, options).path("exact").asBoolean()).isTrue();
+    }
+
+    /**
+     * Marks a replay that is refused because of an open bug, and should result in {@code totals}.
+     */
+    void expectFailedReplay(String bugId, String revision, List<Long> totals, String... options) {
+      expectFailure(bugId, () -> replayExactly(revision, options));
+      waitForTotals(totals.toArray(Long[]::new));
     }
 
     void assertUntouched(String revision, String cause, String... options) throws IOException {
@@ -264,6 +273,18 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
+  void skipsADiscardBeforeTheRange() throws IOException {
+    Graph graph = new Graph("earlierDiscard", TOTAL);
+    graph.applySteps(PASS);
+    graph.discardValue(999);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(PASS);
+
+    graph.expectFailedReplay("repair-7", badRevision, List.of(1L), "--install-state");
+  }
+
+  @Test
   void refusesWindowsAfterADiscardUntilTheyHaveBeenSplit() throws IOException {
     Graph graph = new Graph("skipped", WINDOW);
     String firstRevision = graph.applySteps(PASS);
@@ -307,6 +328,19 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.sendValues("other", 2);
 
     graph.assertUntouched(badRevision, "without a barrier in unaligned.other");
+  }
+
+  @Test
+  void correctsAKeyThatAnIngestorWithoutABarrierShares() throws IOException {
+    Graph graph = new Graph("sharedKey", WINDOW);
+    graph.stepInputs = "clean, other";
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(PASS);
+    graph.sendValues("other", 2);
+
+    graph.expectFailedReplay("repair-19", badRevision, List.of(1L));
   }
 
   @Test
@@ -380,6 +414,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.waitForTotals(100L);
 
     graph.assertUntouched(badRevision, "more parts", "--install-state");
+    graph.expectFailedReplay("repair-13", badRevision, List.of(100L), "--install-state");
   }
 
   @Test
@@ -482,10 +517,12 @@ class ReplayHistoryTest extends ReplayFixture {
     totals.waitForTotals(1000L);
     totals.assertUntouched(badRevision, "history no longer holds", "--install-state");
 
-    badRevision = windows.applySteps(DROP);
+    String windowRevision = windows.applySteps(DROP);
     windows.sendValues("source", 1001);
     windows.applySteps(PASS);
-    windows.replayExactly(badRevision);
+    windows.replayExactly(windowRevision);
     windows.waitForTotals(1000L, 1001L);
+
+    totals.expectFailedReplay("repair-8", badRevision, List.of(1000L, 1001L), "--install-state");
   }
 }

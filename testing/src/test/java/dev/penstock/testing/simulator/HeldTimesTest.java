@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
@@ -84,6 +85,20 @@ final class HeldTimesTest {
     // The sort never runs empty.
     appendSteadyReadings(360, 1800);
     assertThat(listWindows()).startsWith("3", "2").doesNotContain("2 partial");
+  }
+
+  /** No row that has left the first junction shows that the two fields can differ. */
+  @ParameterizedTest
+  @ValueSource(strings = {MINUTES, SORT})
+  void awaitsTheFirstRowThatIsHeldByAnotherTime(String steps) {
+    startGraph(
+        "{'set': {'sent': 'time + (key == \\'silent\\' ? duration(\\'9h\\') : duration(\\'0s\\'))'}}, "
+            + steps.replace("'time': 'time'", "'time': 'sent'"));
+    appendReading("p.in", "silent", 60);
+    appendSteadyReadings(0, 1800);
+
+    assertThat(listWindows()).isNotEmpty();
+    expectFailure("suspects-11", () -> assertThat(listWindows()).startsWith("3"));
   }
 
   @Test

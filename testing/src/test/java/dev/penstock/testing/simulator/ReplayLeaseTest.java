@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
 import static dev.penstock.server.response.Futures.awaitResult;
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,10 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The server of a replay is paused while the replay is superseded by a correct one. */
+/** Replays that are cancelled or superseded during a fault. */
 final class ReplayLeaseTest {
   private static final int RECORD_COUNT = 400;
 
@@ -39,7 +41,7 @@ final class ReplayLeaseTest {
     cluster.appendRecords(
         "p.in", IntStream.range(0, RECORD_COUNT).mapToObj(index -> "k" + index).toList());
     cluster.applyChange(List.of(createJunction(2)));
-    startReplay("first", 100);
+    startReplay("first", 100, false);
     cluster.simulation.runUntil(
         () -> !cluster.members.history.correctionIndexes.isEmpty(), Duration.ofSeconds(5));
     cluster.simulation.runFor(Duration.ofMillis(100));
@@ -53,7 +55,7 @@ final class ReplayLeaseTest {
     }
     cluster.simulation.runFor(Duration.ofSeconds(2));
     cluster.applyChange(List.of(createJunction(3)));
-    startReplay("second", ReplayRequest.UNLIMITED);
+    startReplay("second", ReplayRequest.UNLIMITED, false);
     cluster.simulation.runUntil(
         () -> getLatestValues().values().stream().allMatch(value -> value.equals(3L)),
         Duration.ofSeconds(20));
@@ -63,6 +65,47 @@ final class ReplayLeaseTest {
     assertThat(getLatestValues().values()).hasSize(RECORD_COUNT).containsOnly(3L);
   }
 
+  @Test
+  void continuesWithTheWholeStateAfterAFailedInstallationIsCancelled() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createNode(
+                "p.step",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['in'], 'steps': [{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}]"),
+            SequencedCluster.createEmitter("p.out", "data-1", "step", 0)));
+    cluster.appendRecords("p.in", List.of("k", "k"));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    List<String> stateServers =
+        cluster.getNode("p.step").instances().getFirst().replicas().stream()
+            .filter(name -> !name.equals("data-1"))
+            .toList();
+    startReplay("install", ReplayRequest.UNLIMITED, true);
+    for (int count = 0; !getReplay("install").isInstalling(); count++) {
+      assertThat(count).isLessThan(10_000);
+    }
+    stateServers.forEach(name -> cluster.simulation.getServer(name).kill());
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    cluster.simulation.startAll();
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getReplay("install").state()).isEqualTo(ReplayJob.State.FAILED);
+
+    cluster.members.await(member ->
+        member.control().getJobs().setReplayRunning("cancel", "operator", "install", false));
+    cluster.appendRecords("p.in", List.of("k"));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getReplay("install").isAbandoned()).isTrue();
+    expectFailure(
+        "J37", () -> assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L));
+  }
+
+  private ReplayJob getReplay(String replayId) {
+    return cluster.members.awaitAt(
+        () -> "data-1", member -> member.control().getJobs().getReplay(replayId));
+  }
+
   private static Operation createJunction(int value) {
     return createNode(
         "p.step",
@@ -70,7 +113,7 @@ final class ReplayLeaseTest {
         "'kind': 'junction', 'inputs': ['in'], 'steps': [{'set': {'n': " + value + "}}]");
   }
 
-  private void startReplay(String replayId, long recordsPerSecond) {
+  private void startReplay(String replayId, long recordsPerSecond, boolean installsState) {
     ReplayJob planned =
         cluster.members.awaitAt(
             () -> "data-4",
@@ -90,9 +133,9 @@ final class ReplayLeaseTest {
                               recordsPerSecond,
                               null,
                               Map.of(),
-                              false,
+                              installsState,
                               ReplayRequest.UNLIMITED,
-                              false,
+                              installsState,
                               List.of());
                       return ReplayPlanner.planReplay(
                           replayId,

@@ -1,0 +1,146 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.KnownBugs.expectFailure;
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
+import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Schema;
+import dev.penstock.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open bugs of stateful steps. A test's case without the trigger must pass. */
+final class StepKnownBugsTest {
+  private static final String INGESTOR =
+      "'kind': 'ingestor', 'key': 'key', 'schema': {'key': 'string', 'time': 'timestamp', 'value': 'int', 'text': 'string'}";
+  private static final Schema SCHEMA =
+      Schema.of(
+          new Field("key", FieldType.STRING, false),
+          new Field("time", FieldType.TIMESTAMP, false),
+          new Field("value", FieldType.INT, false),
+          new Field("text", FieldType.STRING, false));
+
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(new SimulatedCluster(new Simulation(1), 3));
+
+  @Test
+  void keepsASumOfChangesRightIfAVersionFailsInALaterStep() {
+    startPipeline(
+        "{'resample': {'time': 'time', 'every': '10s', 'counter': 'value', 'as': 'used', 'correctFor': '1h'}},"
+            + " {'set': {'rate': '12 / (used - 7)'}}");
+    appendReading(0, 0, "");
+    appendReading(10, 7, "");
+    appendReading(10, 3, "");
+
+    assertThat(listValues("used")).endsWith(3L);
+    expectFailure(
+        "values5-2",
+        () -> assertThat(listValues("change").mapToLong(Long.class::cast).sum()).isEqualTo(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void correctsAWindowWithinCorrectFor(int textLength) {
+    startPipeline("{'window': {'time': 'time', 'size': '10s', 'correctFor': '1d'}}");
+    String text = "x".repeat(textLength);
+    for (int index = 0; index < 50; index++) {
+      appendReading(10 * index, 0, text);
+    }
+    assertThat(listValues("recordCount")).hasSize(49).containsOnly(1L);
+
+    appendReading(1, 0, text);
+
+    checkResult("J6", textLength > 1, () -> assertThat(listValues("recordCount")).endsWith(2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60})
+  void keepsASessionWholeAcrossAClockStep(long stepMinutes) {
+    startPipeline("{'window': {'time': 'time', 'gap': '60s', 'idleTimeout': '10m'}}");
+    appendReading(0, 0, "");
+    cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(stepMinutes));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    appendReading(10, 0, "");
+    appendReading(1000, 0, "");
+
+    assertThat(listValues("recordCount")).isNotEmpty();
+    checkResult(
+        "J17", stepMinutes > 0, () -> assertThat(listValues("recordCount")).containsExactly(2L));
+  }
+
+  /** The last record is a duplicate of the first by its ingest time, and of the second in fact. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60})
+  void dropsTheDuplicateOfANewIngestorWhoseClockIsBehind(long skewSeconds) {
+    String step = "{'deduplicate': {'fields': ['key'], 'within': '20s'}}";
+    cluster.simulation.getServer("data-2").stepClock(Duration.ofSeconds(-skewSeconds));
+    startPipeline(step);
+    appendReading(0, 0, "");
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    // The eviction time trails the last 64 batches.
+    for (int count = 0; count < 64; count++) {
+      appendKeys("p.in", "filler");
+    }
+    appendReading(0, 0, "");
+    cluster.applyChange(
+        List.of(
+            createNode("p.other", "data-2", INGESTOR),
+            createJunction("step", "'in', 'other'", step)));
+    assertThat(cluster.getOutputs()).hasSize(3);
+
+    appendKeys("p.other", "k", "marker");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listValues("key")).endsWith("marker");
+    checkResult(
+        "J18",
+        skewSeconds > 0,
+        () -> assertThat(listValues("key")).containsExactly("k", "filler", "k", "marker"));
+  }
+
+  private static void checkResult(String bugId, boolean hasTrigger, Runnable assertion) {
+    if (hasTrigger) {
+      expectFailure(bugId, assertion);
+    } else {
+      assertion.run();
+    }
+  }
+
+  private void startPipeline(String steps) {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createJunction("step", "'in'", steps),
+            createEmitter("p.out", "data-2", "step", 1)));
+  }
+
+  private void appendReading(long seconds, long value, String text) {
+    cluster.submitBatch(
+        cluster.getNode("p.in"),
+        Batch.fromRows(
+            SCHEMA, List.of(List.of("k", TimeUnit.SECONDS.toNanos(seconds), value, text))));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void appendKeys(String nodeId, String... keys) {
+    cluster.submitBatch(
+        cluster.getNode(nodeId),
+        Batch.fromRows(
+            SCHEMA, Stream.of(keys).map(key -> List.<Object>of(key, 0L, 0L, "")).toList()));
+    cluster.simulation.runFor(Duration.ofMillis(50));
+  }
+
+  private Stream<Object> listValues(String field) {
+    return cluster.getOutputs().stream().map(output -> output.fields().get(field));
+  }
+}
