@@ -11,4 +11,5 @@ Drained records mark their windows downstream as partial. The sort's limit is no
 **Test.** `KeyLimitTest`. The generators send each key a few hundred records, so none reached the limit.
 
 **Cost.** A key's entry can be 15 times as large as before, and each batch rewrites it. Records above 2 KiB reach the new limit before the old one.
+The limit was [lowered for small records](windows5-2-large-key-stalls-a-sort.md) afterwards.
 Making the leading input wait at the limit was rejected: one input with a long `lateness` would wait for itself.

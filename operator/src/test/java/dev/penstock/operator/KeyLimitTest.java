@@ -16,12 +16,12 @@ final class KeyLimitTest {
   private static final String SORT = "{steps: [{sort: {time: 'time', lateness: '100h'}}]}";
 
   @Test
-  void sortsTensOfThousandsOfRecordsOfOneKey() {
+  void sortsThousandsOfRecordsOfOneKey() {
     JunctionFixture sort = new JunctionFixture(SORT);
-    assertThat(processRange(sort, 1, 30_000, "")).isEmpty();
+    assertThat(processRange(sort, 1, 12_000, "")).isEmpty();
     assertThat(processRange(sort, 0, 1, "")).isEmpty();
 
-    assertThat(sort.drain(4096, "value")).hasSize(30_000).first().isEqualTo("1-29999 default 0");
+    assertThat(sort.drain(4096, "value")).hasSize(12_000).first().isEqualTo("1-11999 default 0");
     assertThat(sort.failures).isEmpty();
   }
 
@@ -43,6 +43,26 @@ final class KeyLimitTest {
     assertThat(sort.failures).isEmpty();
     assertThat(sort.reorderedCount).isEqualTo(1);
     assertThat(lines).hasSize(recordCount);
+  }
+
+  @Test
+  void keepsTheEntryOfALargeKeyBelowTheLimitOfABatch() {
+    JunctionFixture sort = new JunctionFixture(SORT);
+    processRange(sort, 0, 80_000, "");
+
+    assertThat(sort.maxDeltaBytes).isLessThan(3 << 20);
+  }
+
+  @Test
+  void releasesALargeKeyThroughAStepThatEnlargesItsRecords() {
+    JunctionFixture sort =
+        new JunctionFixture(
+            SORT.replace("]}", ", {set: {note: \"status + '" + "x".repeat(600) + "'\"}}]}"));
+    List<String> lines = processRange(sort, 0, 40_000, "");
+    lines.addAll(processRange(sort, 900_000, 900_001, ""));
+
+    assertThat(sort.failures).isEmpty();
+    assertThat(lines).hasSize(40_000);
   }
 
   @Test

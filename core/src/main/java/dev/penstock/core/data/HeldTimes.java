@@ -6,10 +6,16 @@ package dev.penstock.core.data;
  *
  * @param spans the intervals of those windows, and the times of those sorted records
  * @param ends the {@code windowEnd} of those windows, and the times of those sorted records
+ * @param oldestArrivalNanos a lower bound of the ingest times at which those sorted records reached
+ *     their {@code sort}, or 0 if there is none
  */
-public record HeldTimes(TimeRanges spans, TimeRanges ends) {
+public record HeldTimes(TimeRanges spans, TimeRanges ends, long oldestArrivalNanos) {
   public static final HeldTimes NONE = new HeldTimes(TimeRanges.NONE, TimeRanges.NONE);
-  public static final HeldTimes UNKNOWN = new HeldTimes(TimeRanges.ALL, TimeRanges.ALL);
+  public static final HeldTimes UNKNOWN = new HeldTimes(TimeRanges.ALL, TimeRanges.ALL, 1);
+
+  public HeldTimes(TimeRanges spans, TimeRanges ends) {
+    this(spans, ends, 0);
+  }
 
   public boolean isEmpty() {
     return spans.isEmpty() && ends.isEmpty();
@@ -18,6 +24,19 @@ public record HeldTimes(TimeRanges spans, TimeRanges ends) {
   public HeldTimes addAll(HeldTimes other) {
     return other.isEmpty()
         ? this
-        : new HeldTimes(spans.addAll(other.spans), ends.addAll(other.ends));
+        : new HeldTimes(spans.addAll(other.spans), ends.addAll(other.ends), oldestArrivalNanos)
+            .addArrival(other.oldestArrivalNanos);
+  }
+
+  /** Returns whether it has a sorted record that arrived at or before {@code ingestTimeNanos}. */
+  public boolean hasArrivalUntil(long ingestTimeNanos) {
+    return oldestArrivalNanos != 0 && oldestArrivalNanos <= ingestTimeNanos;
+  }
+
+  /** An {@code arrivalNanos} of 0 adds nothing. */
+  public HeldTimes addArrival(long arrivalNanos) {
+    return arrivalNanos == 0 || hasArrivalUntil(arrivalNanos)
+        ? this
+        : new HeldTimes(spans, ends, arrivalNanos);
   }
 }

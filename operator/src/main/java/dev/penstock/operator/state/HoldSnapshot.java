@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tracks when the rows that were held upstream at some ingest time have all arrived. A step needs
- * that if its {@link TimeOffset#isUnrelated}.
+ * Tracks when the windows that were held upstream at some ingest time have all arrived. A step
+ * needs that if its {@link TimeOffset#isUnrelated}.
  *
  * @param releasedNanos no row is held any more that was held at this ingest time
  * @param takenNanos a later ingest time

@@ -1,6 +1,8 @@
 package dev.penstock.operator.state;
 
 import dev.penstock.core.data.HeldTimes;
+import dev.penstock.core.data.TimeRanges;
+import java.nio.ByteOrder;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,7 +15,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * that every value of a window table starts with: a version byte, the number of windows, and pairs
  * of a revision and a count that add up to that number. If that is not 0, three times in {@link
  * #TIME_UNIT_NANOS} follow: the first start, and the last nanosecond of the windows that end first
- * and last, each relative to the previous. One thread writes, and any may read the counts.
+ * and last, each relative to the previous. A byte of flags comes next, and with {@link #SORT_FLAG}
+ * the oldest arrival time. One thread writes, and any may read the counts.
  */
 public final class OpenWindowCounts {
   /** Values of this version, which releases before 0.4.0 have stored, have no pairs. */
@@ -21,6 +24,8 @@ public final class OpenWindowCounts {
 
   /** Values up to this version have no times. */
   public static final int VERSION_WITHOUT_TIMES = 2;
+
+  public static final int SORT_FLAG = 8;
 
   /** The resolution of {@link #getHeldTimes}. It bounds the memory that a sort needs for them. */
   public static final long TIME_UNIT_NANOS = 100_000_000;
@@ -39,6 +44,12 @@ public final class OpenWindowCounts {
 
   private final TimeCoverage spans = new TimeCoverage();
   private final TimeCoverage ends = new TimeCoverage();
+
+  /** The oldest arrival time of each key of a sort. */
+  private final TimeCoverage arrivals = new TimeCoverage();
+
+  /** The oldest arrival time that has been subtracted since the last {@link #getHeldTimes}. */
+  private long removedArrivalNanos = Long.MAX_VALUE;
 
   // Consecutive writes mostly have the same times, so these reach the coverages as one change.
   private long pendingStartUnit;
@@ -67,17 +78,39 @@ public final class OpenWindowCounts {
       long startUnit = readVarint(page) - START_UNIT_BIAS;
       long firstEndUnit = startUnit + readVarint(page);
       addTimes(startUnit, firstEndUnit, firstEndUnit + readVarint(page), sign);
+      if ((page.getByte(position) & SORT_FLAG) != 0) {
+        addArrival(page.getLong(position + 1, ByteOrder.LITTLE_ENDIAN), sign);
+      }
     }
   }
 
   /**
-   * Returns the times of the open windows. The caller must have the store.
+   * Returns the times of the open windows. The arrival time also covers the records that have left
+   * since the previous call, because they may still be on their way. The caller must have the
+   * store.
    *
    * @param isIdle whether the junction has no input, and so can afford a more exact result
    */
   public HeldTimes getHeldTimes(boolean isIdle) {
     flushTimes();
-    return new HeldTimes(spans.getUnion(isIdle), ends.getUnion(isIdle));
+    TimeRanges arrivalTimes = arrivals.getUnion(isIdle);
+    long arrivalNanos =
+        arrivalTimes.isEmpty()
+            ? removedArrivalNanos
+            : Math.min(removedArrivalNanos, arrivalTimes.ranges().getFirst().firstNanos());
+    removedArrivalNanos = Long.MAX_VALUE;
+    return new HeldTimes(
+        spans.getUnion(isIdle),
+        ends.getUnion(isIdle),
+        arrivalNanos == Long.MAX_VALUE ? 0 : Math.max(1, arrivalNanos));
+  }
+
+  private void addArrival(long arrivalNanos, int sign) {
+    long unit = Math.floorDiv(arrivalNanos, TIME_UNIT_NANOS);
+    arrivals.addRange(unit, unit, sign);
+    if (sign < 0) {
+      removedArrivalNanos = Math.min(removedArrivalNanos, arrivalNanos);
+    }
   }
 
   private void addTimes(long startUnit, long firstEndUnit, long lastEndUnit, int sign) {

@@ -21,7 +21,7 @@ final class KeyWindowsCodec {
   private static final int FIXED_WIDTH_FLAG = 1;
   private static final int PROGRESS_FLAG = 2;
   private static final int DUE_FLAG = 4;
-  private static final int SORT_FLAG = 8;
+  private static final int SORT_FLAG = OpenWindowCounts.SORT_FLAG;
   private static final int INCOMPLETE_FLAG = 16;
   private static final int REKEYED_FLAG = 32;
   private static final int RETAINED_FLAG = 64;
@@ -145,7 +145,8 @@ final class KeyWindowsCodec {
       ByteWriter scratch) {
     boolean isIncomplete = entry.incompleteUntilNanos != Long.MIN_VALUE;
     boolean isRekeyed = entry.progress != null && entry.progress.countSources(true) > 0;
-    boolean isStalled = entry.progress != null && entry.progress.hasStalledSource();
+    // A sort does not read those times.
+    boolean isStalled = !isSort && entry.progress != null && entry.progress.hasStalledSource();
     output.clear();
     output.writeByte(VERSION);
     writeWindowCounts(entry.windows, output);

@@ -211,7 +211,11 @@ final class StepHolder implements Holder {
     }
     HeldTimes own = getCounts(state).getHeldTimes(isIdle).addAll(emitted);
     TimeOffset offset = StreamHistory.read(state.store()).getTimeOffset();
-    return input -> own.addAll(timing.getOutputTimes(offset.getEventTimes(input)));
+    return input ->
+        own.addAll(
+            timing
+                .getOutputTimes(offset.getEventTimes(input))
+                .addArrival(input.oldestArrivalNanos()));
   }
 
   private static int countLateRows(Records emitted) {

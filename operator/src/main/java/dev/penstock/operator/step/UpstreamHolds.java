@@ -16,7 +16,10 @@ final class UpstreamHolds {
   private final WindowTiming timing;
   private final List<Hold> holds = new ArrayList<>(0);
 
-  /** Null unless any held row can belong to any window. */
+  /** Whether any held row can belong to any window. */
+  private final boolean isUnrelated;
+
+  /** Null unless that also applies to upstream windows, which have no arrival time. */
   private final @Nullable HoldSnapshot snapshot;
 
   UpstreamHolds(WindowTiming timing, Junction.StateContext state, TimeOffset offset) {
@@ -26,7 +29,11 @@ final class UpstreamHolds {
           .heldInputs()
           .forEach(input -> holds.add(new Hold(input, offset.getEventTimes(input.times()))));
     }
-    snapshot = offset.isUnrelated() && !holds.isEmpty() ? HoldSnapshot.read(state.store()) : null;
+    isUnrelated = offset.isUnrelated();
+    snapshot =
+        isUnrelated && offset.hasWindowRows() && !holds.isEmpty()
+            ? HoldSnapshot.read(state.store())
+            : null;
   }
 
   /** Stores for later calls which rows are held at the ingest time {@code progressNanos}. */
@@ -52,8 +59,10 @@ final class UpstreamHolds {
     long marginNanos = window.isSession ? timing.sizeNanos() : 0;
     long startNanos = timing.isSort() ? entry.watermarkNanos : window.startNanos - marginNanos;
     long endNanos = timing.isSort() ? window.startNanos : window.endNanos;
-    boolean mayHoldAnyTime = snapshot != null && snapshot.releasedNanos() < window.dueNanos;
+    boolean hasEarlierWindow = snapshot != null && snapshot.releasedNanos() < window.dueNanos;
     for (Hold hold : holds) {
+      boolean mayHoldAnyTime =
+          hasEarlierWindow || (isUnrelated && hold.input.times().hasArrivalUntil(window.dueNanos));
       if ((mayHoldAnyTime || (startNanos < endNanos && hold.times.overlaps(startNanos, endNanos)))
           && !hasPassed(hold.input, progress, window)) {
         return true;

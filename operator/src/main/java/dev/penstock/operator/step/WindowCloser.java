@@ -27,6 +27,12 @@ final class WindowCloser {
   /** Beyond this size, a sort drains a key's oldest records. One call must be able to emit all. */
   private static final long MAX_HELD_BYTES = 8 << 20;
 
+  /**
+   * The same for more than {@link #MAX_WINDOW_COUNT} records. An entry near the size limit of a
+   * batch is rewritten for each record, and later steps can enlarge each record that is released.
+   */
+  private static final long MAX_SMALL_RECORD_BYTES = 2 << 20;
+
   /** An upper bound on what a held record occupies beside its fields and its id suffix. */
   private static final int HELD_RECORD_BYTES = 96;
 
@@ -233,16 +239,15 @@ final class WindowCloser {
    */
   List<OpenWindow> removeExcessWindows(KeyWindows entry) {
     boolean isSort = step.timing().isSort();
-    long excess =
-        isSort ? entry.heldBytes - MAX_HELD_BYTES : entry.windows.size() - MAX_WINDOW_COUNT;
-    if (excess <= 0) {
+    long heldBytes = entry.heldBytes;
+    if (!exceedsLimit(entry.windows.size(), heldBytes)) {
       return List.of();
     }
     List<OpenWindow> removed = new ArrayList<>(1);
-    for (int i = 0; excess > 0 && i < entry.windows.size(); ) {
+    for (int i = 0; i < entry.windows.size() && exceedsLimit(entry.windows.size(), heldBytes); ) {
       if (isEmittable(entry.windows.get(i))) {
         removed.add(entry.windows.remove(i));
-        excess -= isSort ? getHeldBytes(removed.getLast()) : 1;
+        heldBytes -= getHeldBytes(removed.getLast());
       } else {
         i++;
       }
@@ -254,6 +259,12 @@ final class WindowCloser {
       entry.markSplit(removed, step.timing());
     }
     return setLaggingInputs(entry, removed);
+  }
+
+  private boolean exceedsLimit(int windowCount, long heldBytes) {
+    return step.timing().isSort()
+        ? heldBytes > (windowCount > MAX_WINDOW_COUNT ? MAX_SMALL_RECORD_BYTES : MAX_HELD_BYTES)
+        : windowCount > MAX_WINDOW_COUNT;
   }
 
   /**

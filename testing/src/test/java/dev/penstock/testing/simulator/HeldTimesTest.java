@@ -102,6 +102,19 @@ final class HeldTimesTest {
   }
 
   @Test
+  void doesNotAwaitTheLaterRowsOfAStuckClock() {
+    startGraph(
+        SORT.replace("'100s'", "'100s', 'maxHoldTime': '40s'")
+            + ", {'filter': 'key == \\'steady\\''}, {'set': {'time': 'time + duration(\\'1s\\')'}}");
+    for (long seconds = 0; seconds <= 3600; seconds += 60) {
+      appendReading("p.in", "stuck", 86_400);
+      appendSteadyReadings(seconds, seconds);
+    }
+
+    assertThat(listWindows()).hasSizeGreaterThan(20).containsOnly("2");
+  }
+
+  @Test
   void doesNotAwaitAKeyInAnotherInterval() {
     startGraph(MINUTES);
     appendReading("p.in", "backfill", 0);

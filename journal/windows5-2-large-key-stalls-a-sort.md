@@ -1,0 +1,11 @@
+# windows5-2: a `sort` processed a few records a second once one key held 4 MiB
+
+An independent test of the fixes of windows found it with 60,000 samples of one sensor. The fix of held-2 had raised a key's limit from 4,096 records to 8 MiB.
+
+**Cause.** A batch that writes more than 4 MiB is divided. One key's entry exceeded that alone, so each record became a batch that rewrote the whole entry.
+
+**Fix.** Above 4,096 records, the limit is 2 MiB. Fewer records may still have 8 MiB, as before.
+
+**Test.** `KeyLimitTest.keepsTheEntryOfALargeKeyBelowTheLimitOfABatch`. The test of the former limit now sorts 12,000 records instead of 30,000.
+
+**Cost.** A key is drained, and its later records are reordered, from about 15,000 small records. Storing a key's records in pages would remove the limit.
