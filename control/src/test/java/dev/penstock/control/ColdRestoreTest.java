@@ -8,6 +8,7 @@ import dev.penstock.core.data.RestoreGap;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,25 @@ final class ColdRestoreTest {
                 .map(RestoreGap::cutNanos)
                 .toList()
                 .equals(List.of(1000L, 2000L)));
+  }
+
+  @Test
+  void locatesNoIngestorWithoutTheGap() {
+    cluster.submitChange(createIngestor("p.in", ""));
+    cluster.simulation.getServers().forEach(SimulatedServer::kill);
+    cluster.coldBackupNanos = 1000L;
+    cluster.simulation.startAll();
+
+    List<Integer> gapCounts = new ArrayList<>();
+    for (int step = 0; step < 3000; step++) {
+      var _ =
+          cluster
+              .getClient()
+              .locateIngestor("p.in")
+              .thenAccept(location -> gapCounts.add(location.restoreGaps().size()));
+      cluster.simulation.runFor(Duration.ofMillis(2));
+    }
+    assertThat(gapCounts).containsOnly(1);
   }
 
   private RestoreEpoch restartFromBackup(long backupNanos) {

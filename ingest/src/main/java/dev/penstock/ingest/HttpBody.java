@@ -3,6 +3,7 @@ package dev.penstock.ingest;
 import dev.penstock.client.protocol.Codecs;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.FieldBinding;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BinaryFormat;
 import dev.penstock.core.format.DecodeOptions;
@@ -50,6 +51,7 @@ final class HttpBody implements AutoCloseable {
   private final boolean hasDefaultNanos;
   private final DecodeOptions requestOptions;
   private final @Nullable String exactOptionsHash;
+  private final long knownRestoreNanos;
   private final @Nullable InfluxWrite influxWrite;
   private final @Nullable FieldBinding binding;
   private final String interpretation;
@@ -91,6 +93,7 @@ final class HttpBody implements AutoCloseable {
             && "true".equals(request.headers().apply("Penstock-Exact-Schema"));
     exactOptionsHash =
         requiresExactSchema ? request.headers().apply("Penstock-Exact-Options") : null;
+    knownRestoreNanos = parseKnownRestore(request.headers().apply("Penstock-Known-Restore"));
     binding = request.binding();
     interpretation = format + parameters;
     declaredBytes = parseLength(request.headers().apply("Content-Length"));
@@ -150,6 +153,18 @@ final class HttpBody implements AutoCloseable {
 
   long hashContent() {
     return Payloads.hashContent(interpretation, data, 0, length);
+  }
+
+  /** Fails the request if its source does not know of a restore, which can have lost others. */
+  void checkKnownRestore(IngestorRoute route) {
+    for (RestoreGap gap : route.restoreGaps()) {
+      if (gap.restoreNanos() > knownRestoreNanos) {
+        throw new HttpFailure(
+            412,
+            "The cluster was restored from a backup, which may lack earlier requests: restoreNanos=%d, Penstock-Known-Restore=%d"
+                .formatted(gap.restoreNanos(), knownRestoreNanos));
+      }
+    }
   }
 
   /** Decodes the records, or throws {@link FormatException}. */
@@ -244,6 +259,14 @@ final class HttpBody implements AutoCloseable {
       }
     }
     return length > 0;
+  }
+
+  private static long parseKnownRestore(@Nullable String header) {
+    try {
+      return header == null ? Long.MAX_VALUE : Long.parseLong(header.strip());
+    } catch (NumberFormatException _) {
+      throw new HttpFailure(400, "Penstock-Known-Restore must be an integer: " + header);
+    }
   }
 
   private static long parseLength(@Nullable String header) {

@@ -97,6 +97,7 @@ final class HttpSubmission {
   }
 
   private CompletableFuture<Appended> requestVerdict(IngestorRoute route, boolean isInline) {
+    body.checkKnownRestore(route);
     int verdictIndex = getVerdictIndex(route);
     long partitionId = route.firstPartitionId() + verdictIndex;
     Batch decoded;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.format.Formats;
 import dev.penstock.core.format.OutputBuffer;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -245,6 +247,18 @@ class HttpIngestTest {
     headers.put("Penstock-Exact-Schema", "true");
     assertThat(post(1, headers, Map.of(), body.toByteArray())).isEqualTo(first);
     assertStored(first, 1);
+  }
+
+  @Test
+  void refusesASourceThatDoesNotKnowTheLatestRestore() {
+    cluster.restoreGaps = List.of(new RestoreGap(5, 7, ""));
+    byte[] body = {'\n'};
+
+    assertThat(
+            Stream.of("0", "6", "7", "x")
+                .map(known -> post(0, Map.of("Penstock-Known-Restore", known), Map.of(), body))
+                .map(reply -> reply.status))
+        .containsExactly(412, 412, 200, 400);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.api.Partitions;
@@ -78,6 +79,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
   long firstPartitionId = 100;
   Schema schema = SCHEMA;
   long revision = 1;
+  List<RestoreGap> restoreGaps = List.of();
   boolean deleted;
   boolean controlAvailable = true;
   double faultProbability;
@@ -228,7 +230,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
                       listDataServers(),
                       Map.of(),
                       List.of(),
-                      List.of(),
+                      restoreGaps,
                       1),
                   true);
       execute(() -> callback.accept(lookup));

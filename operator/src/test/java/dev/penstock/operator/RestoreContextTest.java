@@ -28,6 +28,23 @@ final class RestoreContextTest {
     assertThat(fixture.failures).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 8", "6, 30"})
+  void passesTheRecordsOfASourceThatContinuesAfterAnother(long firstSeconds, long secondSeconds) {
+    restoreSortWithHeldRecord();
+    fixture.inputPartitionIds = Set.of(1L, 2L);
+    fixture.partitionId = 2;
+    fixture.ingestTimeNanos += 2 * SECOND;
+    processReading("a", firstSeconds);
+    processReading("a", secondSeconds);
+    fixture.ingestTimeNanos += 11 * SECOND;
+    fixture.partitionId = 1;
+    processReading("a", 5);
+
+    assertThat(fixture.failures).isEmpty();
+    assertThat(fixture.reorderedCount).isEqualTo(1);
+  }
+
   @Test
   void passesTheRecordsOfASourceThatContinuesAfterTheIdleTimeout() {
     restoreSortWithHeldRecord();

@@ -35,42 +35,42 @@ final class CheckpointFile implements Closeable {
   }
 
   /**
-   * Opens the checkpoint of {@code file}, which is named after the cluster so that it outlives a
-   * token.
+   * Opens the checkpoint of {@code file}. Each history of the data has its own, which no other
+   * history changes. A history is named after its latest restore, or without one after its cluster,
+   * and its checkpoint starts as a copy of that of its nearest ancestor.
    *
    * @param clusterId empty if the server reports none; the id last seen with {@code token}, or else
    *     the token, then identifies the cluster
-   * @param gaps those of the cluster, which continues the checkpoint of its original
    */
   static CheckpointFile openForCluster(
       Path directory,
       String clusterId,
-      List<RestoreGap> gaps,
+      Destination destination,
       String token,
       String ingestorId,
       Path file)
       throws IOException {
+    List<RestoreGap> gaps = destination.getRestoreGaps();
     String subject = "\n" + ingestorId + "\n" + file.toRealPath();
     String tokenName = SourceFile.hashText(token + subject);
-    Path idPath = directory.resolve(tokenName + ".cluster");
+    Path idPath = Files.createDirectories(directory).resolve(tokenName + ".cluster");
     String knownId = Files.exists(idPath) ? Files.readString(idPath) : "";
     String id = clusterId.isEmpty() ? knownId : clusterId;
-    if (id.isEmpty()) {
-      return new CheckpointFile(directory, tokenName);
-    }
-    String name = SourceFile.hashText(id + subject);
-    for (RestoreGap gap : gaps.reversed()) {
-      String originalId = gap.originalClusterId().isEmpty() ? knownId : gap.originalClusterId();
-      if (!originalId.isEmpty() && !originalId.equals(id)) {
-        copyIfAbsent(directory, SourceFile.hashText(originalId + subject), name);
-      }
-    }
+    String rootId =
+        gaps.stream()
+            .map(RestoreGap::originalClusterId)
+            .filter(originalId -> !originalId.isEmpty())
+            .findFirst()
+            .orElse(id);
+    String rootName = rootId.isEmpty() ? tokenName : SourceFile.hashText(rootId + subject);
+    Path rootsPath = directory.resolve(SourceFile.hashText(subject) + ".roots");
+    List<String> rootNames = registerRoot(rootsPath, rootName);
     if (!id.equals(knownId)) {
-      try (CheckpointFile source = new CheckpointFile(directory, tokenName);
-          CheckpointFile target = new CheckpointFile(directory, name)) {
-        if (knownId.isEmpty() && Files.exists(source.path) && !Files.exists(target.path)) {
-          replaceFile(target.path, Files.readAllBytes(source.path));
-        }
+      if (knownId.isEmpty()) {
+        copyIfAbsent(directory, tokenName, rootName);
+      }
+      try (CheckpointFile source = new CheckpointFile(directory, tokenName)) {
+        Files.deleteIfExists(source.journalPath);
         replaceFile(idPath, id.getBytes(StandardCharsets.UTF_8));
         // Without a file that it refuses, the previous release would send everything again.
         replaceFile(
@@ -78,7 +78,44 @@ final class CheckpointFile implements Closeable {
             "{\"version\":%d}".formatted(Checkpoint.VERSION).getBytes(StandardCharsets.UTF_8));
       }
     }
+    if (gaps.isEmpty()) {
+      return new CheckpointFile(directory, rootName);
+    }
+    List<String> names =
+        gaps.reversed().stream()
+            .map(gap -> SourceFile.hashText(gap.cutNanos() + "/" + gap.restoreNanos() + subject))
+            .toList();
+    String name = names.getFirst();
+    for (String ancestorName : names) {
+      copyIfAbsent(directory, ancestorName, name);
+    }
+    // A cold backup and an archive from before release 0.5.0 do not name their cluster.
+    boolean isRootUnknown = gaps.getFirst().originalClusterId().isEmpty();
+    for (String candidateName : isRootUnknown ? rootNames : List.<String>of()) {
+      if (!Files.exists(directory.resolve(name + ".json"))
+          && new RequestJournal(directory.resolve(candidateName + ".requests"), destination)
+              .hasRequestInBackup(gaps.getFirst())) {
+        copyIfAbsent(directory, candidateName, name);
+      }
+    }
+    copyIfAbsent(directory, rootName, name);
+    if (isRootUnknown && !knownId.isEmpty()) {
+      copyIfAbsent(directory, SourceFile.hashText(knownId + subject), name);
+    }
     return new CheckpointFile(directory, name);
+  }
+
+  /** Adds {@code name} to a file's checkpoints of histories without a restore, and returns all. */
+  private static List<String> registerRoot(Path rootsPath, String name) throws IOException {
+    if (!Files.exists(rootsPath) || !Files.readAllLines(rootsPath).contains(name)) {
+      Files.writeString(
+          rootsPath,
+          "\n" + name,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND,
+          StandardOpenOption.DSYNC);
+    }
+    return Files.readAllLines(rootsPath).stream().filter(line -> !line.isEmpty()).toList();
   }
 
   private static void copyIfAbsent(Path directory, String sourceName, String targetName)

@@ -20,6 +20,7 @@ import dev.penstock.core.format.OutputBuffer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
   private final OutputBuffer body = new OutputBuffer();
   private String clusterId = "";
   private List<RestoreGap> restoreGaps = List.of();
+  private Map<String, String> preconditions = Map.of();
 
   /** The cluster's wall clock less {@link System#nanoTime}. */
   private long clockOffsetNanos;
@@ -104,7 +106,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
             "Penstock-Sequence",
             Long.toString(sequence));
     try {
-      api.send("POST", getRecordsPath(), headers, body.toByteArray());
+      postRecords(headers, body.toByteArray());
     } catch (ApiException e) {
       if (e.getStatus() == 400) {
         Schema schema = parseSchema(e.getProblem().path("schema"));
@@ -141,7 +143,7 @@ final class ClusterDestination implements Destination, AutoCloseable {
             "Penstock-Sequence",
             Long.toString(sequence));
     try {
-      api.send("POST", getRecordsPath(), headers, new byte[] {'\n'});
+      postRecords(headers, new byte[] {'\n'});
       return false;
     } catch (ApiException e) {
       if (e.getStatus() == 409) {
@@ -151,8 +153,17 @@ final class ClusterDestination implements Destination, AutoCloseable {
     }
   }
 
-  private String getRecordsPath() {
-    return "/v1/ingestors/" + ApiClient.encode(ingestorId) + "/records";
+  /** Makes every request fail that reaches the cluster after a restore which is not known yet. */
+  void rejectLaterRestores() {
+    long restoreNanos = restoreGaps.stream().mapToLong(RestoreGap::restoreNanos).max().orElse(0);
+    preconditions = Map.of("Penstock-Known-Restore", Long.toString(restoreNanos));
+  }
+
+  private void postRecords(Map<String, String> headers, byte[] content) throws IOException {
+    Map<String, String> allHeaders = new HashMap<>(headers);
+    allHeaders.putAll(preconditions);
+    api.send(
+        "POST", "/v1/ingestors/" + ApiClient.encode(ingestorId) + "/records", allHeaders, content);
   }
 
   @Override

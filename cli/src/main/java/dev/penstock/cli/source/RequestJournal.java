@@ -111,6 +111,25 @@ final class RequestJournal {
     return OptionalLong.empty();
   }
 
+  /** Returns whether the cluster has a receipt of the requests around the cut of {@code gap}. */
+  boolean hasRequestInBackup(RestoreGap gap) throws IOException {
+    List<Entry> entries = Files.exists(path) ? readEntries(Long.MAX_VALUE) : List.of();
+    int earlierCount =
+        (int)
+            entries.stream()
+                .takeWhile(entry -> entry.acknowledgedNanos < gap.cutNanos() - MAX_SKEW_NANOS)
+                .count();
+    // A probe of a later request could use its sequence up, and hide the loss of those before it.
+    for (Entry entry :
+        entries.subList(
+            Math.max(0, earlierCount - 1), Math.min(entries.size(), earlierCount + 1))) {
+      if (entry.sequence >= 0 && destination.probeRequest(entry.producerId, entry.sequence)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private long findRestoreNanos(long untilNanos) {
     return gaps.stream()
         .mapToLong(RestoreGap::restoreNanos)

@@ -119,11 +119,12 @@ public final class SendCommand implements Callable<Integer> {
         }
         result = sender.sendStream();
       } else {
+        destination.rejectLaterRestores();
         try (CheckpointFile checkpoints =
             CheckpointFile.openForCluster(
                 getStateDirectory(),
                 destination.getClusterId(),
-                destination.getRestoreGaps(),
+                destination,
                 clusterFile.token(),
                 ingestorId,
                 path)) {

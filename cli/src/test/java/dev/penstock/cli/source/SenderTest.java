@@ -101,12 +101,17 @@ class SenderTest {
 
     /** Takes a backup, and returns the action that restores it an hour later. */
     Runnable takeBackup(String clusterId) {
-      Set<String> ids = Set.copyOf(requests.keySet());
-      int valueCount = values.size();
+      Map<String, byte[]> savedRequests = Map.copyOf(requests);
+      List<Long> savedValues = List.copyOf(values);
+      List<RestoreGap> savedGaps = List.copyOf(gaps);
       long cutNanos = nowNanos;
       return () -> {
-        requests.keySet().retainAll(ids);
-        values.subList(valueCount, values.size()).clear();
+        requests.clear();
+        requests.putAll(savedRequests);
+        values.clear();
+        values.addAll(savedValues);
+        gaps.clear();
+        gaps.addAll(savedGaps);
         nowNanos += TimeUnit.HOURS.toNanos(1);
         gaps.add(new RestoreGap(cutNanos, nowNanos, clusterId));
       };
@@ -156,8 +161,7 @@ class SenderTest {
 
   private Sender.Result sendFile(boolean again) throws IOException {
     try (CheckpointFile checkpoints =
-        CheckpointFile.openForCluster(
-            directory, clusterId, ingestor.getRestoreGaps(), token, "p.in", file)) {
+        CheckpointFile.openForCluster(directory, clusterId, ingestor, token, "p.in", file)) {
       return new Sender(ingestor, file, null, options, _ -> {})
           .sendFile(checkpoints, again, isGrowing, warnings::add);
     }
@@ -207,6 +211,76 @@ class SenderTest {
     assertThat(sendFile(false).sentCount()).isZero();
     ingestor.requests.clear();
     assertThat(sendFile(false).sentCount()).isZero();
+  }
+
+  private void growAndSend(int rowCount) throws IOException {
+    Files.writeString(
+        file,
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> "m," + row + "\n")
+            .collect(Collectors.joining("", "meter,value\n", "")));
+    sendFile(false);
+    assertThat(ingestor.values).isEqualTo(LongStream.range(0, rowCount).boxed().toList());
+  }
+
+  @Test
+  void continuesAfterAReturnToTheFirstCluster() throws IOException {
+    growAndSend(2);
+    ingestor.takeBackup(clusterId).run();
+    clusterId = "cluster-2";
+    growAndSend(4);
+    ingestor.takeBackup(clusterId).run();
+    clusterId = "cluster-1";
+    growAndSend(5);
+  }
+
+  @Test
+  void continuesAfterASecondRestoreOfANewerBackup() throws IOException {
+    growAndSend(2);
+    Runnable restoreOlder = ingestor.takeBackup(clusterId);
+    growAndSend(4);
+    Runnable restoreNewer = ingestor.takeBackup(clusterId);
+    restoreOlder.run();
+    growAndSend(6);
+    restoreNewer.run();
+    growAndSend(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "cluster-1"})
+  void findsTheOriginalOfABackupWithoutAClusterId(String originalId) throws IOException {
+    clusterId = "unrelated";
+    token = "token-0";
+    growAndSend(1);
+    ingestor.requests.clear();
+    ingestor.values.clear();
+    clusterId = originalId;
+    token = "token-1";
+    growAndSend(2);
+    Runnable restore = ingestor.takeBackup("");
+    growAndSend(4);
+    restore.run();
+    clusterId = "cluster-2";
+    token = "token-2";
+    growAndSend(5);
+  }
+
+  @Test
+  void continuesAfterRandomRestores() throws IOException {
+    Random random = new Random(1);
+    List<Runnable> restores = new ArrayList<>();
+    for (int rowCount = 1; rowCount <= 40; rowCount++) {
+      ingestor.nowNanos += TimeUnit.SECONDS.toNanos(random.nextInt(90));
+      restores.add(ingestor.takeBackup(clusterId));
+      if (random.nextInt(3) == 0) {
+        restores.get(random.nextInt(restores.size())).run();
+        clusterId = "cluster-" + random.nextInt(3);
+        token = "token-" + random.nextInt(3);
+      }
+      if (random.nextInt(4) > 0) {
+        growAndSend(rowCount);
+      }
+    }
   }
 
   @Test
@@ -276,8 +350,7 @@ class SenderTest {
                     Files.writeString(file, "meter,value\nm,14\nm,15\n", StandardOpenOption.WRITE))
                 .doesNotThrowAnyException();
     try (CheckpointFile checkpoints =
-        CheckpointFile.openForCluster(
-            directory, clusterId, ingestor.getRestoreGaps(), token, "p.in", file)) {
+        CheckpointFile.openForCluster(directory, clusterId, ingestor, token, "p.in", file)) {
       new Sender(ingestor, file, null, options, completeLine)
           .sendFile(checkpoints, false, false, warnings::add);
     }

@@ -144,7 +144,10 @@ final class CallHandler {
       case Call.LocateDeadLetters(String nodeId, boolean allowsUnknownNode) ->
           callback.accept(queries.locateDeadLetters(nodeId, allowsUnknownNode));
       case Call.LocateIngestor(String nodeId) ->
-          callback.accept(queries.locateOpenIngestor(nodeId));
+          callback.accept(
+              context.environment.isColdRestorePending(state)
+                  ? createUnavailable("The restore of the cold backup is not recorded yet")
+                  : queries.locateOpenIngestor(nodeId));
       case Call.GetCluster _ ->
           callback.accept(queries.getCluster(context.environment.localName()));
       case Call.GetAuditRecords(int limit) ->

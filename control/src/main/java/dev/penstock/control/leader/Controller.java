@@ -55,6 +55,7 @@ public final class Controller implements Consensus.StateMachine {
     } else if (message instanceof ControllerMessage.Request request) {
       Result result = new Result.NotLeader();
       if (request.call() instanceof Call.LocateIngestor(String nodeId)
+          && !environment.isColdRestorePending(state)
           && Queries.locateIngestor(state, nodeId, _ -> false) instanceof Result.Ingestor hint) {
         result = hint;
       }

@@ -2,6 +2,7 @@ package dev.penstock.control.leader;
 
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.protocol.AgentMessage;
+import dev.penstock.control.state.ControlState;
 import dev.penstock.graph.Planner;
 import dev.penstock.runtime.Consensus;
 import dev.penstock.runtime.EventLoop;
@@ -31,6 +32,11 @@ public record Environment(
     int minDataServerCount,
     Consumer<ServerInfo> addressListener,
     @Nullable Long coldBackupNanos) {
+  /** Returns whether {@code state} lacks the gap of the cold backup, as would a route from it. */
+  boolean isColdRestorePending(ControlState state) {
+    return coldBackupNanos != null && !state.hasRestoreOf(coldBackupNanos);
+  }
+
   void sendMessage(String server, AgentMessage message) {
     agents.send(server, Network.Lane.CONTROL, message);
   }

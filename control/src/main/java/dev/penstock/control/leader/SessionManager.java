@@ -219,7 +219,7 @@ final class SessionManager {
     if (!FeatureLevels.mayRegister(context.state, hello.info().release())) {
       closeSession(server);
       sendFeatureLevel(server);
-    } else if (coldBackupNanos != null && !context.state.hasRestoreOf(coldBackupNanos)) {
+    } else if (coldBackupNanos != null && context.environment.isColdRestorePending(context.state)) {
       // No server may compute an output or read a source in the epoch of the backup.
       if (!session.registering) {
         RestoreGap gap = new RestoreGap(coldBackupNanos, context.getEpochNanos(), "");

@@ -205,12 +205,33 @@ final class WindowCloser {
           upstreamHolds.blocksWindow(entry, window)
               || lacksActiveSource(entry, window, completionNanos);
       removed.add(entry.windows.remove(i));
+      if (hasSourceBehindRestore(entry, window.endNanos)) {
+        entry.markDrained(removed);
+        continue;
+      }
       // A sort accepts another record with the time of one that it has released.
       entry.watermarkNanos =
           Math.max(
               entry.watermarkNanos, step.timing().isSort() ? window.startNanos : window.endNanos);
     }
     return setLaggingInputs(entry, removed);
+  }
+
+  /** Returns whether a restore has cut off a sort's input that last sent at {@code lastNanos}. */
+  private boolean isInterruptedByRestore(long lastNanos) {
+    return step.timing().isSort()
+        && state.restores().hasGapBetween(lastNanos, getIdleFromNanos(lastNanos));
+  }
+
+  /** Returns whether such a source has yet to continue, and has not passed {@code timeNanos}. */
+  private boolean hasSourceBehindRestore(KeyWindows entry, long timeNanos) {
+    return entry.progress != null
+        && !state.restores().gaps().isEmpty()
+        && entry.progress.sources.stream()
+            .anyMatch(source ->
+                source.watermarkNanos < timeNanos
+                    && isInterruptedByRestore(source.lastNanos)
+                    && !hasEnded(source));
   }
 
   /** Returns whether a source that still sends the key has not passed {@code window}. */
@@ -291,7 +312,7 @@ final class WindowCloser {
       removed.addAll(
           setLaggingInputs(
               entry,
-              timing.isSort() && state.restores().hasGapBetween(lastNanos, idleFromNanos)
+              isInterruptedByRestore(lastNanos) || hasSourceBehindRestore(entry, Long.MAX_VALUE)
                   ? entry.drainRecords(this::isEmittable)
                   : entry.splitWindows(this::isEmittable, timing)));
     }
