@@ -54,7 +54,7 @@ final class StepKnownBugsTest {
     startPipeline("{'window': {'time': 'time', 'size': '10s', 'correctFor': '1d'}}");
     String text = "x".repeat(textLength);
     for (int index = 0; index < 50; index++) {
-      appendReading(10 * index, 0, text);
+      appendReading(10L * index, 0, text);
     }
     assertThat(listValues("recordCount")).hasSize(49).containsOnly(1L);
 
