@@ -178,7 +178,7 @@ final class ChangePlanner {
         }
         String planConflict = laterChanges.findPlanConflict(plan.summary());
         if (planConflict == null) {
-          planConflict = findOrderConflict(request, graph, plan);
+          planConflict = findOrderConflict(request, graph, plan, laterChanges.isGuardRevert());
         }
         if (planConflict == null) {
           planConflict = findKeyMoveConflict(request, plan.summary());
@@ -216,12 +216,15 @@ final class ChangePlanner {
   }
 
   private static @Nullable String findOrderConflict(
-      ChangeRequest request, Graph graph, PlanResult.Plan plan) {
+      ChangeRequest request, Graph graph, PlanResult.Plan plan, boolean isGuardRevert) {
     if (!request.requiresOrder()) {
       return null;
     }
     String conflict = SortBypasses.findConflict(graph, plan);
-    return conflict != null ? conflict : SortInterruptions.findConflict(graph, plan);
+    // No operator can confirm a drain for a guard, and a refusal would keep the bad change.
+    return conflict != null || isGuardRevert
+        ? conflict
+        : SortInterruptions.findConflict(graph, plan);
   }
 
   private static @Nullable String findKeyMoveConflict(ChangeRequest request, PlanSummary plan) {

@@ -41,6 +41,10 @@ final class LaterChanges {
             Objects.requireNonNullElse(request.baseRevision(), recentRevision));
   }
 
+  boolean isGuardRevert() {
+    return revertedChange != null;
+  }
+
   /** Returns why the request's base revision does not permit it on {@code plannedRevision}. */
   @Nullable String findBaseConflict(long plannedRevision) {
     Long baseRevision = request.baseRevision();

@@ -38,9 +38,7 @@ public final class Guards {
         false,
         operations,
         Objects.requireNonNull(change.guard()).scopes(),
-        // The way back from a drain of a sort is another one.
-        plan.windows().stream()
-            .noneMatch(windows -> windows.effect() == PlanSummary.WindowEffect.DRAIN),
+        true,
         !change.redirectsAlias());
   }
 

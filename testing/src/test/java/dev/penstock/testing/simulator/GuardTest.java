@@ -96,6 +96,27 @@ class GuardTest {
     assertThat(revert.message()).isEqualTo("Revert revision 2: " + guard.reason());
   }
 
+  @Test
+  void revertsAChangeThatAddedAWindowBehindASort() {
+    String sort = "{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1s'}}";
+    createPipeline(sort, "");
+    ChangeView change =
+        applyGuarded(
+            "10m",
+            createJunction(BAD_FILTER + ", " + sort),
+            createNode(
+                "p.totals", "'kind': 'junction', 'inputs': ['step'], 'steps': [" + WINDOW + "]"));
+
+    for (int second = 0; second < 10; second++) {
+      appendValues(0, 100);
+      cluster.simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(getGuard(change).state())
+        .as(getGuard(change).reason())
+        .isEqualTo(Guard.State.REVERTED);
+  }
+
   @ParameterizedTest
   @MethodSource("listHarmlessChanges")
   void passesWithBurstsIdlePeriodsAndAStalledSink(String before, String after) {
