@@ -18,7 +18,8 @@ const { page, waitForElement } = driver;
 beforeEach(async () => {
   await page.goto(cluster.url);
   await page.evaluate(() => sessionStorage.clear());
-  await page.reload();
+  // Chromium can refuse Page.reload right after a navigation.
+  await page.goto(cluster.url);
 });
 afterEach((context) => driver.recoverFromFailure(context, cluster.readLogs));
 afterEach(() => assert.deepEqual(driver.violations.splice(0), []));

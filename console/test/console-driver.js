@@ -87,7 +87,8 @@ export async function startBrowser(origins, options = []) {
     async openSession(url, token, fragment) {
       await page.goto(url);
       await page.evaluate(() => sessionStorage.clear());
-      await page.reload();
+      // Chromium can refuse Page.reload right after a navigation.
+      await page.goto(url);
       await signIn(token);
       await page.goto(`${url}/#/${fragment}`);
     },

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -757,12 +758,23 @@ class RepairTest extends RepairFixture {
     Pipeline pipeline = createPipeline("guarded");
     pipeline.applyGraph(PASS, "guarded");
     String file = pipeline.writeGraph("{filter: value > -1}", "guarded");
-    assertThat(
-            pipeline
-                .runJson("apply", "--yes", "--watch=1ms", "-f", file)
-                .at("/guard/state")
-                .asString())
-        .isEqualTo("passed");
+    var unjudged = pipeline.runCommand("apply", "--yes", "--watch=1ms", "--output=json", "-f", file);
+    assertThat(unjudged.exitCode()).isOne();
+    assertThat(unjudged.out()).contains("no record in the change's scope could be compared");
+
+    Pipeline busy = createPipeline("watched");
+    busy.applyGraph(PASS, "watched");
+    String busyFile = busy.writeGraph("{filter: value > -1}", "watched");
+    var outcome =
+        CompletableFuture.supplyAsync(
+            () -> busy.runCommand("apply", "--yes", "--watch=5s", "--output=json", "-f", busyFile),
+            task -> Thread.ofVirtual().start(task));
+    for (long first = 0; !outcome.isDone(); first += 10) {
+      busy.sendValues(first, first + 9);
+    }
+    assertThat(outcome.join().exitCode()).as(outcome.join().toString()).isZero();
+    assertThat(outcome.join().getJson().at("/guard/state").asString()).isEqualTo("passed");
+
     file = pipeline.writeGraph("{filter: value >= 95}", "guarded");
     assertThat(
             pipeline
