@@ -176,6 +176,14 @@ class HttpSinkTest {
   }
 
   @Test
+  void rejectsARecordWhoseQuotedTextIsThatOfATlsRefusal() {
+    errorText = "{\"invalid\":\"The SSL certificate error\"}";
+    behavior = request -> request.body.contains("\"7-5\"") ? 400 : 200;
+    var _ = fixture.sendRecords(openSink(""), 20, "json", true);
+    fixture.assertDeliveredInOrder(5L);
+  }
+
+  @Test
   void shrinksRequestsAfter413() {
     behavior = request -> request.body.length() > 5000 ? 413 : 200;
     var _ = fixture.sendRecords(openSink(""), 2000, "json", true);

@@ -362,6 +362,28 @@ class RegistryDecodingTest {
         .isEqualTo("{'v_wh':7}");
   }
 
+  @ParameterizedTest
+  @CsvSource({"declared, b", "descriptor, a"})
+  void selectsAMessageAfterAMapOfADescriptor(String numbering, String expectedField) throws Exception {
+    registryProperties = ",'messageIndexes':'%s'".formatted(numbering);
+    int id =
+        registerSchema(
+            "PROTOBUF",
+            encodeDescriptor(
+                """
+                message_type { name: 'M'
+                  field { name: 'tags' number: 1 label: LABEL_REPEATED type_name: '.M.TagsEntry' }
+                  nested_type { name: 'TagsEntry' options { map_entry: true }
+                    field { name: 'key' number: 1 type: TYPE_STRING }
+                    field { name: 'value' number: 2 type: TYPE_STRING } }
+                  nested_type { name: 'A' field { name: 'a' number: 1 type: TYPE_INT32 } }
+                  nested_type { name: 'B' field { name: 'b' number: 1 type: TYPE_INT32 } } }
+                """));
+    MessageDecoder decoder = createDecoder("protobuf", "a:int? b:int?", "");
+    assertThat(decodeRows(decoder, null, frameHex(id, "04 00020807")))
+        .contains("'%s':7".formatted(expectedField));
+  }
+
   private static String encodeDescriptor(String text) throws Exception {
     return Base64.getEncoder()
         .encodeToString(

@@ -36,10 +36,13 @@ final class HttpLane implements HttpConnection.Listener {
 
   /**
    * The pages with which nginx, Apache and Go refuse a connection's TLS, whatever its records are.
+   * They match from the start of the body, because a rejection can quote a record's text.
    */
   private static final Pattern CONNECTION_REFUSAL =
       Pattern.compile(
-          "The SSL certificate error|No required SSL certificate was sent|plain HTTP request was sent to HTTPS port|speaking plain HTTP to an SSL-enabled server|Client sent an HTTP request to an HTTPS server");
+          "<html>\\s*<head><title>400 (The SSL certificate error|No required SSL certificate was sent|The plain HTTP request was sent to HTTPS port)</title>"
+              + "|<!DOCTYPE (?s:.*)Reason: You're speaking plain HTTP to an SSL-enabled server port\\.<br />"
+              + "|Client sent an HTTP request to an HTTPS server");
 
   private record Request(
       HttpConnection connection, Chunk chunk, int bodyBytes, Credentials credentials) {}
@@ -222,7 +225,7 @@ final class HttpLane implements HttpConnection.Listener {
       sizer.recordTooLarge(chunk.getEstimatedBytes());
     }
     if (isTooLarge
-        || (status == 400 && !CONNECTION_REFUSAL.matcher(body).find())
+        || (status == 400 && !CONNECTION_REFUSAL.matcher(body).lookingAt())
         || status == 422) {
       handleRejection(chunk, cause);
       return;

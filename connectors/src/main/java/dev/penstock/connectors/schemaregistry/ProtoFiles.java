@@ -128,7 +128,7 @@ final class ProtoFiles {
     }
   }
 
-  /** Returns false for the entry type of a {@code map<>} in a schema's text. */
+  /** Returns false for the entry type of a {@code map<>}. */
   static boolean isDeclared(Descriptor type) {
     return !type.getOptions().getMapEntry() || !type.getName().startsWith(ENTRY_PREFIX);
   }
@@ -137,7 +137,10 @@ final class ProtoFiles {
     // A declaration has a space, which base64 has not.
     if (text.strip().matches("[A-Za-z0-9+/]++={0,2}")) {
       try {
-        return FileDescriptorProto.parseFrom(Base64.getDecoder().decode(text.strip()));
+        FileDescriptorProto.Builder file =
+            FileDescriptorProto.parseFrom(Base64.getDecoder().decode(text.strip())).toBuilder();
+        file.getMessageTypeBuilderList().forEach(ProtoFiles::renameEntryTypes);
+        return file.build();
       } catch (InvalidProtocolBufferException e) {
         throw new FormatException("%s is no descriptor: %s".formatted(name, e.getMessage()));
       }
@@ -240,6 +243,20 @@ final class ProtoFiles {
                         .thenComparingInt(Location::getColumn)))
             .toList();
     message.clearNestedType().addAllNestedType(sorted);
+  }
+
+  /** Gives the entry types of a descriptor the prefix that those of a schema's text get. */
+  private static void renameEntryTypes(DescriptorProto.Builder message) {
+    for (DescriptorProto.Builder nested : message.getNestedTypeBuilderList()) {
+      if (nested.getOptions().getMapEntry()) {
+        String name = nested.getName();
+        nested.setName(ENTRY_PREFIX + name);
+        message.getFieldBuilderList().stream()
+            .filter(field -> field.getTypeName().equals(name) || field.getTypeName().endsWith(message.getName() + "." + name))
+            .forEach(field -> field.setTypeName(ENTRY_PREFIX + name));
+      }
+      renameEntryTypes(nested);
+    }
   }
 
   private static String formatEntryName(FieldElement map) {
