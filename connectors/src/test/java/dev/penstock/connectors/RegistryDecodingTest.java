@@ -364,7 +364,8 @@ class RegistryDecodingTest {
 
   @ParameterizedTest
   @CsvSource({"declared, b", "descriptor, a"})
-  void selectsAMessageAfterAMapOfADescriptor(String numbering, String expectedField) throws Exception {
+  void selectsAMessageAfterAMapOfADescriptor(String numbering, String expectedField)
+      throws Exception {
     registryProperties = ",'messageIndexes':'%s'".formatted(numbering);
     int id =
         registerSchema(

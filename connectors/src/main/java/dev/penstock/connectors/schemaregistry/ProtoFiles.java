@@ -252,7 +252,9 @@ final class ProtoFiles {
         String name = nested.getName();
         nested.setName(ENTRY_PREFIX + name);
         message.getFieldBuilderList().stream()
-            .filter(field -> field.getTypeName().equals(name) || field.getTypeName().endsWith(message.getName() + "." + name))
+            .filter(field ->
+                field.getTypeName().equals(name)
+                    || field.getTypeName().endsWith(message.getName() + "." + name))
             .forEach(field -> field.setTypeName(ENTRY_PREFIX + name));
       }
       renameEntryTypes(nested);

@@ -758,7 +758,8 @@ class RepairTest extends RepairFixture {
     Pipeline pipeline = createPipeline("guarded");
     pipeline.applyGraph(PASS, "guarded");
     String file = pipeline.writeGraph("{filter: value > -1}", "guarded");
-    var unjudged = pipeline.runCommand("apply", "--yes", "--watch=1ms", "--output=json", "-f", file);
+    var unjudged =
+        pipeline.runCommand("apply", "--yes", "--watch=1ms", "--output=json", "-f", file);
     assertThat(unjudged.exitCode()).isOne();
     assertThat(unjudged.out()).contains("no record in the change's scope could be compared");
 
