@@ -177,7 +177,7 @@ public final class Planner {
         for (GraphNode node : resolved.upserts()) {
           GraphNode renamed = renames.findOldNode(node.nodeId());
           GraphNode old = renamed == null ? graph.findNode(node.nodeId()) : renamed;
-          PointTags.checkEmitter(transition.graph(), node, old, problems);
+          PointTags.checkEmitter(transition.graph(), node, graph, old, problems);
           RemovedColumns.checkEmitter(node, old, problems);
         }
       }

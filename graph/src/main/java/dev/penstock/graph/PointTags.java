@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -29,10 +30,15 @@ final class PointTags {
   private PointTags() {}
 
   /**
-   * Reports the problems of {@code emitter} in {@code graph}, whose last version is {@code old}.
+   * Reports the problems of {@code emitter} in {@code graph}, whose last version is {@code old} in
+   * {@code oldGraph}.
    */
   static void checkEmitter(
-      Graph graph, GraphNode emitter, @Nullable GraphNode old, List<NodeProblem> problems) {
+      Graph graph,
+      GraphNode emitter,
+      Graph oldGraph,
+      @Nullable GraphNode old,
+      List<NodeProblem> problems) {
     if (!writesPoints(emitter)) {
       return;
     }
@@ -89,6 +95,16 @@ final class PointTags {
         && flows.stream().anyMatch(PointTags::lacksFormerKey)) {
       report.accept(
           "No field holds the key from before a keyed relay, so the records of different former keys would be one InfluxDB point; keep that field, or list the fields that distinguish readings in 'tags'");
+    } else if (oldWriter != null
+        && hasTags(emitter)
+        && Stream.of("tags", "valueFields")
+            .allMatch(name ->
+                readDefinition(emitter).path(name).equals(readDefinition(oldWriter).path(name)))
+        && flows.stream().anyMatch(PointTags::lacksFormerKey)
+        && oldGraph.getFlows(oldWriter.nodeId()).values().stream()
+            .noneMatch(PointTags::lacksFormerKey)) {
+      report.accept(
+          "No field holds the key from before a keyed relay any longer, so the records of different former keys would be one InfluxDB point; keep that field, or confirm the series by an edit of 'tags' or 'valueFields' in this change");
     }
   }
 

@@ -59,6 +59,19 @@ class EmitterDeclarationsTest {
   }
 
   @Test
+  void requiresADecisionIfAnEmitterWithTagsLosesTheKeyFromBeforeARelay() {
+    graph.commit(
+        putIngestor(",'feeder':'string','channel':'int'"),
+        put("p.relay", "{'kind':'relay','inputs':['in'],'key':'feeder'}"),
+        TestGraph.putJunction("p.step", "'steps':[{'filter':'kwh > 0.0'}]", "relay"),
+        putInflux("step", ",'tags':['channel']"));
+    Operation drop = TestGraph.putJunction("p.step", "'steps':[{'drop':['meter']}]", "relay");
+    assertRefused("key from before a keyed relay", drop);
+    graph.commit(drop, putInflux("step", ",'tags':['channel'],'valueFields':['kwh']"));
+    graph.commit(putIngestor(",'feeder':'string','channel':'int','volts':'double'"));
+  }
+
+  @Test
   void requiresNoTagsForTheKeyFromBeforeARelay() {
     graph.commit(putIngestor(",'feeder':'string'"), putInflux("in", ""));
     assertThat(

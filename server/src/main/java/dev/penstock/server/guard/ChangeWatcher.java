@@ -320,7 +320,7 @@ final class ChangeWatcher implements AutoCloseable {
             selectTurn(List.copyOf(emitters.values()), MAX_CHECKED_SINK_COUNT).stream()
                 .map(emitter ->
                     check
-                        .checkEmitter(emitter, isAdded(emitter))
+                        .checkEmitter(emitter, findPredecessor(emitter))
                         .thenAcceptAsync(
                             result -> {
                               baselines.put(emitter.nodeKey(), result.baseline());
@@ -346,14 +346,21 @@ final class ChangeWatcher implements AutoCloseable {
     return emitters;
   }
 
-  /** Returns whether the graph without the change has neither the emitter nor its sink. */
-  private boolean isAdded(FlowNode emitter) {
-    return !revert.flowCountsByEmitter().containsKey(emitter.nodeId())
-        && revert.ingestors().stream()
+  private RejectionCheck.Predecessor findPredecessor(FlowNode emitter) {
+    List<FlowNode> earlierNodes =
+        revert.ingestors().stream()
             .map(CandidateFlows.Ingestor::after)
             .filter(Objects::nonNull)
             .flatMap(flow -> flow.nodes().stream())
-            .noneMatch(earlier -> NodePairs.continuesEmitter(emitter, earlier));
+            .filter(earlier -> NodePairs.continuesEmitter(emitter, earlier))
+            .toList();
+    if (revert.flowCountsByEmitter().containsKey(emitter.nodeId())
+        || earlierNodes.stream().anyMatch(earlier -> earlier.nodeId().equals(emitter.nodeId()))) {
+      return RejectionCheck.Predecessor.SAME_NODE;
+    }
+    return earlierNodes.isEmpty()
+        ? RejectionCheck.Predecessor.NONE
+        : RejectionCheck.Predecessor.DELETED_NODE;
   }
 
   /** Returns up to {@code maxCount} elements, and others for the next sample. */

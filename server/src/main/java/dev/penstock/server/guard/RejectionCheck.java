@@ -26,8 +26,15 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
   /** {@code baseline} has the records before the change that the emitter's tasks have counted. */
   record Result(SinkCounts baseline, @Nullable Finding finding) {}
 
-  /** {@code isAdded} says that the sink would get no records without the change. */
-  CompletableFuture<Result> checkEmitter(FlowNode emitter, boolean isAdded) {
+  /** What delivers to an emitter's sink without the change. */
+  enum Predecessor {
+    NONE,
+    SAME_NODE,
+    /** The counters of a deleted emitter end with its tasks. */
+    DELETED_NODE
+  }
+
+  CompletableFuture<Result> checkEmitter(FlowNode emitter, Predecessor predecessor) {
     return control
         .getNode(emitter.nodeId())
         .thenCompose(node -> {
@@ -41,7 +48,7 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
               .thenApply(_ ->
                   compareCounts(
                       emitter,
-                      isAdded,
+                      predecessor,
                       statuses.stream()
                           .flatMap(status -> status.resultNow().tasks().stream())
                           .toList()));
@@ -49,7 +56,7 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
   }
 
   private Result compareCounts(
-      FlowNode emitter, boolean isAdded, List<Inspector.TaskStatus> tasks) {
+      FlowNode emitter, Predecessor predecessor, List<Inspector.TaskStatus> tasks) {
     long endRevision = Objects.requireNonNull(job.scope().endRevisions().get(emitter.nodeId()));
     SinkCounts observed = sumCounts(tasks, 0, job.revision());
     SinkCounts stored = job.baselines().getOrDefault(emitter.nodeKey(), SinkCounts.NONE);
@@ -65,16 +72,21 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
             rejectedCount / divisor + job.maxOutputDrop());
     // The highest share before the change that agrees with the baseline.
     double upperBound =
-        isAdded
+        predecessor == Predecessor.NONE
             ? 0
             : (rejectedCount + 2 * Math.sqrt((double) rejectedCount) + UNSEEN_REJECTION_COUNT)
                 / divisor;
+    // A revert cannot raise the share of a sink that accepts nothing, so that needs no baseline.
+    boolean isTotalRejection =
+        predecessor == Predecessor.DELETED_NODE
+            && baseline.recordCount() == 0
+            && own.rejectedCount() == own.recordCount();
     Finding finding = null;
     if (exceedsShare(own, maxShare)) {
       finding =
           new Finding(
               describeCounts(emitter, own, baseline),
-              exceedsShare(own, upperBound)
+              isTotalRejection || exceedsShare(own, upperBound)
                   ? null
                   : "too few records from before the change are known");
     } else if (exceedsShare(total, maxShare)) {

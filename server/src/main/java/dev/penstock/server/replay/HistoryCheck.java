@@ -194,8 +194,10 @@ final class HistoryCheck {
     return logic;
   }
 
-  private static boolean isAppliedTo(Repair repair, FlowNode node) {
+  /** A replay to another emitter has altered neither this sink nor, uninstalled, the state. */
+  private boolean isAppliedTo(Repair repair, FlowNode node) {
     return repair.event().kind() == RepairEvent.Kind.REPLAY_APPLIED
+        && (repair.event().installsState() || repair.nodeId().equals(request.nodeId()))
         && repair.upstreamIds().contains(node.nodeId());
   }
 

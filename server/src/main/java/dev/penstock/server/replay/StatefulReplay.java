@@ -50,6 +50,7 @@ final class StatefulReplay implements AutoCloseable {
   private final DeliveryPacer pacer;
   private final ScratchJunctions scratch;
   private final @Nullable IdleKeyCheck idleKeys;
+  private final @Nullable SortedRowCheck sortedRows;
   private final SharedKeyCheck sharedKeys;
   private final List<String> omittedIngestorIds;
   private final FormerFlows formerFlows;
@@ -99,6 +100,10 @@ final class StatefulReplay implements AutoCloseable {
   private long lastRequestedNanos;
   private long endRevision = Long.MAX_VALUE;
   private long latestNanos;
+
+  /** The latest revision of an entry or boundary before the range. */
+  private long passedRevision;
+
   private @Nullable Input lastInput;
   private boolean hasFinishedHolders;
 
@@ -122,6 +127,7 @@ final class StatefulReplay implements AutoCloseable {
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
     idleKeys = pass == Pass.VERIFY ? new IdleKeyCheck(context) : null;
+    sortedRows = pass == Pass.VERIFY ? new SortedRowCheck(context) : null;
     omittedIngestorIds = replay.omittedIngestorIds();
     sharedKeys = new SharedKeyCheck(context, pass == Pass.VERIFY ? omittedIngestorIds : List.of());
     formerFlows = new FormerFlows(context, replay.warmUpLogic());
@@ -416,9 +422,16 @@ final class StatefulReplay implements AutoCloseable {
         boundaries.isEmpty() || boundaries.element().revision() > boundary.revision();
     hasReachedRange |=
         isLastOfChange && isInTimeRange && boundary.revision() == request.fromRevision();
+    passRevision(boundary.revision());
     if (isLastOfChange && !unreleasedKeys.isEmpty()) {
       // A junction that still holds requested records can pass them to the others.
       holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
+    }
+  }
+
+  private void passRevision(long revision) {
+    if (!hasReachedRange) {
+      passedRevision = Math.max(passedRevision, revision);
     }
   }
 
@@ -427,12 +440,17 @@ final class StatefulReplay implements AutoCloseable {
     Origin origin = entry.getOrigin();
     advanceTime(origin.ingestTimeNanos());
     hasReachedRange |= request.hasStarted(origin);
+    passRevision(origin.revision());
     String ingestorId = input.partition.getIngestorId();
     boolean hasStarted =
         request.hasStarted(origin)
             || (hasReachedRange && dependentIngestorIds.contains(ingestorId));
     boolean isRequested = hasStarted && !request.hasEnded(origin);
-    FlowGraph former = hasStarted ? null : formerFlows.findFlow(ingestorId, origin.revision());
+    FlowGraph former =
+        hasStarted ? null : formerFlows.findFlow(ingestorId, origin.revision(), passedRevision);
+    if (sortedRows != null) {
+      sortedRows.addEntry(origin, input.partition.flow(), former);
+    }
     if (isRequested) {
       input.startNumber = Math.min(input.startNumber, origin.firstRecordNumber());
       lastRequestedNanos = Math.max(lastRequestedNanos, origin.ingestTimeNanos());
@@ -484,6 +502,9 @@ final class StatefulReplay implements AutoCloseable {
     if (idleKeys != null) {
       outputs.forEach(
           (nodeKey, output) -> idleKeys.addRecords(nodeKey, output.records(), latestNanos));
+    }
+    if (sortedRows != null && hasReachedRange) {
+      sortedRows.checkOutputs(outputs);
     }
     if (!hasReachedRange || stepCount <= skippedStepCount) {
       return;

@@ -100,10 +100,13 @@ class ReplayHistoryTest extends ReplayFixture {
     }
 
     void waitForTotals(Long... totals) {
-      waitUntil(() ->
-          assertThat(getLatestById(name).values())
-              .extracting(record -> record.path("total").asLong())
-              .containsExactlyInAnyOrder(totals));
+      waitUntil(() -> assertTotals(totals));
+    }
+
+    void assertTotals(Long... totals) {
+      assertThat(getLatestById(name).values())
+          .extracting(record -> record.path("total").asLong())
+          .containsExactlyInAnyOrder(totals);
     }
 
     void replayExactly(String revision, String... options) {
@@ -164,6 +167,163 @@ class ReplayHistoryTest extends ReplayFixture {
 
     graph.sendValues("source", 1);
     graph.waitForTotals(10_000L, 10_020L, 10_050L, 10_080L);
+  }
+
+  @Test
+  void ignoresTheBackfillOfAnotherEmitter() throws IOException {
+    Graph graph = new Graph("backfilled", TOTAL);
+    String firstRevision = graph.applySteps(multiplyValue(10));
+    graph.sendValues("source", 1000);
+    graph.furtherNodes =
+        "copy: {kind: emitter, inputs: [step], sink: {type: http, url: '%s'}}"
+            .formatted(sink.getUrl("backfilledCopy"));
+    graph.applySteps(multiplyValue(20));
+    graph.pipeline.runJson(
+        "replay",
+        "backfilled.copy",
+        "--from-revision",
+        firstRevision,
+        "--rebuild-state",
+        "--id-suffix",
+        "",
+        "--yes");
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(multiplyValue(20));
+
+    graph.replayExactly(badRevision, "--install-state");
+
+    graph.waitForTotals(10_000L, 10_020L);
+  }
+
+  @Test
+  void keepsTheStepsThatAReplayGaveAnIngestorWithoutItsBarrier() throws IOException {
+    Graph graph = new Graph("repeated", TOTAL);
+    String priced = "priced: {kind: junction, inputs: [other], steps: [%s]}";
+    graph.stepInputs = "clean, priced";
+    graph.furtherNodes = priced.formatted(multiplyValue(10));
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.sendValues("other", 100);
+    graph.applySteps(PASS);
+    graph.furtherNodes = priced.formatted(multiplyValue(20));
+    graph.applySteps(PASS);
+    graph.replayExactly(badRevision, "--install-state");
+    graph.waitForTotals(1L, 2001L);
+    badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(PASS);
+
+    graph.replayExactly(badRevision, "--install-state");
+
+    graph.waitForTotals(1L, 2001L, 2002L);
+  }
+
+  @Test
+  void repeatsAnEarlierFilterInTheJunctionOfAWindow() throws IOException {
+    Graph graph = new Graph("edited", TOTAL);
+    String window =
+        "middle: {kind: junction, inputs: [clean], steps: [{filter: value > %d}, "
+            + TIME
+            + "{window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {value: {sum: value}}}}]}";
+    graph.stepInputs = "middle";
+    graph.furtherNodes = window.formatted(1);
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1, 2, 100);
+    graph.furtherNodes = window.formatted(0);
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 200);
+    graph.applySteps(PASS);
+    graph.waitForTotals(2L, 102L);
+
+    graph.replayExactly(badRevision);
+
+    graph.waitForTotals(2L, 102L, 302L);
+  }
+
+  @Test
+  void refusesToRepriceARecordThatASortHeldAtTheStart() throws IOException {
+    Graph graph = new Graph("held", TOTAL);
+    graph.cleanInputs = "sorted";
+    graph.furtherNodes =
+        "sorted: {kind: junction, inputs: [source], steps: ["
+            + TIME
+            + "{sort: {time: time, lateness: 50s, idleTimeout: 1h}}]}";
+    graph.applySteps(multiplyValue(10));
+    graph.sendValues("source", 1);
+    String badRevision = graph.applySteps(multiplyValue(200));
+    graph.sendValues("source", 100);
+    graph.applySteps(multiplyValue(20));
+    graph.sendValues("source", 200, 300);
+    graph.waitForTotals(10L, 20_010L, 24_010L);
+
+    graph.assertUntouched(badRevision, "held records from before the range");
+
+    graph.expectFailedReplay("replay5-2", badRevision, List.of(10L, 2010L, 6010L));
+  }
+
+  @Test
+  void omitsADeadLetterFromTheWarmUp() throws IOException {
+    Graph graph = new Graph("lettered", TOTAL + ", {set: {share: 10 / (value - 1000)}}");
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1000, 1);
+    graph.waitForTotals(1L);
+    graph.steps = TOTAL + ", {set: {share: 10 / (value + 1)}}";
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(PASS);
+
+    graph.replayExactly(badRevision);
+
+    expectFailure("replay5-4", () -> graph.assertTotals(1L, 2L));
+  }
+
+  @Test
+  void keepsThePriceOfAWindowThatASplitReleasedInTheWarmUp() throws IOException {
+    Graph graph = new Graph("released", TOTAL);
+    String nodes =
+        "middle: {kind: junction, inputs: [clean], steps: ["
+            + TIME
+            + "{window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {value: {sum: value}}}}]}\n"
+            + "      priced: {kind: junction, inputs: [middle], steps: [%s]}";
+    graph.stepInputs = "priced";
+    graph.furtherNodes = nodes.formatted(multiplyValue(10));
+    graph.applySteps("{filter: value > 0}");
+    graph.sendValues("source", 1);
+    graph.furtherNodes = nodes.formatted(multiplyValue(20));
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 100);
+    graph.applySteps(PASS);
+    graph.waitForTotals(10L);
+
+    graph.replayExactly(badRevision);
+
+    expectFailure("replay5-3", () -> graph.assertTotals(10L, 2010L));
+  }
+
+  @Test
+  void warmsUpAStateThatWasRenamedAfterTheRange() throws IOException {
+    Graph graph = new Graph("variable", TOTAL);
+    graph.stepInputs = "source";
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1000);
+    graph.steps = DROP + ", " + TOTAL;
+    String badRevision = graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    graph.steps = TOTAL;
+    String revertRevision = graph.applySteps(PASS);
+    resetStep(
+        "variable",
+        "{state: {sum: {initial: 0, update: state.sum + value}}}, {set: {total: state.sum}}");
+    graph.waitForTotals(1000L);
+
+    graph.replayExactly(badRevision, "--before-revision", revertRevision);
+
+    expectFailure("replay5-6", () -> graph.assertTotals(1000L, 1001L));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -192,6 +193,63 @@ class GuardTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(getGuard(change).state()).as(getGuard(change).reason()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13, REVERTED", "value + 1, PASSED"})
+  void revertsIfTheSinkOfARenamedEmitterRejectsEverything(
+      String expression, Guard.State expectedState) {
+    createPipeline(PASS, ", 'onReject': 'deadLetter'");
+
+    Guard guard =
+        appendAndWait(
+            applyGuarded(
+                "5s",
+                createJunction("{'set': {'value': '%s'}}".formatted(expression)),
+                Operation.delete("p.out"),
+                createNode(
+                    "p.renamed",
+                    "'kind': 'emitter', 'inputs': ['step'], 'onReject': 'deadLetter', 'sink': {'type': 'simulated', 'destination': 0}")));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void keepsAFilterWhoseLossALaterEditUpstreamCauses() {
+    String junction = "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]";
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", INGESTOR),
+            createNode("p.first", junction.formatted("in", PASS)),
+            createNode("p.step", junction.formatted("first", PASS)),
+            createEmitter("")));
+    ChangeView change =
+        applyGuarded(
+            "5s", createNode("p.step", junction.formatted("first", "{'filter': 'value < 1000'}")));
+    cluster.applyChange(
+        List.of(
+            createNode("p.first", junction.formatted("in", "{'set': {'value': 'value * 1000'}}"))));
+
+    Guard guard = appendAndWait(change);
+
+    expectFailure("replay5-11", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.REVERTED));
+  }
+
+  @Test
+  void revertsAChangeThatMakesMostRecordsLate() {
+    String window =
+        "{'set': {'time': 'timestamp(value < 10 ? 600 : 0)'}}, {'window': {'time': 'time', 'size': '1m', 'lateness': '%s'}}";
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", INGESTOR),
+            createJunction(window.formatted("1h")),
+            createNode(
+                "p.out",
+                "'kind': 'emitter', 'inputs': ['step:default'], 'sink': {'type': 'simulated', 'destination': 0}")));
+
+    Guard guard = appendAndWait(applyGuarded("5s", createJunction(window.formatted("0s"))));
+
+    expectFailure("replay5-10", () -> assertThat(guard.state()).isEqualTo(Guard.State.REVERTED));
   }
 
   @Test
