@@ -1,4 +1,4 @@
-# ingress-1, -2 and -3: `sendEncoded` decoded under another revision
+# ingress-1, ingress-2 and ingress-3: `sendEncoded` decoded under another revision
 
 **Found by** an independent test of the clients and formats.
 

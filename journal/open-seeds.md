@@ -1,4 +1,6 @@
-# Failing seeds that are not resolved (seeds-1)
+# Failing seeds of release 0.4.0 (seeds-1)
+
+They were resolved later: see seeds-1a to seeds-1d.
 
 Seeds shift between commits, so each reproduces only at its own. No checker was changed for these three.
 

@@ -244,6 +244,7 @@ class S3UploadTest {
   @ParameterizedTest
   @CsvSource({
     "north.other, 100000, parquet",
+    "south.other, 100000, parquet",
     "south.other, 2000, parquet",
     "north.other, 100000, json"
   })
