@@ -199,24 +199,46 @@ final class StreamEffects {
 
   /**
    * Returns whether a new input can await the barrier of the stream {@code key}, which then must
-   * not await the input's. Only an old stream omits an input: it has its old ones to carry the
-   * barrier, and every cycle of old and new edges has a new edge into an old stream.
+   * not await the input's. Only the owner of an old log omits an input: it has its old ones to
+   * carry the barrier, and every cycle of old and new edges has a new edge into such a node.
    */
   private boolean isReversed(long inputKey, long key) {
-    return oldGraph.startsStream(key)
+    GraphNode old = oldGraph.findNodeByKey(key);
+    return old != null
+        && old.ownsLog()
         && !oldGraph.getExecutedFlows(key).inputs().containsKey(inputKey)
         && Iterables.contains(
             Traverser.<Long>forGraph(this::findAwaitedKeys).breadthFirst(inputKey), key);
   }
 
-  /** Returns the streams whose barriers can precede that of {@code key}: inputs, and its parent. */
+  /**
+   * Returns the streams whose barriers can precede that of {@code key}: inputs, its parent, and the
+   * new streams through whose logs it has read.
+   */
   private Set<Long> findAwaitedKeys(long key) {
     Set<Long> keys = findInputKeys(key);
     GraphNode node = graph.findNodeByKey(key);
     if (node != null && oldGraph.startsStream(node.getParentKey())) {
       keys.add(node.getParentKey());
     }
+    GraphNode old = oldGraph.findNodeByKey(key);
+    if (old != null) {
+      for (GraphNode upstream :
+          Traverser.forGraph(this::listOldInputsInStream)
+              .breadthFirst(listOldInputsInStream(old))) {
+        if (upstream.ownsLog() && graph.startsStream(upstream.nodeKey())) {
+          keys.add(upstream.nodeKey());
+        }
+      }
+    }
     return keys;
+  }
+
+  private List<GraphNode> listOldInputsInStream(GraphNode node) {
+    return node.inputs().stream()
+        .map(edge -> oldGraph.getNode(edge.nodeId()))
+        .filter(input -> !oldGraph.startsStream(input.nodeKey()))
+        .toList();
   }
 
   private void addDrains(FlowChange change, Set<Long> parentKeys) {

@@ -28,12 +28,28 @@ public final class WaitCycles {
 
   /** Returns whether {@code segment} of an emitter's {@code flow} is the newest one of a cycle. */
   public boolean closesCycle(FlowRecord flow, FlowRecord.Segment segment) {
+    if (segment.predecessors().stream().anyMatch(id -> isMirroredBy(id, segment))) {
+      return true;
+    }
     List<Wait> waits =
         streamWaits(flow, segment).filter(wait -> wait.revision == segment.openRevision()).toList();
     return Streams.stream(
             Traverser.<Wait>forGraph(wait -> listBlockingWaits(wait, segment.openRevision()))
                 .breadthFirst(waits))
         .anyMatch(wait -> wait.group.ingestorKey() == flow.id().ingestorKey());
+  }
+
+  /**
+   * A segment from before release 0.4.0 closes after the opening revision of the converted one that
+   * awaits it, and itself awaits the older rows of that stream.
+   */
+  private boolean isMirroredBy(SegmentId id, FlowRecord.Segment segment) {
+    FlowRecord stored = flows.find(id.flowId());
+    return stored != null
+        && stored.segments().stream()
+            .anyMatch(other ->
+                other.openRevision() == id.openRevision()
+                    && other.closeRevision() > segment.openRevision());
   }
 
   /**

@@ -61,7 +61,10 @@ final class RestoredIdTest {
         restored.runConfirmed("restore " + archive);
         completeWindows(restored, sink, 10, 11, 12);
         // A replay adds no tag, so the records of a later partition must not get one.
-        new Change(restored).putNode("p.in", INGESTOR.formatted(2)).commit();
+        new Change(restored)
+            .putNode("p.in", INGESTOR.formatted(2))
+            .setOption("allowReorder", true)
+            .commit();
         sendRecords(restored, 3, 2000, 3000);
         waitUntil("a later window closes", () -> listIds(sink, "window").size() >= 5);
       }

@@ -197,7 +197,7 @@ final class JunctionStreamTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void defersTheLaterRowsOfAnEmitterOutsideTheScope(boolean failsOver) {
+  void keepsTheSortedOrderWhileAnEmitterOfTheSinkWaits(boolean failsOver) {
     String sibling = "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': 1}";
     applyChange(
         createFilter("even", "sorted", "int(time) % 2 == 0"),
@@ -214,11 +214,11 @@ final class JunctionStreamTest {
       cluster.simulation.getServer("data-9").kill();
     }
     cluster.appendTimes("p.a", 100);
-    assertThat(awaitOutputs()).containsExactly("6 json");
+    assertThat(awaitOutputs()).isEmpty();
     cluster.setPaused("p.direct", false);
 
     assertThat(awaitOutputs())
-        .containsExactly("6 json", "1 json", "2 json", "3 json", "4 json", "15 json");
+        .containsExactly("1 json", "2 json", "3 json", "4 json", "6 json", "15 json");
     assertRetired();
   }
 
@@ -319,7 +319,7 @@ final class JunctionStreamTest {
   }
 
   @Test
-  void keepsTheOrderOfOlderSegmentsAroundAnExhaustedOneDuringADeferral() {
+  void keepsTheOrderOfOlderSegmentsAroundAnExhaustedOneDuringAWait() {
     applyChange(
         createFilter("early", "sorted", "int(time) < 50"),
         createFilter("direct", "a", "false"),
@@ -334,6 +334,8 @@ final class JunctionStreamTest {
     cluster.appendTimes("p.a", 100);
 
     cluster.setPaused("p.out", false);
+    assertThat(awaitOutputs()).isEmpty();
+    cluster.setPaused("p.direct", false);
 
     assertThat(awaitOutputs()).hasSize(10).isSorted();
   }

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Relays change their position on a path while a junction holds records. */
@@ -29,6 +30,7 @@ final class SwappedRelayTest {
   private static final int SECOND_RELAY = 12;
   private static final int KEYED_RELAY = 13;
   private static final int WINDOW = 14;
+  private static final int COUNTER = 15;
 
   @Test
   void deliversAfterARelayMovesBeforeTheSort() {
@@ -64,6 +66,23 @@ final class SwappedRelayTest {
     for (List<Integer> newOrder : listStreamOrders()) {
       checkGraphs(createChain(order.get(0), order.get(1)), createChain(Ints.toArray(newOrder)));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, WINDOW_4", "10, SORT_4", "13, WINDOW_4", "14, WINDOW_4"})
+  void deliversAfterAStatefulJunctionMovesBehindAStreamAndStartsOne(
+      int streamIndex, Holder holder) {
+    StreamGraph before = createChain(COUNTER, streamIndex);
+    StreamGraph after = createChain(streamIndex, COUNTER);
+    after.nodes.put(
+        COUNTER,
+        createJunction(
+            COUNTER, createInputs(streamIndex), Logic.EMPTY.withCounter(true).withHolder(holder)));
+    // The checker learns the order of a counter's inputs from an emitter that reads it directly.
+    before.nodes.put(1001, createEmitter(1001, createInputs(COUNTER), 2));
+    after.nodes.put(1001, before.nodes.get(1001));
+
+    checkGraphs(before, after, before);
   }
 
   static Collection<List<Integer>> listStreamOrders() {
@@ -102,6 +121,7 @@ final class SwappedRelayTest {
           switch (index) {
             case SORT -> createJunction(index, inputs, Logic.EMPTY.withHolder(Holder.SORT_4));
             case WINDOW -> createJunction(index, inputs, Logic.EMPTY.withHolder(Holder.WINDOW_4));
+            case COUNTER -> createJunction(index, inputs, Logic.EMPTY.withCounter(true));
             case KEYED_RELAY -> new StreamNode(index, Kind.KEYED_RELAY, inputs, 2, Logic.EMPTY, "");
             default -> createReplicatedRelay(index, inputs);
           });
