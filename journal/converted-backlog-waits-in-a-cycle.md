@@ -9,3 +9,5 @@ A converted segment also awaits the stored segment that it mirrors, which closes
 
 **Other tests.** Two cases of `JunctionStreamTest` expected the deferral after 1 s that D1 removed. They now require no output during the wait, and the sorted order after it.
 `RestoredIdTest` passes `allowReorder` to its edit of `partitions`.
+
+**Cost.** Such a segment defers its rows after 1 s even without a cycle, as in 0.4.0, which can unsort a backlog from before 0.4.0.

@@ -9,3 +9,5 @@ An independent test of the fixes of windows found it with 60,000 samples of one 
 **Test.** `KeyLimitTest.keepsTheEntryOfALargeKeyBelowTheLimitOfABatch`. The test of the former limit now sorts 12,000 records instead of 30,000.
 
 **Cost.** A key is drained, and its later records are reordered, from about 15,000 small records. Storing a key's records in pages would remove the limit.
+
+**Open.** Up to 4,096 records of 1 to 2 KiB still exceed the size of a batch, as in 0.4.0.
