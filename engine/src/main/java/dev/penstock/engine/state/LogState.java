@@ -6,6 +6,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.log.storage.OffsetRanges;
+import dev.penstock.operator.state.OverdueWindow;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
 import java.util.ArrayDeque;
@@ -145,6 +146,11 @@ public final class LogState {
       store = new PagedStateStore(true);
     }
     return store;
+  }
+
+  /** Unlike {@link #getStore}, it neither revokes a loan of the store nor waits for its tasks. */
+  public @Nullable OverdueWindow getOverdueWindow() {
+    return store == null ? null : store.getOverdueWindow();
   }
 
   public boolean isSpilled() {

@@ -363,7 +363,7 @@ final class LogOutput implements TaskOutput {
   /** A barrier can have emitted the window, so a report of an earlier revision does not count. */
   @Override
   public @Nullable String getWarning() {
-    OverdueWindow window = state.getStore().getOverdueWindow();
+    OverdueWindow window = state.getOverdueWindow();
     return window != null && window.streamRevision() == results.getOwnStream().barrierRevision()
         ? window.description()
         : null;
