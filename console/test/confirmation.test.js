@@ -18,8 +18,7 @@ const { page, waitForElement } = driver;
 beforeEach(async () => {
   await page.goto(cluster.url);
   await page.evaluate(() => sessionStorage.clear());
-  // Chromium can refuse Page.reload right after a navigation.
-  await page.goto(cluster.url);
+  await page.reload();
 });
 afterEach((context) => driver.recoverFromFailure(context, cluster.readLogs));
 afterEach(() => assert.deepEqual(driver.violations.splice(0), []));

@@ -87,8 +87,7 @@ export async function startBrowser(origins, options = []) {
     async openSession(url, token, fragment) {
       await page.goto(url);
       await page.evaluate(() => sessionStorage.clear());
-      // Chromium can refuse Page.reload right after a navigation.
-      await page.goto(url);
+      await page.reload();
       await signIn(token);
       await page.goto(`${url}/#/${fragment}`);
     },
