@@ -91,6 +91,7 @@ final class KafkaWriter implements SessionSink.Writer {
     } catch (ExecutionException e) {
       throw isFenced ? new IOException("The emitter's lease has ended before a request", e) : e;
     }
+    topicMonitor.checkWrite();
   }
 
   private boolean checkPermit() {
@@ -140,6 +141,7 @@ final class KafkaWriter implements SessionSink.Writer {
   public void close() {
     ProducerMemory.addProducers(-1);
     helper.shutdownNow();
+    topicMonitor.close();
     producer.close(Duration.ZERO);
   }
 

@@ -15,13 +15,14 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
-/** Checks topics with a short-lived admin client. Every method blocks. */
+/** Checks topics with an admin client. Every method blocks. */
 final class TopicChecks {
   /** An idle sink does not check its topic, so a warning lasts. */
   private static final Duration WARNING_DURATION = ChronoUnit.FOREVER.getDuration();
@@ -58,53 +59,86 @@ final class TopicChecks {
     return problems;
   }
 
-  /** Throws if the failure of one of the sink's brokers can lose what its replicas should keep. */
-  static void requireDurableTopic(KafkaSinkType.Settings settings, Session session)
+  /**
+   * Throws if the failure of one of the sink's brokers can lose what its replicas should keep.
+   *
+   * @return whether the topic has several replicas
+   */
+  static boolean requireDurableTopic(KafkaSinkType.Settings settings, Session session)
       throws Exception {
     Admin admin = Admin.create(settings.cluster().createClientConfig(session));
     try {
-      String topic = settings.topic();
-      int replicaCount =
-          session
-              .waitFor(admin.describeTopics(List.of(topic)).allTopicNames())
-              .values()
-              .iterator()
-              .next()
-              .partitions()
-              .getFirst()
-              .replicas()
-              .size();
-      ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-      Config config =
+      boolean isReplicated =
+          listPartitions(admin, settings.topic(), session).stream()
+              .anyMatch(partition -> partition.replicas().size() > 1);
+      requireDurableWrites(admin, settings.topic(), isReplicated, session);
+      return isReplicated;
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Throws if {@code topic} can acknowledge a message that only one of several replicas has. */
+  static void requireDurableWrites(Admin admin, String topic, boolean isReplicated, Session session)
+      throws Exception {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Config config;
+    try {
+      config =
           session
               .waitFor(admin.describeConfigs(List.of(resource)).all())
               .values()
               .iterator()
               .next();
-      if (isCompacted(config)) {
-        session.reportWarning(
-            "Topic '%s' is compacted, so only the last record of each key is certain to remain; change cleanup.policy, or set allowUnsafeTopic"
-                .formatted(topic),
-            WARNING_DURATION);
-      }
-      String setting = findUnsafeSetting(replicaCount, config);
-      if (setting != null) {
-        throw new IllegalStateException(
-            "Topic '%s' has %s, so one broker's failure can lose acknowledged messages; change it, or set allowUnsafeTopic"
-                .formatted(topic, setting));
-      }
     } catch (ExecutionException e) {
-      // Writing does not need the DescribeConfigs permission.
       if (!(e.getCause() instanceof AuthorizationException)) {
         throw e;
       }
+      // Writing needs no DescribeConfigs, but implies the permission to see the replicas.
       session.reportWarning(
           "Cannot check whether topic '%s' keeps acknowledged messages; grant DescribeConfigs, or set allowUnsafeTopic"
-              .formatted(settings.topic()),
+              .formatted(topic),
           WARNING_DURATION);
-    } finally {
-      admin.close(Duration.ZERO);
+      requireInSyncReplicas(topic, listPartitions(admin, topic, session));
+      return;
     }
+    if (isCompacted(config)) {
+      session.reportWarning(
+          "Topic '%s' is compacted, so only the last record of each key is certain to remain; change cleanup.policy, or set allowUnsafeTopic"
+              .formatted(topic),
+          WARNING_DURATION);
+    }
+    String setting = findUnsafeSetting(isReplicated ? 2 : 1, config);
+    if (setting != null) {
+      throw createUnsafeError(topic, setting);
+    }
+  }
+
+  /** Each replica that is in sync has every message that was acknowledged before. */
+  static void requireInSyncReplicas(String topic, List<TopicPartitionInfo> partitions) {
+    for (TopicPartitionInfo partition : partitions) {
+      if (partition.replicas().size() > 1 && partition.isr().size() < 2) {
+        throw createUnsafeError(
+            topic,
+            "fewer than 2 replicas of partition %d in sync".formatted(partition.partition()));
+      }
+    }
+  }
+
+  private static IllegalStateException createUnsafeError(String topic, String cause) {
+    return new IllegalStateException(
+        "Topic '%s' has %s, so one broker's failure can lose acknowledged messages; change it, or set allowUnsafeTopic"
+            .formatted(topic, cause));
+  }
+
+  private static List<TopicPartitionInfo> listPartitions(Admin admin, String topic, Session session)
+      throws Exception {
+    return session
+        .waitFor(admin.describeTopics(List.of(topic)).allTopicNames())
+        .values()
+        .iterator()
+        .next()
+        .partitions();
   }
 
   static boolean isCompacted(Config config) {

@@ -1,13 +1,18 @@
 package dev.penstock.connectors.kafka;
 
 import dev.penstock.connectors.session.SessionThread.Session;
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a sink's topic before its first write, and again while it writes. Not thread-safe. */
+/**
+ * Checks a sink's topic before its first write, periodically while it writes, and after each write
+ * if it has several replicas. Not thread-safe.
+ */
 final class TopicMonitor {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -17,6 +22,8 @@ final class TopicMonitor {
   private final KafkaSinkType.Settings settings;
   private final Session session;
   private boolean isChecked;
+  private boolean isReplicated;
+  private @Nullable Admin admin;
   private long checkNanos;
   private @Nullable FutureTask<Boolean> repeatedCheck;
 
@@ -28,7 +35,7 @@ final class TopicMonitor {
   /** Throws if the topic is unsafe, or if its first check fails. */
   void checkTopic() throws Exception {
     if (!isChecked) {
-      TopicChecks.requireDurableTopic(settings, session);
+      isReplicated = TopicChecks.requireDurableTopic(settings, session);
       isChecked = true;
       checkNanos = System.nanoTime();
     }
@@ -36,21 +43,36 @@ final class TopicMonitor {
     long ageNanos = System.nanoTime() - checkNanos;
     if (repeatedCheck == null && ageNanos > INTERVAL_NANOS) {
       checkNanos += ageNanos;
-      repeatedCheck =
-          new FutureTask<>(() -> {
-            TopicChecks.requireDurableTopic(settings, session);
-            return true;
-          });
+      repeatedCheck = new FutureTask<>(() -> TopicChecks.requireDurableTopic(settings, session));
       Thread.ofPlatform().daemon().name("penstock-connector-check").start(repeatedCheck);
       // Only a sink that was idle waits, because its last result is old.
       waitForRepeatedCheck(ageNanos > 2 * INTERVAL_NANOS ? MAX_WAIT_MILLIS : 0);
     }
   }
 
+  /**
+   * Throws unless the messages that were just acknowledged survive one broker's failure. An earlier
+   * check cannot tell, because the topic's settings may change at any time.
+   */
+  void checkWrite() throws Exception {
+    if (isReplicated) {
+      if (admin == null) {
+        admin = Admin.create(settings.cluster().createClientConfig(session));
+      }
+      TopicChecks.requireDurableWrites(admin, settings.topic(), true, session);
+    }
+  }
+
+  void close() {
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
+  }
+
   private void waitForRepeatedCheck(long timeoutMillis) throws InterruptedException {
     try {
       if (repeatedCheck != null) {
-        repeatedCheck.get(timeoutMillis, TimeUnit.MILLISECONDS);
+        isReplicated = repeatedCheck.get(timeoutMillis, TimeUnit.MILLISECONDS);
       }
     } catch (TimeoutException _) {
       return;

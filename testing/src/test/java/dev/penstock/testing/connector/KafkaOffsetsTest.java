@@ -640,14 +640,7 @@ final class KafkaOffsetsTest {
     SinkConnection sink = registry.openSink("p.out", JsonMapper.shared().valueToTree(definition));
     try {
       deliverRecords(sink);
-      var edit =
-          new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
-      kafka
-          .admin
-          .incrementalAlterConfigs(
-              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(edit)))
-          .all()
-          .get();
+      setConfig(new ConfigResource(ConfigResource.Type.TOPIC, topic), "cleanup.policy", "compact");
       waitUntil(() -> {
         deliverRecords(sink);
         assertThat(sink.getWarning()).contains("is compacted");
@@ -673,29 +666,42 @@ final class KafkaOffsetsTest {
       kafka.admin.createTopics(List.of(replicated)).all().get();
       deliverRecords(sink);
       var resource = new ConfigResource(ConfigResource.Type.TOPIC, replicatedTopic);
-      var edit = new AlterConfigOp(new ConfigEntry(setting, "1"), AlterConfigOp.OpType.SET);
-      kafka.admin.incrementalAlterConfigs(Map.of(resource, List.of(edit))).all().get();
-      waitUntil(() ->
-          assertThat(
-                  kafka
-                      .admin
-                      .describeConfigs(List.of(resource))
-                      .all()
-                      .get()
-                      .get(resource)
-                      .get(setting)
-                      .value())
-              .isEqualTo("1"));
+      setConfig(resource, setting, "1");
+      // A broker applies edits in order, and answers only for its own configuration.
+      for (String brokerId : List.of("1", "2")) {
+        var broker = new ConfigResource(ConfigResource.Type.BROKER, brokerId);
+        setConfig(broker, "log.cleaner.backoff.ms", "15001");
+        waitUntil(() ->
+            assertThat(
+                    kafka
+                        .admin
+                        .describeConfigs(List.of(broker))
+                        .all()
+                        .get()
+                        .get(broker)
+                        .get("log.cleaner.backoff.ms")
+                        .value())
+                .isEqualTo("15001"));
+      }
 
       CompletableFuture<List<RecordFailure>> outcome = sendRecords(sink);
 
       waitUntil(() -> assertThat(outcome.isDone() || sink.getError() != null).isTrue());
-      expectFailure("J2", () -> assertThat(outcome).isNotDone());
+      assertThat(outcome).isNotDone();
+      assertThat(sink.getError()).contains("min.insync.replicas=1");
+
+      setConfig(resource, setting, "2");
+      assertThat(outcome.get()).isEmpty();
     } finally {
       sink.close();
       second.destroyForcibly().waitFor();
       kafka.admin.unregisterBroker(2).all().get();
     }
+  }
+
+  private void setConfig(ConfigResource resource, String name, String value) throws Exception {
+    var edit = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    kafka.admin.incrementalAlterConfigs(Map.of(resource, List.of(edit))).all().get();
   }
 
   @Test
