@@ -14,4 +14,4 @@
 
 **Why no generator reached it.** Tables are written by hand in these tests.
 
-**Remaining.** A trigger that returns OLD is not noticed in a table that also has a trigger on INSERT. A replay under `upsertKey` does not check for a skipped update.
+**Later.** [connectors5-5](connectors5-5-postgres-triggers-miscount.md) replaced the repeated update for fields.

@@ -1,7 +1,6 @@
 package dev.penstock.connectors.postgres;
 
 import dev.penstock.connectors.delivery.Chunk;
-import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
@@ -42,7 +41,7 @@ final class KeyedUpsert {
             .filter(name -> written.indexOf(name) < 0 && table.columns().containsKey(name))
             .toList();
     String assignments =
-        TargetTable.joinColumns(listUpdatedNames(table, written), "? = excluded.?", ", ")
+        TargetTable.joinColumns(table.listUpdatedNames(written), "? = excluded.?", ", ")
             + TargetTable.joinColumns(resetNames, ", ? = DEFAULT", "");
     UpsertOrder order = UpsertOrder.create(table, chunk);
     String condition =
@@ -57,6 +56,12 @@ final class KeyedUpsert {
           connection,
           table.formatInsert(
               written, filter, "UPDATE SET %s WHERE %s".formatted(assignments, condition)));
+      if (table.hasTriggers()
+          && (chunk.isReplay() || chunk.isCorrection())
+          && chunk.acceptsFailures()) {
+        ConflictProbe.findDifferingIds(connection, table, chunk.getSchema(), filter, condition)
+            .forEach(id -> errorsById.put(id, RowCorrection.formatSkipError(table)));
+      }
     }
     return errorsById;
   }
@@ -64,7 +69,7 @@ final class KeyedUpsert {
   /** Returns why the user cannot replace the rows of {@code table}. */
   static List<String> listMissingPrivileges(TargetTable table, Schema written) {
     List<String> names =
-        listUpdatedNames(table, written).stream()
+        table.listUpdatedNames(written).stream()
             .filter(name -> {
               TargetTable.TableColumn column = table.columns().get(name);
               return column != null && !(column.readable() && column.updatable());
@@ -75,13 +80,6 @@ final class KeyedUpsert {
         : List.of(
             "upsertKey needs SELECT and UPDATE on the columns %s of table %s"
                 .formatted(names, table.name()));
-  }
-
-  private static List<String> listUpdatedNames(TargetTable table, Schema written) {
-    return written.fields().stream()
-        .map(Field::name)
-        .filter(name -> !table.upsertKey().contains(name))
-        .toList();
   }
 
   /** Returns an error for each replayed record that may be newer or older than its stored row. */

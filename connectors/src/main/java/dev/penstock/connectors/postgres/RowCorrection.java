@@ -65,15 +65,17 @@ record RowCorrection(
               .formatted(table.name());
       redirectedIds.forEach(id -> correction.errorsById.put(id, error));
     }
-    String skipError =
-        "A row-level security policy or a trigger of table %s may have kept the row's former values; allow the user's UPDATE, or delete the row"
-            .formatted(table.name());
     for (UpdateCheck check : correction.checks) {
       check
           .findSkippedIds(connection, table)
-          .forEach(id -> correction.errorsById.putIfAbsent(id, skipError));
+          .forEach(id -> correction.errorsById.putIfAbsent(id, formatSkipError(table)));
     }
     return correction;
+  }
+
+  static String formatSkipError(TargetTable table) {
+    return "A row-level security policy or a trigger of table %s may have kept the row's former values; allow the user's UPDATE, or delete the row"
+        .formatted(table.name());
   }
 
   private static List<String> findRedirectedIds(Connection connection, TargetTable table)
@@ -105,7 +107,8 @@ record RowCorrection(
               differingIds,
               candidateCondition,
               difference != null,
-              table.formatUpdateStatement(schema, List.of())));
+              table.formatUpdateStatement(schema, List.of()),
+              difference == null || table.traits().hasChildren() ? null : schema));
     } else {
       String error =
           difference != null && !table.hasTriggers()
@@ -136,7 +139,8 @@ record RowCorrection(
                 staleIds,
                 column.staleCondition(),
                 column.isCertain(),
-                table.formatUpdateStatement(null, List.of(column))));
+                table.formatUpdateStatement(null, List.of(column)),
+                null));
       }
     }
     var undecidedNames = sink.readValue(SinkConnection.FORMER_FIELDS_PROPERTY).propertyNames();

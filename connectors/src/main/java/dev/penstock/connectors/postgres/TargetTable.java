@@ -384,6 +384,15 @@ record TargetTable(
     return field.type() == FieldType.BYTES ? "pg_catalog.decode(" + column + ", 'base64')" : column;
   }
 
+  /** Returns the columns of {@code written} that a conflict updates. */
+  List<String> listUpdatedNames(Schema written) {
+    List<String> keyNames = upsertKey.isEmpty() ? List.of("_id") : upsertKey;
+    return written.fields().stream()
+        .map(Field::name)
+        .filter(column -> !keyNames.contains(column))
+        .toList();
+  }
+
   Schema listWrittenFields(Schema schema) {
     List<Field> fields = new ArrayList<>(List.of(new Field("_id", FieldType.STRING, false)));
     if (columns.containsKey("_revision")) {

@@ -1,5 +1,6 @@
 package dev.penstock.connectors.postgres;
 
+import dev.penstock.core.data.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -7,6 +8,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that a correction's UPDATE has skipped, which a policy or a trigger does without
@@ -16,9 +18,14 @@ import java.util.Set;
  * @param staleCondition SQL that holds if the row {@code t} may still need it
  * @param isCertain false if {@code staleCondition} can also hold for a corrected row
  * @param updateStatement applies the update to each row {@code t} that meets its final condition
+ * @param upsertedSchema the fields, if the correction has set them through ON CONFLICT
  */
 record UpdateCheck(
-    List<String> ids, String staleCondition, boolean isCertain, String updateStatement) {
+    List<String> ids,
+    String staleCondition,
+    boolean isCertain,
+    String updateStatement,
+    @Nullable Schema upsertedSchema) {
   /** Must follow the correction's statements. */
   Set<String> findSkippedIds(Connection connection, TargetTable table) throws SQLException {
     if (ids.isEmpty() || !(table.hasTriggers() || table.traits().hasRowSecurity())) {
@@ -27,7 +34,14 @@ record UpdateCheck(
     Set<String> skippedIds =
         new HashSet<>(RowCorrection.queryIds(connection, "JOIN", table, staleCondition));
     skippedIds.retainAll(new HashSet<>(ids));
-    if (!skippedIds.isEmpty() && (!isCertain || table.traits().hasInsertTriggers())) {
+    if (skippedIds.isEmpty() || (isCertain && !table.traits().hasInsertTriggers())) {
+      return skippedIds;
+    }
+    if (upsertedSchema != null) {
+      skippedIds.retainAll(
+          new HashSet<>(
+              ConflictProbe.findDifferingIds(connection, table, upsertedSchema, "", "true")));
+    } else {
       findUpdatableIds(connection, skippedIds).forEach(skippedIds::remove);
     }
     return skippedIds;

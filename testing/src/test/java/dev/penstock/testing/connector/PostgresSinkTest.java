@@ -614,6 +614,8 @@ class PostgresSinkTest {
           skips_update | UPDATE           | RETURN NULL                              | 1 | 1, 2, 30
           keeps_values | UPDATE           | RETURN OLD                               | 1 | 1, 2, 30
           only_inserts | INSERT OR UPDATE | RETURN CASE TG_OP WHEN 'INSERT' THEN NEW END | 1 | 1, 2, 30
+          stamps_keeps | INSERT OR UPDATE | RETURN CASE TG_OP WHEN 'INSERT' THEN NEW ELSE OLD END | 1 | 1, 2, 30
+          suppresses   | INSERT OR UPDATE | NEW.value = -abs(NEW.value); RETURN CASE WHEN TG_OP = 'INSERT' OR NEW <> OLD THEN NEW END | 0 | -1, -20, -30
           negates      | INSERT OR UPDATE | NEW.value = -abs(NEW.value); RETURN NEW  | 0 | -1, -20, -30
           """)
   void reportsOnlyTheCorrectionsThatATriggerSkips(

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -89,6 +91,33 @@ class PostgresUpsertTest {
 
     deliverRecords(sink, createRecords(10, "", 31, 1), true);
     assertThat(readRows("latest")).isEqualTo("1-10 31");
+    sink.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          skipping | RETURN CASE TG_OP WHEN 'INSERT' THEN NEW END          | 1 | 1-8 10
+          keeping  | RETURN CASE TG_OP WHEN 'INSERT' THEN NEW ELSE OLD END | 1 | 1-8 10
+          negating | NEW.wh = -abs(NEW.wh); RETURN NEW                     | 0 | 1-8 -11
+          """)
+  void failsOnlyTheReplayedRecordsThatATriggerSkips(
+      String table, String body, int expectedFailureCount, String expectedRows) throws Exception {
+    SinkConnection sink = openSink(table, "meter");
+    server.execute(
+        """
+        CREATE FUNCTION run_%1$s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %2$s; END $$;
+        CREATE TRIGGER t BEFORE INSERT OR UPDATE ON %1$s FOR EACH ROW EXECUTE FUNCTION run_%1$s()
+        """
+            .formatted(table, body));
+    deliverRecords(sink, createRecords(8, "", 10, 1), false);
+
+    assertThat(deliverRecords(sink, createRecords(7, "", 5, 1), true)).as("older").isEmpty();
+    assertThat(deliverRecords(sink, createRecords(8, "", 11, 1), true))
+        .hasSize(expectedFailureCount);
+    assertThat(readRows(table)).isEqualTo(expectedRows);
     sink.close();
   }
 
