@@ -10,8 +10,6 @@ The causes are from reading the code, and the fixes are untried.
 | stalls5-3 | Yes | It stops at any later holding step, which holds drained records only for its own `idleTimeout` | Stop only at a step whose durations cover the drained sort's |
 | stalls5-4 | Yes | `SortExchanges` ignores a sink that is not behind the sort in the base graph, although the sort holds records for it | Count closed segments |
 | windows5-4 | No | A barrier of 0.4.0 has no `SourceChange`, and the fallback ignores re-keyed sources | Derive the successors at the conversion |
-| connectors5-1 | No | `IngestorPaths` keeps a field's own name beside `column.FIELD`, and the bytes there are copied as text | Copy them only if the column is absent |
-| connectors5-5 | Yes | With an INSERT trigger, `UpdateCheck` accepts any row that the repeated UPDATE returns | Compare the row before and after |
 | replay5-10 | Yes | `FlowTally` counts the route `late` as a window's output | Exclude that route |
 | replay5-11 | Yes | `FlowComparison.laterLogicIds` omits later edits upstream | Include them |
 

@@ -151,6 +151,7 @@ class RegistryDecodingTest {
           ['null','int'] | null | int? | null
           ['null','int'] | {'int':3} | int? | 3
           {'type':'enum','name':'E','symbols':['A','B']} | 'B' | string | 'B'
+          {'type':'bytes','logicalType':'decimal','precision':9,'scale':3.0} | '\\u0004\\u00d2' | double | 1.234
           {'type':'bytes','logicalType':'decimal','precision':9,'scale':3} | '\\u0004\\u00d2' | double | 1.234
           {'type':'long','logicalType':'timestamp-millis'} | -1 | timestamp | '1969-12-31T23:59:59.999Z'
           {'type':'long','logicalType':'timestamp-nanos'} | 1 | timestamp | '1970-01-01T00:00:00.000000001Z'
@@ -405,6 +406,34 @@ class RegistryDecodingTest {
     assertThatThrownBy(
             () -> decodeRows(decoder, frameHex(registerSchema("AVRO", "'bytes'"), "ff"), message))
         .isInstanceOf(FormatException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          int    | 'bytes' | UTF-8
+          string | 'bytes' | UTF-8
+          string | {'type':'fixed','name':'D','size':12,'logicalType':'duration'} | needs a bytes field
+          """)
+  void readsABinaryValueOfAFieldsOwnNameOnlyWithoutItsColumn(
+      String type, String avroType, String expectedCause) throws IOException {
+    MessageDecoder decoder =
+        createDecoder("avro", "id:%s?".formatted(type), ",'options':{'column.id':'serial'}");
+    String schemaStart =
+        "{'type':'record','name':'R','fields':[{'name':'id','type':%s}".formatted(avroType);
+    String binary = "'id':'%s'".formatted("ÿ".repeat(12));
+    byte[] withColumn =
+        encodeAvro(
+            schemaStart + ",{'name':'serial','type':'string'}]}", "{" + binary + ",'serial':'7'}");
+    byte[] withoutColumn = encodeAvro(schemaStart + "]}", "{" + binary + "}");
+
+    assertThat(decodeRows(decoder, null, withColumn)).matches("\\{'id':'?7'?}");
+    assertThatThrownBy(() -> decodeRows(decoder, null, withoutColumn))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining(expectedCause);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package dev.penstock.connectors.schemaregistry;
 
+import dev.penstock.connectors.schemaregistry.IngestorPaths.Target;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.format.FormatException;
 import dev.penstock.core.format.JsonWriter;
 import java.io.EOFException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
@@ -88,10 +90,11 @@ final class AvroTranscoder implements Transcoder {
 
   /** The only field of a key is parsed as text, whatever its name is. */
   private static IngestorPaths selectKeyPaths(Schema key, IngestorPaths paths) {
-    Map<String, FieldType> types = new HashMap<>(paths.typesByPath());
+    Map<String, Target> types = new HashMap<>(paths.typesByPath());
+    types.replaceAll((_, target) -> new Target(target.type(), false));
     for (Schema branch : key.isUnion() ? key.getTypes() : List.of(key)) {
       if (branch.getType() == Schema.Type.RECORD && branch.getFields().size() == 1) {
-        types.put(branch.getFields().getFirst().name(), FieldType.STRING);
+        types.put(branch.getFields().getFirst().name(), Target.TEXT);
       }
     }
     return new IngestorPaths(types, Map.of(), null);
@@ -197,7 +200,7 @@ final class AvroTranscoder implements Transcoder {
     if (paths.equals(IngestorPaths.NONE)) {
       return false;
     }
-    if (paths.findFieldType() != null || paths.isRecordsPath()) {
+    if (paths.findTarget() != null || paths.isRecordsPath()) {
       return true;
     }
     return switch (schema.getType()) {
@@ -257,8 +260,9 @@ final class AvroTranscoder implements Transcoder {
           Transcoder.writeDecimal(readBytes(input, length.readLength(input)), scale, output);
     }
     // Avro promotes string to bytes, and bytes to string, as UTF-8.
-    FieldType fieldType = paths.findFieldType();
-    if (fieldType == null ? isString : fieldType != FieldType.BYTES) {
+    Target target = paths.findTarget();
+    if (target == null ? isString : target.type() != FieldType.BYTES) {
+      boolean isFallback = target != null && target.isFallback();
       String logicalType = schema.getProp("logicalType");
       if (schema.getType() == Schema.Type.FIXED
           && "uuid".equals(logicalType)
@@ -269,10 +273,19 @@ final class AvroTranscoder implements Transcoder {
         };
       }
       if ("duration".equals(logicalType) || "big-decimal".equals(logicalType)) {
-        return (_, _) -> {
-          throw new FormatException(
-              "An Avro value of logicalType=%s can only fill a bytes field".formatted(logicalType));
+        return (input, output) -> {
+          if (!isFallback) {
+            throw new FormatException(
+                "An Avro value of logicalType=%s can only fill a bytes field"
+                    .formatted(logicalType));
+          }
+          var _ = readBytes(input, length.readLength(input));
+          output.writeInvalidValue(logicalType + " needs a bytes field");
         };
+      }
+      if (isFallback) {
+        return (input, output) ->
+            output.writeBytesAsString(readBytes(input, length.readLength(input)));
       }
       return (input, output) -> {
         byte[] utf8 = readBytes(input, length.readLength(input));
@@ -282,12 +295,12 @@ final class AvroTranscoder implements Transcoder {
     return (input, output) -> output.writeBase64(readBytes(input, length.readLength(input)));
   }
 
-  /** Registries accept a scale that is a string. */
+  /** Registries accept a scale such as "2" or 2.0. */
   private static int readScale(Schema decimal) {
     String scale = Objects.toString(decimal.getObjectProp("scale"), "0");
     try {
-      return Integer.parseInt(scale);
-    } catch (NumberFormatException _) {
+      return new BigDecimal(scale).intValueExact();
+    } catch (NumberFormatException | ArithmeticException _) {
       throw new FormatException("a decimal has scale=%s, which is no integer".formatted(scale));
     }
   }

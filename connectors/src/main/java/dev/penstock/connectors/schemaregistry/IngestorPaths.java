@@ -21,30 +21,44 @@ import tools.jackson.databind.JsonNode;
  * @param recordsPath null if the value does not contain the records
  */
 public record IngestorPaths(
-    Map<String, FieldType> typesByPath,
-    Map<String, FieldType> rootTypesByPath,
+    Map<String, Target> typesByPath,
+    Map<String, Target> rootTypesByPath,
     @Nullable String recordsPath) {
+  /**
+   * The field that a path fills.
+   *
+   * @param isFallback whether the path is read only in a record that lacks the field's column
+   */
+  public record Target(FieldType type, boolean isFallback) {
+    static final Target TEXT = new Target(FieldType.STRING, false);
+  }
+
   public static final IngestorPaths NONE = new IngestorPaths(Map.of(), Map.of(), null);
 
   /** Returns the paths of a whole message. */
   public static IngestorPaths of(JsonNode ingestor, Schema schema) {
     Map<String, String> options = IngestorOptions.readOptions(ingestor.path("options"));
     options.putAll(IngestorOptions.readOptions(ingestor.path("source").path("options")));
-    Map<String, FieldType> types = new HashMap<>();
-    schema.fields().forEach(field -> types.put(field.name(), field.type()));
+    Map<String, Target> types = new HashMap<>();
+    schema
+        .fields()
+        .forEach(field ->
+            types.put(
+                field.name(),
+                new Target(field.type(), options.containsKey("column." + field.name()))));
     for (Field field : schema.fields()) {
       String column = options.get("column." + field.name());
       if (column != null) {
-        types.put(column, field.type());
+        types.put(column, new Target(field.type(), false));
       }
     }
-    Map<String, FieldType> rootTypes = Map.copyOf(types);
-    types.put("", FieldType.STRING); // A key that is a single value is parsed as text.
+    Map<String, Target> rootTypes = Map.copyOf(types);
+    types.put("", Target.TEXT); // A key that is a single value is parsed as text.
     return new IngestorPaths(types, rootTypes, options.get("recordsPath"));
   }
 
-  /** Returns the type of the field that the value fills, or null. */
-  @Nullable FieldType findFieldType() {
+  /** Returns the field that the value fills, or null. */
+  @Nullable Target findTarget() {
     return typesByPath.get("");
   }
 
@@ -55,7 +69,7 @@ public record IngestorPaths(
   /** Returns the paths of the member, map entry or array index {@code name}. */
   IngestorPaths selectMember(String name) {
     String memberRecordsPath = recordsPath == null ? null : removePrefix(recordsPath, name);
-    Map<String, FieldType> types =
+    Map<String, Target> types =
         new HashMap<>("".equals(memberRecordsPath) ? rootTypesByPath : Map.of());
     typesByPath.forEach((path, type) -> {
       String memberPath = removePrefix(path, name);

@@ -79,6 +79,23 @@ public final class JsonWriter {
     writeString(utf8, utf8.length);
   }
 
+  /** Writes {@code bytes} as a string, or as an invalid value if they are not UTF-8. */
+  public void writeBytesAsString(byte[] bytes) {
+    if (Bytes.isUtf8(bytes, 0, bytes.length)) {
+      writeString(bytes, bytes.length);
+    } else {
+      writeInvalidValue("bytes that are not UTF-8");
+    }
+  }
+
+  /**
+   * Writes a value that the decoder can skip, and that fails a record if it fills a field of any
+   * type: {@code description} and an unpaired surrogate. The error quotes it.
+   */
+  public void writeInvalidValue(String description) {
+    writeLiteral("\"" + description + "\\udc00\"");
+  }
+
   /** The JSON decoder validates the encoding. */
   public void writeString(byte[] utf8, int length) {
     output.writeByte('"');
