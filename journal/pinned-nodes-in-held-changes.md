@@ -23,3 +23,7 @@ entries. Without a move, 128 MiB of further backlog added at most 0.3 MB in 14 s
 
 **Wrong guess: any move fails the test.** A forced move at the start of the measured period added 4.3 MB, because the former server frees those buffers. But the servers are sampled one after
 another, so a move between two samples counts the buffers twice or not at all. That matches the failure's size, and was not reproduced.
+
+**The cause (J73).** It failed again under load with pinned nodes, by 12.5 MB on the emitter's server. An emitter stops filling its window once its sink counts as stalled, so the window holds between
+0.25 and 16 MiB, and a restarted task fills it again from the backlog. A move showed 27 MB of growth in that way, and one run had 11 MiB in the window. The test now reads the window's size from `inputRecords`,
+bounds it by itself, and allows the rest of the heaps half of the former growth. It also runs with a remote and with a moved emitter.

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes around a sink that withholds its acknowledgements. */
 final class StalledSinkTest extends ClusterFixture {
@@ -17,9 +19,15 @@ final class StalledSinkTest extends ClusterFixture {
   private static final long MEASURED_MIB = 128;
   private static final int RECORDS_PER_MIB = 1024;
 
-  private record HeapSample(List<Long> liveBytes, List<String> primaries) {
-    long sumBytes() {
-      return liveBytes.stream().mapToLong(Long::longValue).sum();
+  /** An emitter's largest window, and the entry that exceeds it. */
+  private static final long MAX_IN_FLIGHT_MIB = 17;
+
+  /**
+   * How full the emitter's window is depends on what it has read before its sink counts as stalled.
+   */
+  private record HeapSample(List<Long> liveBytes, long inFlightBytes, List<String> primaries) {
+    long sumBytesOutsideWindow() {
+      return liveBytes.stream().mapToLong(Long::longValue).sum() - inFlightBytes;
     }
   }
 
@@ -44,7 +52,7 @@ final class StalledSinkTest extends ClusterFixture {
     pipeline.waitForDelivery();
     Change removal = pipeline.removeEmitter(createChange(), "stalled");
     assertThat(listGatedNodes(removal.commit())).containsExactly(stalled);
-    assertFlatMemoryWhileABacklogGrows();
+    assertFlatMemoryWhileABacklogGrows("data-1", "data-1");
     waitUntil(
         "the stall has lasted long enough",
         () -> {
@@ -58,6 +66,13 @@ final class StalledSinkTest extends ClusterFixture {
     sink.setMode(stalled, RecordingSink.Mode.ACCEPT);
     removal.waitUntilRetired();
     assertThat(sink.getRows(stalled)).extracting(RecordingSink.Row::format).contains("json", "csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"data-2, data-2", "data-1, data-2"})
+  void keepsTheBacklogOfARemoteOrMovedEmitterOnDisk(String firstServer, String secondServer)
+      throws IOException {
+    assertFlatMemoryWhileABacklogGrows(firstServer, secondServer);
   }
 
   @Test
@@ -171,26 +186,37 @@ final class StalledSinkTest extends ClusterFixture {
     sink.setMode(pipeline.getId("out"), RecordingSink.Mode.ACCEPT);
   }
 
-  /** The first part of the backlog fills the bounded buffers, and the second must stay on disk. */
-  private void assertFlatMemoryWhileABacklogGrows() throws IOException {
+  /**
+   * The first part of the backlog fills the bounded buffers, and the second must stay on disk. The
+   * emitter is on {@code firstServer}, and then on {@code secondServer}.
+   */
+  private void assertFlatMemoryWhileABacklogGrows(String firstServer, String secondServer)
+      throws IOException {
     String name = allocatePipelineName();
     String emitterId = name + ".out";
     sink.setMode(emitterId, RecordingSink.Mode.STALL);
-    // A primary that balancing moves would fill its buffers again on another server.
-    String pin = ", server: data-1";
+    String pinnedEmitter = formatEmitter("in", emitterId, "json") + ", server: ";
     createChange()
         .putNode(
-            name + ".in", "kind: ingestor, key: key, schema: {key: string, padding: string}" + pin)
-        .putNode(emitterId, formatEmitter("in", emitterId, "json") + pin)
+            name + ".in",
+            "kind: ingestor, key: key, schema: {key: string, padding: string}, server: data-1")
+        .putNode(emitterId, pinnedEmitter + firstServer)
         .commit();
+
+    waitUntil("the emitter is on its pin", () -> cluster.getPrimary(emitterId).equals(firstServer));
 
     postMebibytes(name + ".in", 0, BUFFERED_MIB);
     HeapSample before = sampleHeaps(name);
+    if (!secondServer.equals(firstServer)) {
+      createChange().putNode(emitterId, pinnedEmitter + secondServer).commit();
+      waitUntil("the emitter has moved", () -> cluster.getPrimary(emitterId).equals(secondServer));
+    }
     postMebibytes(name + ".in", BUFFERED_MIB, BUFFERED_MIB + MEASURED_MIB);
     HeapSample after = sampleHeaps(name);
-    assertThat(after.sumBytes() - before.sumBytes())
+    assertThat(after.inFlightBytes()).isLessThanOrEqualTo(MAX_IN_FLIGHT_MIB << 20);
+    assertThat(after.sumBytesOutsideWindow() - before.sumBytesOutsideWindow())
         .as("before=%s, after=%s", before, after)
-        .isLessThan((MEASURED_MIB << 20) / 8);
+        .isLessThan((MEASURED_MIB << 20) / 16);
     assertThat(cluster.getNode(emitterId).path("backlogRecords").asLong())
         .isEqualTo((BUFFERED_MIB + MEASURED_MIB) * RECORDS_PER_MIB);
 
@@ -213,8 +239,17 @@ final class StalledSinkTest extends ClusterFixture {
     for (String server : cluster.listServers("data")) {
       liveBytes.add(cluster.measureLiveHeapBytes(server));
     }
+    long sentCount =
+        cluster
+            .getDocument("/v1/status?pipeline=" + pipeline)
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("id").asString().equals(pipeline + ".out"))
+            .mapToLong(node -> node.path("inputRecords").asLong())
+            .sum();
     return new HeapSample(
         liveBytes,
+        (sentCount << 20) / RECORDS_PER_MIB,
         List.of(cluster.getPrimary(pipeline + ".in"), cluster.getPrimary(pipeline + ".out")));
   }
 

@@ -64,17 +64,26 @@ final class UnfinishedDrainTest {
       cluster.simulation.getServer(getSortPrimary()).kill();
     }
 
-    cluster.setPaused("p.out", false);
-    cluster.simulation.runFor(Duration.ofSeconds(20));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(countBulkTotals()).as("behind the full log of a paused emitter").isLessThan(20_000);
 
-    assertThat(
-            cluster.getOutputs().stream()
-                .filter(output -> output.destination() == 3)
-                .map(output -> String.valueOf(output.fields().get("key")))
-                .filter(key -> !HELD_KEYS.contains(key))
-                .distinct()
-                .count())
-        .isEqualTo(20_000);
+    cluster.setPaused("p.out", false);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    // Each round trip frees at most maxBacklog, so the duration depends on the number of keys.
+    for (long count = countBulkTotals(); count < 20_000; count = countBulkTotals()) {
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      assertThat(countBulkTotals()).isGreaterThanOrEqualTo(Math.min(20_000, count + 1200));
+    }
+  }
+
+  private long countBulkTotals() {
+    return cluster.getOutputs().stream()
+        .filter(output -> output.destination() == 3)
+        .map(output -> String.valueOf(output.fields().get("key")))
+        .filter(key -> !HELD_KEYS.contains(key))
+        .distinct()
+        .count();
   }
 
   @Test
