@@ -4,6 +4,7 @@ import dev.penstock.client.protocol.Frame;
 import dev.penstock.client.protocol.SchemaHashCache;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.ColumnBuilder;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.Formats;
@@ -88,6 +89,16 @@ final class BatchingProducer implements Producer {
   public RestoreHistory getRestoreHistory() {
     Frame.Layout layout = session.getLayout();
     return new RestoreHistory(layout.restoreGaps(), layout.timeNanos());
+  }
+
+  @Override
+  public List<String> getLineage() {
+    return session.getLayout().lineage();
+  }
+
+  @Override
+  public @Nullable FieldBinding getBinding() {
+    return session.getLayout().binding();
   }
 
   @Override

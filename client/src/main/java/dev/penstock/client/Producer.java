@@ -1,8 +1,11 @@
 package dev.penstock.client;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.FieldBinding;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends records to one ingestor, exactly once and in call order for each key. Thread-safe.
@@ -20,6 +23,16 @@ public interface Producer extends AutoCloseable {
 
   /** Returns the restores in the cluster's ancestry, as of the latest layout. */
   RestoreHistory getRestoreHistory();
+
+  /**
+   * Returns the name of the ingestor's current period between renames, and then those of the
+   * periods that it continues, nearest first. An id that no rename has involved is its own only
+   * period. The list is empty if the server is older than 0.5.0.
+   */
+  List<String> getLineage();
+
+  /** Returns the value to which the token limits the records, or null if it is no site token. */
+  @Nullable FieldBinding getBinding();
 
   /**
    * Queues one record, to be batched with others for the interval that the server advertises.

@@ -145,7 +145,9 @@ class StandbyConnectionTest {
                     Map.of(),
                     List.of(),
                     0,
-                    List.of()));
+                    List.of(),
+                    List.of(),
+                    null));
           }
           sendFrame(new Frame.Accepted(append.partitionId(), append.sequence(), 0, 1, revision));
         } else {
@@ -166,7 +168,9 @@ class StandbyConnectionTest {
                   Map.of(),
                   List.of(),
                   0,
-                  List.of()));
+                  List.of(),
+                  List.of(),
+                  null));
           hasSentLayout = true;
         }
       }

@@ -54,12 +54,12 @@ final class HttpSubmission {
 
   private final Context context;
   private final String ingestorId;
-  private final RequestId id;
   private final HttpBody body;
   private final long contentHash;
   private final Executor workers;
   private final LongConsumer decodedSizeListener;
 
+  private RequestId id;
   private int retryCount;
 
   HttpSubmission(
@@ -147,6 +147,16 @@ final class HttpSubmission {
     }
     if (verdict.isRefusal(Reason.INGESTOR_DELETED)) {
       return retryUnder(refreshRoute());
+    }
+    if (verdict instanceof AppendOutcome.Answered(AppendResult.Refused refused)
+        && refused.reason() == Reason.SEQUENCE_SKIPPED) {
+      // Each further range ends at a lower sequence, so this needs no limit.
+      id =
+          new RequestId(
+              Partitions.getSkippedProducerId(id.producerId(), refused.lastSequence()),
+              id.sequence());
+      return CompletableFuture.completedFuture(route)
+          .thenComposeAsync(same -> requestVerdict(same, false), workers);
     }
     if (verdict instanceof AppendOutcome.Answered(AppendResult.AcceptedShares former)
         && former.formerLayout() != null) {

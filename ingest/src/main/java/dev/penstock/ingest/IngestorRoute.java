@@ -12,6 +12,7 @@ import java.util.Map;
  * @param primaries the primary of partition i, whose log id is {@code firstPartitionId + i}
  * @param replicas the servers that are up and hold a replica of any partition
  * @param formerKeys the first partition id of each earlier partition count
+ * @param lineage the ingestor's period between renames, and then those that it continues
  * @param revision the latest revision that the answering control server had
  */
 public record IngestorRoute(
@@ -23,6 +24,7 @@ public record IngestorRoute(
     Map<String, String> options,
     List<Long> formerKeys,
     List<RestoreGap> restoreGaps,
+    List<String> lineage,
     long revision) {
   /**
    * A data server, or for a primary its shard, and the {@code host:port} of its native listener.
@@ -75,6 +77,7 @@ public record IngestorRoute(
         current.options(),
         formerKeys,
         restoreGaps,
+        lineage,
         revision);
   }
 }

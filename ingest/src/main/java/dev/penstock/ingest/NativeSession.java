@@ -195,6 +195,10 @@ final class NativeSession extends FrameHandler {
     }
   }
 
+  @Nullable FieldBinding getBinding() {
+    return binding;
+  }
+
   private void startProducer(Context shardContext, Frame.Hello received) {
     context = shardContext;
     appends =

@@ -295,6 +295,7 @@ final class RouteCache {
             base.options(),
             base.formerKeys(),
             base.restoreGaps(),
+            base.lineage(),
             base.revision()));
     Round round = rounds.get(claim.ingestorId());
     if (round != null && cached == null) {

@@ -93,7 +93,9 @@ final class SessionLayout {
                 found.options(),
                 found.formerKeys(),
                 context.routing().loop().getEpochNanos(),
-                found.restoreGaps()));
+                found.restoreGaps(),
+                found.lineage(),
+                session.getBinding()));
       }
       case Lookup.NotFound _ ->
           session.failConnection(Status.INGESTOR_NOT_FOUND, "No such ingestor: " + ingestorId);

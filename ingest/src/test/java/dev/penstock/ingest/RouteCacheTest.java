@@ -125,6 +125,7 @@ class RouteCacheTest implements ClusterDirectory, Network {
         Map.of(),
         formerKeys,
         List.of(),
+        List.of(),
         revision);
   }
 

@@ -231,6 +231,7 @@ final class TestCluster implements AutoCloseable, EventLoop, ClusterDirectory {
                       Map.of(),
                       List.of(),
                       restoreGaps,
+                      List.of(),
                       1),
                   true);
       execute(() -> callback.accept(lookup));

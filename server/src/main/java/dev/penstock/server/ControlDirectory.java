@@ -54,6 +54,7 @@ public final class ControlDirectory implements ClusterDirectory {
                                 location.options(),
                                 location.formerKeys(),
                                 location.restoreGaps(),
+                                location.lineage(),
                                 location.revision()),
                             control.getLeader() != null));
                   } else if (cause instanceof ControlException known

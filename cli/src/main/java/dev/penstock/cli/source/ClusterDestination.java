@@ -11,6 +11,7 @@ import dev.penstock.client.RestoreHistory;
 import dev.penstock.client.cluster.ClusterFile;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
@@ -41,6 +42,8 @@ final class ClusterDestination implements Destination, AutoCloseable {
   private final OutputBuffer body = new OutputBuffer();
   private String clusterId = "";
   private List<RestoreGap> restoreGaps = List.of();
+  private List<String> lineage = List.of();
+  private @Nullable FieldBinding binding;
   private Map<String, String> preconditions = Map.of();
 
   /** The cluster's wall clock less {@link System#nanoTime}. */
@@ -65,6 +68,8 @@ final class ClusterDestination implements Destination, AutoCloseable {
                 .openProducer(ingestorId, ProducerOptions.DEFAULT)
                 .get(LAYOUT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
       clusterId = producer.getClusterId();
+      lineage = producer.getLineage();
+      binding = producer.getBinding();
       RestoreHistory restores = producer.getRestoreHistory();
       restoreGaps = restores.gaps();
       // A server before release 0.5.0 reports no time.
@@ -117,6 +122,10 @@ final class ClusterDestination implements Destination, AutoCloseable {
                 : new InputSchema(
                     schema, IngestorOptions.readOptions(e.getProblem().path("options"))));
       }
+      if (e.getStatus() == 404) {
+        throw new IOException(
+            e.getMessage() + "; if it was renamed, put its new name in the command", e);
+      }
       throw e;
     }
   }
@@ -124,6 +133,16 @@ final class ClusterDestination implements Destination, AutoCloseable {
   @Override
   public List<RestoreGap> getRestoreGaps() {
     return restoreGaps;
+  }
+
+  @Override
+  public List<String> getLineage() {
+    return lineage.isEmpty() ? List.of(ingestorId) : lineage;
+  }
+
+  @Override
+  public @Nullable FieldBinding getBinding() {
+    return binding;
   }
 
   @Override

@@ -2,10 +2,12 @@ package dev.penstock.cli.source;
 
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.RestoreGap;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The ingestor that {@code send} writes to. */
 interface Destination {
@@ -14,6 +16,12 @@ interface Destination {
 
   /** Returns the gaps that came with the latest layout, oldest first. */
   List<RestoreGap> getRestoreGaps();
+
+  /** Returns {@link dev.penstock.client.Producer#getLineage}, which is not empty. */
+  List<String> getLineage();
+
+  /** Returns the binding of the token, as of the latest layout. */
+  @Nullable FieldBinding getBinding();
 
   /** Returns the current time by the cluster's wall clock. */
   long getClusterNanos();

@@ -231,7 +231,10 @@ final class FileSender {
   private Plan checkExtent(Checkpoint candidate) throws IOException {
     Summary summary =
         file.checkExtent(
-            candidate, checkpoint, count -> progress.accept("Checked %d records".formatted(count)));
+            candidate,
+            checkpoint,
+            destination.getBinding(),
+            count -> progress.accept("Checked %d records".formatted(count)));
     if (!candidate.contentHash().isEmpty()
         && !candidate.contentHash().equals(summary.contentHash())) {
       throw file.createChangedException();

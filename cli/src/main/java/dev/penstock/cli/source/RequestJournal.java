@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
@@ -37,6 +38,13 @@ final class RequestJournal {
       long firstRecord,
       long acknowledgedNanos,
       long restoreNanos) {}
+
+  /** Whether a backup has records of a file. Receipts that are absent may have expired. */
+  enum Evidence {
+    PRESENT,
+    ABSENT,
+    UNKNOWN
+  }
 
   private final Path path;
   private final Destination destination;
@@ -111,23 +119,46 @@ final class RequestJournal {
     return OptionalLong.empty();
   }
 
-  /** Returns whether the cluster has a receipt of the requests around the cut of {@code gap}. */
-  boolean hasRequestInBackup(RestoreGap gap) throws IOException {
+  /**
+   * Asks the cluster for a receipt of the requests of {@code file} around the cut of {@code gap}.
+   */
+  Evidence probeBackup(RestoreGap gap, CheckpointFile file) throws IOException {
     List<Entry> entries = Files.exists(path) ? readEntries(Long.MAX_VALUE) : List.of();
+    if (entries.isEmpty()) {
+      return probeExtent(gap, Objects.requireNonNull(file.read()), file.getSavedNanos());
+    }
     int earlierCount =
         (int)
             entries.stream()
                 .takeWhile(entry -> entry.acknowledgedNanos < gap.cutNanos() - MAX_SKEW_NANOS)
                 .count();
-    // A probe of a later request could use its sequence up, and hide the loss of those before it.
     for (Entry entry :
         entries.subList(
             Math.max(0, earlierCount - 1), Math.min(entries.size(), earlierCount + 1))) {
       if (entry.sequence >= 0 && destination.probeRequest(entry.producerId, entry.sequence)) {
-        return true;
+        return Evidence.PRESENT;
       }
     }
-    return false;
+    return earlierCount > 0 || entries.getFirst().firstRecord == UNKNOWN_RECORD
+        ? Evidence.UNKNOWN
+        : Evidence.ABSENT;
+  }
+
+  /** Without a journal, only the requests of the last extent are known. */
+  private Evidence probeExtent(RestoreGap gap, Checkpoint checkpoint, long savedNanos)
+      throws IOException {
+    // A probe would use up the sequence of a request that has no outcome yet.
+    if (checkpoint.sequence() == 0) {
+      return Evidence.UNKNOWN;
+    }
+    if (destination.probeRequest(checkpoint.producerId(), 0)) {
+      return Evidence.PRESENT;
+    }
+    Checkpoint.Extent extent = checkpoint.extent();
+    return savedNanos < gap.cutNanos() - MAX_SKEW_NANOS
+            || (extent != null && extent.firstRecord() > 0)
+        ? Evidence.UNKNOWN
+        : Evidence.ABSENT;
   }
 
   private long findRestoreNanos(long untilNanos) {

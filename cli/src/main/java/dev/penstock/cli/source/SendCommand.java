@@ -121,13 +121,13 @@ public final class SendCommand implements Callable<Integer> {
       } else {
         destination.rejectLaterRestores();
         try (CheckpointFile checkpoints =
-            CheckpointFile.openForCluster(
-                getStateDirectory(),
-                destination.getClusterId(),
-                destination,
-                clusterFile.token(),
-                ingestorId,
-                path)) {
+            new CheckpointDirectory(
+                    getStateDirectory(),
+                    destination.getClusterId(),
+                    destination,
+                    clusterFile.token(),
+                    path)
+                .openCheckpoint(again)) {
           result =
               sender.sendFile(
                   checkpoints, again, isGrowing, text -> terminal.printError("warning: " + text));

@@ -2,6 +2,7 @@ package dev.penstock.cli.source;
 
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.format.DecodeOptions;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
@@ -57,6 +58,11 @@ final class Sender {
           Batch batch = reader.readBatch();
           if (batch == null) {
             return new Result(sentCount, 0);
+          }
+          FieldBinding binding = destination.getBinding();
+          String violation = binding == null ? null : binding.findViolation(batch, sentCount);
+          if (violation != null) {
+            throw new IOException(violation);
           }
           destination.appendBatch(producerId, sequence, batch, schema.options());
           schemas.recordAcceptance();

@@ -1,8 +1,11 @@
 package dev.penstock.cli.source;
 
 import dev.penstock.cli.source.Checkpoint.Segment;
+import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.format.Format;
+import dev.penstock.core.format.FormatException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -139,9 +142,14 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
 
   /**
    * Decodes the extent of {@code checkpoint}, and reports each record count to {@code progress}.
-   * Throws unless the content that it reads starts with that of {@code earlier}.
+   * Throws unless the content that it reads starts with that of {@code earlier}, and the
+   * unacknowledged records satisfy {@code binding}.
    */
-  Summary checkExtent(Checkpoint checkpoint, Checkpoint earlier, LongConsumer progress)
+  Summary checkExtent(
+      Checkpoint checkpoint,
+      Checkpoint earlier,
+      @Nullable FieldBinding binding,
+      LongConsumer progress)
       throws IOException {
     try (RecordInput input = openInput()) {
       MessageDigest digest = createContentDigest(input, checkpoint.requireHistory().series());
@@ -156,7 +164,18 @@ record SourceFile(Path path, InputOptions options, InputOptions readerOptions) {
           createReader(
               new RecordInput(new DigestInputStream(stream, digest), input.format()), checkpoint);
       Map<Long, Long> checksums = new HashMap<>();
-      while (reader.readBatch() != null) {
+      for (Batch batch; (batch = reader.readBatch()) != null; ) {
+        long unsentCount =
+            Math.min(batch.rowCount(), reader.getRecordCount() - checkpoint.recordCount());
+        if (binding != null && unsentCount > 0) {
+          String violation =
+              binding.findViolation(
+                  batch.selectRange(batch.rowCount() - (int) unsentCount, batch.rowCount()),
+                  reader.getRecordCount() - unsentCount);
+          if (violation != null) {
+            throw new FormatException(violation);
+          }
+        }
         checksums.put(reader.getByteCount(), reader.getChecksum());
         progress.accept(reader.getRecordCount());
       }

@@ -3,11 +3,13 @@ package dev.penstock.cli.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.penstock.cli.Main;
 import dev.penstock.client.IngestorLayout;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
@@ -72,6 +74,8 @@ class SenderTest {
     String keyField = "meter";
     Map<String, String> options = Map.of();
     long lostResponseSequence = -1;
+    List<String> lineage = List.of("p.in");
+    FieldBinding binding;
     final List<RestoreGap> gaps = new ArrayList<>();
     long nowNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
     final Set<String> rejections = new HashSet<>();
@@ -90,6 +94,16 @@ class SenderTest {
     }
 
     @Override
+    public List<String> getLineage() {
+      return lineage;
+    }
+
+    @Override
+    public FieldBinding getBinding() {
+      return binding;
+    }
+
+    @Override
     public long getClusterNanos() {
       return nowNanos;
     }
@@ -104,8 +118,10 @@ class SenderTest {
       Map<String, byte[]> savedRequests = Map.copyOf(requests);
       List<Long> savedValues = List.copyOf(values);
       List<RestoreGap> savedGaps = List.copyOf(gaps);
+      List<String> savedLineage = lineage;
       long cutNanos = nowNanos;
       return () -> {
+        lineage = savedLineage;
         requests.clear();
         requests.putAll(savedRequests);
         values.clear();
@@ -161,7 +177,8 @@ class SenderTest {
 
   private Sender.Result sendFile(boolean again) throws IOException {
     try (CheckpointFile checkpoints =
-        CheckpointFile.openForCluster(directory, clusterId, ingestor, token, "p.in", file)) {
+        new CheckpointDirectory(directory, clusterId, ingestor, token, file)
+            .openCheckpoint(again)) {
       return new Sender(ingestor, file, null, options, _ -> {})
           .sendFile(checkpoints, again, isGrowing, warnings::add);
     }
@@ -265,8 +282,9 @@ class SenderTest {
     growAndSend(5);
   }
 
-  @Test
-  void continuesAfterRandomRestores() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAfterRandomRestores(boolean hasRenames) throws IOException {
     Random random = new Random(1);
     List<Runnable> restores = new ArrayList<>();
     for (int rowCount = 1; rowCount <= 40; rowCount++) {
@@ -280,7 +298,84 @@ class SenderTest {
       if (random.nextInt(4) > 0) {
         growAndSend(rowCount);
       }
+      if (hasRenames && random.nextInt(3) == 0) {
+        renameIngestor();
+      }
     }
+  }
+
+  /** Histories that diverge can give a period the same name. */
+  private void renameIngestor() {
+    List<String> lineage = new ArrayList<>(ingestor.lineage);
+    lineage.addFirst("p.renamed#" + lineage.size());
+    ingestor.lineage = lineage;
+  }
+
+  @Test
+  void resumesAfterARename() throws IOException {
+    interruptSend();
+    renameIngestor();
+    renameIngestor();
+    assertThat(sendFile(false).skippedCount()).isPositive();
+    assertEachRowArrivedOnce();
+  }
+
+  /** Leaves only the files that the {@code send} of 0.4.0 writes, and restores with a new token. */
+  private void restoreArchiveOfEarlierRelease(Runnable restore) throws IOException {
+    try (var paths = Files.newDirectoryStream(directory, "*.{requests,roots}")) {
+      for (Path path : paths) {
+        Files.delete(path);
+      }
+    }
+    restore.run();
+    clusterId = "cluster-2";
+    token = "token-2";
+  }
+
+  @Test
+  void findsTheCheckpointOfAnEarlierReleaseWithANewToken() throws IOException {
+    growAndSend(2);
+    restoreArchiveOfEarlierRelease(ingestor.takeBackup(""));
+    growAndSend(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void needsTheOriginalOfAFileWhoseReceiptsHaveExpired(boolean hasRecentFile) throws IOException {
+    Path oldFile = file;
+    growAndSend(2);
+    ingestor.nowNanos += TimeUnit.DAYS.toNanos(8);
+    ingestor.requests.clear();
+    Path recentFile = Files.writeString(directory.resolve("recent.csv"), "meter,value\nm,7\n");
+    file = recentFile;
+    sendFile(false);
+    restoreArchiveOfEarlierRelease(ingestor.takeBackup(""));
+    file = oldFile;
+
+    String refusal = catchThrowable(() -> sendFile(false)).getMessage();
+    assertThat(refusal).contains("clusterIds=[cluster-1]");
+    if (hasRecentFile) {
+      file = recentFile;
+      assertThat(sendFile(false).sentCount()).isZero();
+      file = oldFile;
+    } else {
+      Files.writeString(
+          Path.of(refusal.replaceFirst("(?s).* to (\\S+\\.original).*", "$1")), "cluster-1\n");
+    }
+
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(0, 2));
+  }
+
+  @Test
+  void checksOnlyTheUnsentRecordsAgainstTheBinding() throws IOException {
+    Files.writeString(file, "meter,value\nother,0\n");
+    sendFile(false);
+    ingestor.binding = new FieldBinding("meter", "m");
+    Files.writeString(file, "meter,value\nother,0\nm,1\nother,2\n");
+    assertThatThrownBy(() -> sendFile(false))
+        .hasMessageEndingWith("record 3 has another value\nNothing was sent.");
+    Files.writeString(file, "meter,value\nother,0\nm,1\nm,2\n");
+    assertThat(sendFile(false)).isEqualTo(new Sender.Result(2, 1));
   }
 
   @Test
@@ -350,7 +445,8 @@ class SenderTest {
                     Files.writeString(file, "meter,value\nm,14\nm,15\n", StandardOpenOption.WRITE))
                 .doesNotThrowAnyException();
     try (CheckpointFile checkpoints =
-        CheckpointFile.openForCluster(directory, clusterId, ingestor, token, "p.in", file)) {
+        new CheckpointDirectory(directory, clusterId, ingestor, token, file)
+            .openCheckpoint(false)) {
       new Sender(ingestor, file, null, options, completeLine)
           .sendFile(checkpoints, false, false, warnings::add);
     }

@@ -1,10 +1,12 @@
 package dev.penstock.client.protocol;
 
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A message of the native protocol. {@code docs/protocol.md} specifies the encoding. */
 public sealed interface Frame {
@@ -47,6 +49,8 @@ public sealed interface Frame {
    * @param formerPartitionIds the {@code firstPartitionId} of each earlier partition count
    * @param timeNanos the server's wall clock; 0 from a server before release 0.5.0
    * @param restoreGaps one for each restore in the cluster's ancestry, oldest first
+   * @param lineage see {@link dev.penstock.client.Producer#getLineage}
+   * @param binding that of the connection's token
    */
   record Layout(
       boolean current,
@@ -60,7 +64,9 @@ public sealed interface Frame {
       Map<String, String> options,
       List<Long> formerPartitionIds,
       long timeNanos,
-      List<RestoreGap> restoreGaps)
+      List<RestoreGap> restoreGaps,
+      List<String> lineage,
+      @Nullable FieldBinding binding)
       implements Frame {}
 
   /**

@@ -1,6 +1,7 @@
 package dev.penstock.client.protocol;
 
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
@@ -147,6 +148,14 @@ public final class FrameCodec {
               output.writeLong(gap.cutNanos()).writeLong(gap.restoreNanos()),
               gap.originalClusterId());
         }
+        output.writeInt(layout.lineage().size());
+        layout.lineage().forEach(period -> writeString(output, period));
+        FieldBinding binding = layout.binding();
+        output.writeBoolean(binding != null);
+        if (binding != null) {
+          writeString(output, binding.field());
+          writeString(output, binding.value());
+        }
       }
       case Frame.Append append -> {
         if (append.layoutHash() != 0) {
@@ -208,7 +217,11 @@ public final class FrameCodec {
               input.hasRemaining() ? readOptions(input) : Map.of(),
               input.hasRemaining() ? readList(input, ByteBuffer::getLong) : List.of(),
               input.hasRemaining() ? input.getLong() : 0,
-              input.hasRemaining() ? readList(input, FrameCodec::readRestoreGap) : List.of());
+              input.hasRemaining() ? readList(input, FrameCodec::readRestoreGap) : List.of(),
+              input.hasRemaining() ? readList(input, FrameCodec::readString) : List.of(),
+              input.hasRemaining() && input.get() != 0
+                  ? new FieldBinding(readString(input), readString(input))
+                  : null);
       case APPEND -> readAppend(input, 0, 0);
       case APPEND_EXACT -> readAppend(input, input.getLong(), 0);
       case APPEND_DECODED -> readAppend(input, 0, input.getLong());

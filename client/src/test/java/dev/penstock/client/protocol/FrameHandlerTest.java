@@ -3,6 +3,7 @@ package dev.penstock.client.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.FieldBinding;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
@@ -40,7 +41,9 @@ class FrameHandlerTest {
               Map.of("epochUnit", "ms"),
               List.of(),
               7,
-              List.of(new RestoreGap(5, 6, "original"))),
+              List.of(new RestoreGap(5, 6, "original")),
+              List.of("p.in#2", "p.old"),
+              new FieldBinding("site", "S-17")),
           new Frame.Append(1, 2, -1, 3, "json", ByteBuffer.wrap(new byte[300])),
           new Frame.Accepted(1, 2, 3, 4, 5),
           new Frame.Refused(1, 2, 3, Frame.Status.BACKPRESSURE, "full"),

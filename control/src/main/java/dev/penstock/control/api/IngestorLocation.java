@@ -11,6 +11,7 @@ import java.util.Map;
  * @param primaries the primary of partition i, whose log id is {@code nodeKey + i}
  * @param replicas the servers that are up, are not slow, and hold a replica of any partition
  * @param formerKeys the keys that the ingestor had with other partition counts
+ * @param lineage the periods of {@link dev.penstock.control.state.LineageTable}
  * @param revision the latest revision that the answering control server has
  */
 public record IngestorLocation(
@@ -23,4 +24,5 @@ public record IngestorLocation(
     Map<String, String> options,
     List<Long> formerKeys,
     List<RestoreGap> restoreGaps,
+    List<String> lineage,
     long revision) {}

@@ -112,6 +112,7 @@ final class Queries {
             SourceLogic.readOptions(node),
             node.formerKeys(),
             state.getRestoreGaps(),
+            state.getLineages().listPeriods(node.nodeId()),
             state.getHistory().getRevision()));
   }
 

@@ -45,6 +45,7 @@ public final class ControlState {
   final RemovedSourceTable removedSources = new RemovedSourceTable(recorder);
   final SinkUseTable sinkUses = new SinkUseTable(recorder, flows);
   final ReceiptHolders receiptHolders = new ReceiptHolders(recorder);
+  final LineageTable lineages = new LineageTable(recorder);
   final ChangeHistory history = new ChangeHistory(recorder);
   final AccessTable access = new AccessTable(recorder);
   final ReplayTable replays = new ReplayTable(recorder);
@@ -79,6 +80,10 @@ public final class ControlState {
   private @Nullable PendingRecord queuedChange;
 
   private long restoreId;
+
+  public LineageTable getLineages() {
+    return lineages;
+  }
 
   public List<RestoreGap> getRestoreGaps() {
     return restoreGaps;

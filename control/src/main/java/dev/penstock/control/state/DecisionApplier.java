@@ -43,6 +43,7 @@ public final class DecisionApplier {
           state.setIdentity(level, historyId);
       case TableUpdate.SetRestoreId(long restoreId) -> state.setRestoreId(restoreId);
       case TableUpdate.SetRestores(var gaps, var sourceKeys) -> state.setRestores(gaps, sourceKeys);
+      case TableUpdate.PutLineage(var lineage) -> state.lineages.putLineage(lineage);
       case TableUpdate.SetServer(String name, var server) -> {
         if (server == null) {
           state.removeServer(name);

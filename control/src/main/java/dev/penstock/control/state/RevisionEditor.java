@@ -109,7 +109,14 @@ final class RevisionEditor {
     editSources(sourceEdits, revision);
     // The pending change keeps their logs until the new ingestors have copied the receipts.
     holderKeys.forEach(key -> state.receiptHolders.remove(state.getNode(key)));
-    state.receiptHolders.renameForced(state.history.findRenames(revision));
+    Map<String, String> renames = state.history.findRenames(revision);
+    state.receiptHolders.renameForced(renames);
+    renames.forEach((nodeId, formerId) -> {
+      GraphNode node = state.graph.findNode(nodeId);
+      if (node != null && node.kind() == NodeKind.INGESTOR) {
+        state.lineages.addRename(nodeId, formerId, revision);
+      }
+    });
     if (commit.keepsReceipts()) {
       edit.removedNodeKeys()
           .forEach(key ->

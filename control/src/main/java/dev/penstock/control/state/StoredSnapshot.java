@@ -23,7 +23,8 @@ public record StoredSnapshot(
     Map<Long, StreamConversion> streamConversions,
     List<ReplayJob> replays,
     List<RestoreGap> restoreGaps,
-    List<Long> restoredSourceKeys) {
+    List<Long> restoredSourceKeys,
+    List<LineageTable.Lineage> lineages) {
   /** The first byte of the stored form. */
   public static final byte VERSION = 3;
 
@@ -53,6 +54,7 @@ public record StoredSnapshot(
     List<ReplayJob> replays = state.replays.copyAll();
     List<RestoreGap> restoreGaps = state.restoreGaps;
     List<Long> restoredSourceKeys = state.restoredSourceKeys;
+    List<LineageTable.Lineage> lineages = state.lineages.copyAll();
     int featureLevel = state.featureLevel;
     long historyId = state.historyId;
     Map<Long, LogRecovery> recoveries = new TreeMap<>(state.recoveries);
@@ -71,7 +73,8 @@ public record StoredSnapshot(
             streamConversions,
             replays,
             restoreGaps,
-            restoredSourceKeys);
+            restoredSourceKeys,
+            lineages);
   }
 
   /** Builds the state from a snapshot of any version. */
@@ -91,6 +94,7 @@ public record StoredSnapshot(
                   Map.of(),
                   List.of(),
                   List.of(),
+                  List.of(),
                   List.of());
           case 2 -> {
             Version2 old = StorageFormat.decode(Version2.class, bytes[0], bytes);
@@ -104,6 +108,7 @@ public record StoredSnapshot(
                 Map.of(),
                 0,
                 Map.of(),
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of());
@@ -125,6 +130,7 @@ public record StoredSnapshot(
     state.recoveries.putAll(stored.recoveries);
     state.history.expiredIds.restoreBlocks(stored.expiredChangeIds);
     stored.snapshot.restoreInto(state);
+    stored.lineages.forEach(state.lineages::putLineage);
     stored.replays.forEach(replay -> state.replays.setReplay(replay.id(), replay));
     stored.removedSources.forEach(source -> state.removedSources.update(source, true));
     return state;

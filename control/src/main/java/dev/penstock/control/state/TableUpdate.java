@@ -28,6 +28,8 @@ public sealed interface TableUpdate {
 
   record SetRestores(List<RestoreGap> gaps, List<Long> sourceKeys) implements TableUpdate {}
 
+  record PutLineage(LineageTable.Lineage lineage) implements TableUpdate {}
+
   record SetServer(String name, @Nullable ServerRecord server) implements TableUpdate {}
 
   record SetAssignment(long id, @Nullable Assignment assignment) implements TableUpdate {}

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 public record FieldBinding(String field, String value) {
   /** Returns why {@code batch} violates the binding, or null if it does not. */
   public @Nullable String findViolation(Batch batch) {
+    return findViolation(batch, 0);
+  }
+
+  /** Like {@link #findViolation(Batch)}, for a batch that follows {@code recordCount} records. */
+  public @Nullable String findViolation(Batch batch, long recordCount) {
     int index = batch.schema().indexOf(field);
     FieldType type = index < 0 ? null : batch.schema().getField(index).type();
     if (type != FieldType.STRING && type != FieldType.INT) {
@@ -18,7 +23,7 @@ public record FieldBinding(String field, String value) {
     IntPredicate hasValue = createMatcher(column);
     for (int row = 0; row < batch.rowCount(); row++) {
       if (column.isNull(row) || !hasValue.test(row)) {
-        return describeViolation("record " + (row + 1) + " has another value");
+        return describeViolation("record " + (recordCount + row + 1) + " has another value");
       }
     }
     return null;

@@ -43,6 +43,21 @@ public interface Partitions {
     return FORMER_PARTITION_PREFIX + partitionId + ":" + producerId;
   }
 
+  /**
+   * Returns the producer id of the requests that an HTTP producer has skipped with {@code
+   * endSequence}. No header contains a line break, so no source has that id.
+   */
+  static String getSkippedProducerId(String producerId, long endSequence) {
+    return getOriginalProducerId(producerId) + "\n" + endSequence;
+  }
+
+  /**
+   * Returns the {@code producerId} of {@link #getSkippedProducerId}, and any other id unchanged.
+   */
+  static String getOriginalProducerId(String producerId) {
+    return producerId.replaceFirst("\n\\d+$", "");
+  }
+
   /** Returns the index of the partition that gives the verdicts of an HTTP producer. */
   static int selectVerdictIndex(String producerId, int partitionCount) {
     return Math.floorMod(producerId.hashCode(), partitionCount);
@@ -268,6 +283,11 @@ public interface Partitions {
     /** A replaced ingestor accepted the request, and its record ids are unknown. */
     RECEIPTS_LOST,
     /** The request was found invalid, so no attempt of it is ever appended. */
-    REJECTED
+    REJECTED,
+    /**
+     * After a restore, the request {@code lastSequence} has overtaken this one. Send it under
+     * {@link #getSkippedProducerId}.
+     */
+    SEQUENCE_SKIPPED
   }
 }

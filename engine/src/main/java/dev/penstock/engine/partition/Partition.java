@@ -84,7 +84,7 @@ public final class Partition {
     receiptClock = new ReceiptClock(links, state.getProducers());
     expiry = new ProducerExpiry(writer, loop, receiptClock, exchange, outbox, this::getSettings);
     outbox.addDeliveryListener(this::reportIfDrained);
-    receipts = new PartitionReceipts(receiptClock, log, budget);
+    receipts = new PartitionReceipts(receiptClock, log, budget, expiry);
     requestsAwaitingBarrier =
         new HeldRequests(
             loop,
@@ -284,7 +284,11 @@ public final class Partition {
                 request.contentHash(),
                 null)
             : request;
-    if (request.verdictOffset() > 0 && entries.hasQueuedRequest(request.producerId())) {
+    // The order of shares and the skipped sequences follow from the producer's stored receipts.
+    if ((request.verdictOffset() > 0
+            || (request.producerId().startsWith(Partitions.HTTP_PRODUCER_PREFIX)
+                && receipts.isRestoreRecent()))
+        && entries.hasQueuedRequest(request.producerId())) {
       entries.appendQueued();
     }
     long lastSequence = entries.getLastSequence(subject.producerId());

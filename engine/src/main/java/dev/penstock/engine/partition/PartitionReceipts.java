@@ -1,5 +1,7 @@
 package dev.penstock.engine.partition;
 
+import dev.penstock.core.data.RestoreEpoch;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -17,6 +19,7 @@ import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +37,24 @@ final class PartitionReceipts {
   private final ProducerTable producers;
   private final ProducerBudget budget;
   private final String pipeline;
+  private final SkippedSequences skippedSequences;
+  private final ProducerExpiry expiry;
 
-  PartitionReceipts(ReceiptClock clock, ServingLog log, ProducerBudget budget) {
+  PartitionReceipts(
+      ReceiptClock clock, ServingLog log, ProducerBudget budget, ProducerExpiry expiry) {
+    this.expiry = expiry;
     this.clock = clock;
     this.log = log;
     this.budget = budget;
     producers = log.getWriter().getState().getPartition().getProducers();
     pipeline = NodeIds.getPipeline(log.getItem().nodeId());
+    skippedSequences = new SkippedSequences(producers);
+  }
+
+  /** Returns whether sources may still send what a restore has lost. */
+  boolean isRestoreRecent() {
+    List<RestoreGap> gaps = log.getItem().restoreGaps();
+    return !gaps.isEmpty() && !expiry.hasExpired(gaps.getLast().restoreNanos());
   }
 
   /**
@@ -69,6 +83,14 @@ final class PartitionReceipts {
 
   private AppendResult createSequenceConflict(
       String windowId, AppendRequest request, long lastSequence) {
+    OptionalLong rangeEnd = skippedSequences.findRangeEnd(request.producerId(), request.sequence());
+    if (rangeEnd.isPresent()) {
+      expiry.renewWindow(ProducerTable.SKIPPED_PREFIX + request.producerId());
+      return new AppendResult.Refused(
+          Reason.SEQUENCE_SKIPPED,
+          "The sequence was skipped after a restore",
+          rangeEnd.getAsLong());
+    }
     String subject =
         "Sequence " + request.sequence() + " of producer " + getClientProducerId(request);
     return producers.listReceipts(windowId).stream()
@@ -90,8 +112,7 @@ final class PartitionReceipts {
       return null;
     }
     String inheritedId = ProducerTable.INHERITED_PREFIX + request.producerId();
-    long inheritedSequence =
-        producers.listReceipts(inheritedId).stream().mapToLong(Receipt::sequence).max().orElse(-1);
+    long inheritedSequence = producers.getMaxSequence(inheritedId);
     if (request.sequence() <= inheritedSequence) {
       AppendResult inherited = findAccepted(inheritedId, request);
       return inherited == null
@@ -178,6 +199,14 @@ final class PartitionReceipts {
     Receipt receipt = createReceipt(request, rowCount, firstRecordNumber, schema, updates);
     boolean hasRestarted =
         request.verdictOffset() > 0 && request.sequence() <= producers.getLastSequence(producerId);
+    if (!request.isDecided() && isRestoreRecent()) {
+      skippedSequences.addRange(
+          producerId,
+          receipt,
+          RestoreEpoch.fromGeneration(log.getWriter().getGeneration()).getMinRecordNumber(),
+          clock.getNowNanos(),
+          updates);
+    }
     // An HTTP producer has one request in flight, so only its latest receipt is indispensable.
     updates.add(
         hasRestarted
@@ -277,7 +306,7 @@ final class PartitionReceipts {
 
   /** Returns the producer id without the prefix that separates the protocols. */
   private static String getClientProducerId(AppendRequest request) {
-    String id = request.producerId();
+    String id = Partitions.getOriginalProducerId(request.producerId());
     return isHttpProducer(id) ? id.substring(Partitions.HTTP_PRODUCER_PREFIX.length()) : id;
   }
 

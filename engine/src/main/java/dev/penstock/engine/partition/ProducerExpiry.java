@@ -64,6 +64,11 @@ final class ProducerExpiry {
     }
   }
 
+  /** Returns whether {@code epochNanos} of the wall clock is longer ago than the expiry. */
+  boolean hasExpired(long epochNanos) {
+    return loop.getEpochNanos() - epochNanos > settings.get().producerExpiryNanos();
+  }
+
   /** Removes some of the idle producers, and returns whether another call may remove more. */
   boolean removeExpired() {
     if (isInGracePeriod()) {

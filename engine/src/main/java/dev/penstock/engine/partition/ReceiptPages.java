@@ -139,13 +139,14 @@ final class ReceiptPages {
         : windowId;
   }
 
-  /** Rejections and inherited receipts have no record numbers of this partition. */
+  /** Rejections, skipped sequences and inherited receipts have no records in this partition. */
   private static List<Receipt> listNewReceipts(
       ProducerTable producers, String windowId, TableVersion copiedVersion) {
     return producers.listReceipts(windowId).stream()
         .filter(receipt ->
             receipt.firstRecordNumber() >= copiedVersion.recordNumber()
                 || windowId.startsWith(Partitions.REJECTION_PREFIX)
+                || windowId.startsWith(ProducerTable.SKIPPED_PREFIX)
                 || producers.getContext(receipt.schemaIndex()).originId()
                     != ProducerTable.OWN_ORIGIN)
         .toList();

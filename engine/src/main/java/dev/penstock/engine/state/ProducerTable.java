@@ -15,9 +15,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest receipts of each producer of one partition. A producer can have two more windows,
- * under prefixed ids, which answer only the exact retries of their requests: its rejected requests,
- * and those that a deleted ingestor of the same name accepted.
+ * The latest receipts of each producer of one partition. A producer can have three more windows,
+ * under prefixed ids: its rejected requests, those that a deleted ingestor of the same name
+ * accepted, and the sequences that it has skipped after a restore.
  */
 public final class ProducerTable {
   /** The origin of a receipt that this partition has given. */
@@ -28,6 +28,12 @@ public final class ProducerTable {
 
   /** Precedes a producer id in the id of its window from a deleted ingestor. */
   public static final String INHERITED_PREFIX = "i:";
+
+  /** Precedes a producer id in the id of its window of skipped sequences. */
+  public static final String SKIPPED_PREFIX = "s:";
+
+  private static final List<String> WINDOW_PREFIXES =
+      List.of(INHERITED_PREFIX, Partitions.REJECTION_PREFIX, SKIPPED_PREFIX);
 
   private static final int ENCODED_RECEIPT_BYTES = 24;
   private static final int RECEIPT_MEMORY_BYTES = 72;
@@ -65,11 +71,12 @@ public final class ProducerTable {
 
   /** Returns the id that the source chose, or that a server gave it, for the id of any window. */
   public static String getProducerId(String windowId) {
-    return windowId.startsWith(INHERITED_PREFIX)
-        ? windowId.substring(INHERITED_PREFIX.length())
-        : windowId.startsWith(Partitions.REJECTION_PREFIX)
-            ? windowId.substring(Partitions.REJECTION_PREFIX.length())
-            : windowId;
+    for (String prefix : WINDOW_PREFIXES) {
+      if (windowId.startsWith(prefix)) {
+        return windowId.substring(prefix.length());
+      }
+    }
+    return windowId;
   }
 
   /** Returns whether a later ingestor of the same name can get retries for this window. */
@@ -81,6 +88,11 @@ public final class ProducerTable {
   public long getLastSequence(String producerId) {
     Window window = windows.get(producerId);
     return window == null ? -1 : window.receipts.getLastSequence();
+  }
+
+  /** Returns the highest sequence of a window whose sequences may have restarted, or -1. */
+  public long getMaxSequence(String windowId) {
+    return listReceipts(windowId).stream().mapToLong(Receipt::sequence).max().orElse(-1);
   }
 
   public @Nullable Receipt findLastReceipt(String windowId) {

@@ -1,0 +1,57 @@
+package dev.penstock.control.state;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The lineage of each ingestor id that a rename has involved. A rename starts a new period of both
+ * its ids, named {@code ID#REVISION}, and the first period is named after the id alone. A lineage
+ * lists the current period, and then those whose receipts it has inherited. So a source that stores
+ * its progress by period can continue under either id, without changing the progress of the other.
+ */
+public final class LineageTable {
+  private static final int MAX_PERIOD_COUNT = 64;
+
+  /** The {@code periods} of {@code ingestorId}, nearest first. */
+  public record Lineage(String ingestorId, List<String> periods) {}
+
+  private final UpdateRecorder recorder;
+  private final Map<String, Lineage> lineagesById = new TreeMap<>();
+
+  LineageTable(UpdateRecorder recorder) {
+    this.recorder = recorder;
+  }
+
+  public List<String> listPeriods(String ingestorId) {
+    Lineage lineage = lineagesById.get(ingestorId);
+    return lineage == null ? List.of(ingestorId) : lineage.periods();
+  }
+
+  void addRename(String ingestorId, String formerId, long revision) {
+    startPeriod(ingestorId, revision, listPeriods(formerId));
+    startPeriod(formerId, revision, List.of());
+  }
+
+  private void startPeriod(String ingestorId, long revision, List<String> inheritedPeriods) {
+    putLineage(
+        new Lineage(
+            ingestorId,
+            Stream.of(
+                    List.of(ingestorId + "#" + revision), inheritedPeriods, listPeriods(ingestorId))
+                .flatMap(List::stream)
+                .distinct()
+                .limit(MAX_PERIOD_COUNT)
+                .toList()));
+  }
+
+  void putLineage(Lineage lineage) {
+    recorder.recordUpdate(() -> new TableUpdate.PutLineage(lineage));
+    lineagesById.put(lineage.ingestorId(), lineage);
+  }
+
+  List<Lineage> copyAll() {
+    return List.copyOf(lineagesById.values());
+  }
+}
