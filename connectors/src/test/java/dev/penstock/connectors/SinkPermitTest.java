@@ -2,6 +2,7 @@ package dev.penstock.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,8 +12,11 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,6 +24,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SinkPermitTest {
   private final AtomicBoolean isGranted = new AtomicBoolean(true);
@@ -95,6 +101,32 @@ class SinkPermitTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"influx, 1h, false", "json, 1s, true"})
+  void resetsTheConnectionOfAnAbandonedRequest(
+      String format, String timeout, boolean keepsPermit, @TempDir Path secrets)
+      throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        SinkFixture fixture = new SinkFixture(secrets)) {
+      SinkConnection sink =
+          fixture.openSink(
+              "{'type':'http','url':'http://127.0.0.1:%d/','timeout':'%s'}"
+                  .formatted(listener.getLocalPort(), timeout));
+      sink.send(
+          new SinkConnection.Delivery(
+              createRecords(1, 10), format, false, _ -> {}, isGranted::get));
+      try (Socket socket = listener.accept()) {
+        socket.setSoTimeout(30_000);
+        InputStream request = socket.getInputStream();
+        assertThat(request.read()).isEqualTo('P');
+
+        isGranted.set(keepsPermit);
+
+        assertThatThrownBy(request::readAllBytes).hasMessage("Connection reset");
+      }
+    }
+  }
+
   /** Fails the first request, during which the permit expires. */
   private void handleRequest(HttpExchange exchange) throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
@@ -111,9 +143,13 @@ class SinkPermitTest {
 
   private static void sendValue(
       SinkConnection sink, long partitionId, long value, SinkConnection.Permit permit) {
+    sink.send(
+        new SinkConnection.Delivery(
+            createRecords(partitionId, value), "json", false, _ -> {}, permit));
+  }
+
+  private static Records createRecords(long partitionId, long value) {
     Batch batch = Batch.fromRows(SinkFixture.SCHEMA, List.of(List.of("m" + partitionId, value)));
-    Records records =
-        Records.of(new Origin(partitionId, value, 1, 0), batch, batch.columns().getFirst());
-    sink.send(new SinkConnection.Delivery(records, "json", false, _ -> {}, permit));
+    return Records.of(new Origin(partitionId, value, 1, 0), batch, batch.columns().getFirst());
   }
 }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
@@ -116,10 +117,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void close() {
+    boolean isUnanswered = waiting && status == 0;
     closed = true;
     waiting = false;
 
     if (channel != null) {
+      if (isUnanswered && channel.isOpen()) {
+        // The kernel would otherwise keep sending the request, and it could follow later ones.
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      }
       var _ = channel.close();
     }
   }

@@ -44,6 +44,8 @@ final class HttpLane implements HttpConnection.Listener {
               + "|<!DOCTYPE (?s:.*)Reason: You're speaking plain HTTP to an SSL-enabled server port\\.<br />"
               + "|Client sent an HTTP request to an HTTPS server");
 
+  private static final long LEASE_CHECK_INTERVAL_MILLIS = 100;
+
   private record Request(
       HttpConnection connection, Chunk chunk, int bodyBytes, Credentials credentials) {}
 
@@ -55,6 +57,7 @@ final class HttpLane implements HttpConnection.Listener {
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
   private @Nullable Future<?> checkTimer;
+  private @Nullable Future<?> leaseTimer;
   private @Nullable String error;
   private boolean isConnectionUsed;
 
@@ -199,6 +202,9 @@ final class HttpLane implements HttpConnection.Listener {
       return;
     }
     request = new Request(target, chunk, body.remaining(), credentials);
+    if (chunk.getFormat().equals("influx")) {
+      scheduleLeaseCheck();
+    }
     activityNanos = System.nanoTime();
     isConnectionUsed = true;
     String contentType = Formats.getByName(chunk.getFormat()).getContentType();
@@ -310,6 +316,25 @@ final class HttpLane implements HttpConnection.Listener {
 
   private void scheduleCheck() {
     checkTimer = sink.schedule(sink.getSettings().getCheckIntervalMillis(), this::checkConnection);
+  }
+
+  private void scheduleLeaseCheck() {
+    if (leaseTimer == null) {
+      leaseTimer = sink.schedule(LEASE_CHECK_INTERVAL_MILLIS, this::checkLease);
+    }
+  }
+
+  /**
+   * InfluxDB keeps the last write of a point, so a request that waits in the socket of a server
+   * that is cut off must not outlast the lease.
+   */
+  private void checkLease() {
+    leaseTimer = null;
+    if (request != null && request.chunk.isPermitted()) {
+      scheduleLeaseCheck();
+    } else if (request != null) {
+      failConnection("the emitter's lease has ended");
+    }
   }
 
   /** Ends a request that has timed out, and a connection that is not needed. */

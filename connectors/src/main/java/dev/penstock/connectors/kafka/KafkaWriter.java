@@ -123,7 +123,7 @@ final class KafkaWriter implements SessionSink.Writer {
       outcome.completeExceptionally(e);
     }
     try {
-      session.waitFor(outcome, this::checkPartitionCount);
+      session.waitFor(outcome, this::checkPendingWrite);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RecordTooLargeException
           || e.getCause() instanceof InvalidRecordException) {
@@ -160,7 +160,7 @@ final class KafkaWriter implements SessionSink.Writer {
     for (var group :
         memory.splitMessages(runs.stream().flatMap(run -> run.join().stream()).toList())) {
       for (var answer : group.stream().map(message -> producer.send(message, callback)).toList()) {
-        session.waitFor(answer, this::checkPartitionCount);
+        session.waitFor(answer, this::checkPendingWrite);
       }
     }
   }
@@ -189,8 +189,14 @@ final class KafkaWriter implements SessionSink.Writer {
     return message;
   }
 
-  /** A batch for a partition that no longer exists would wait forever. */
-  private void checkPartitionCount() {
+  /**
+   * Ends the session if the lease has ended, because a request may wait in the socket of a server
+   * that is cut off, or if a batch would wait forever for a partition that no longer exists.
+   */
+  private void checkPendingWrite() {
+    if (!checkPermit()) {
+      throw new IllegalStateException("The emitter's lease has ended during a request");
+    }
     int count;
     try {
       count = producer.partitionsFor(topic).size();

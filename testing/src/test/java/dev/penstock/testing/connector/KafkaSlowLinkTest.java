@@ -3,6 +3,7 @@ package dev.penstock.testing.connector;
 import static dev.penstock.testing.connector.ExternalServer.TIMEOUT;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.registry.ConnectorRegistry;
@@ -17,6 +18,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +58,30 @@ final class KafkaSlowLinkTest {
   @AfterEach
   void removeDelay() {
     proxy.responseDelayMillis = 0;
+    proxy.dropsRequests = false;
+  }
+
+  @Test
+  void resetsTheConnectionOfARequestWhoseLeaseEnds() throws Exception {
+    kafka.createTopic("isolated", 1 << 20);
+    Map<String, Object> definition =
+        Map.of("type", "kafka", "brokers", brokers, "topic", "isolated", "allowUnsafeTopic", true);
+    SinkConnection sink = registry.openSink("p.out", toJson(definition));
+    AtomicBoolean isGranted = new AtomicBoolean(true);
+    assertThat(sendRecord(sink, 1, isGranted::get)).succeedsWithin(TIMEOUT);
+    proxy.dropsRequests = true;
+    var pending = sendRecord(sink, 1, isGranted::get);
+    waitUntil(() -> assertThat(proxy.droppedByteCount).hasPositiveValue());
+
+    isGranted.set(false);
+
+    // The producer's own timeout is 30 s.
+    await().atMost(Duration.ofSeconds(15)).until(() -> proxy.resetCount.get() > 0);
+    proxy.dropsRequests = false;
+    isGranted.set(true);
+    sink.recheckPermits();
+    assertThat(pending).succeedsWithin(TIMEOUT);
+    sink.close();
   }
 
   @Test
