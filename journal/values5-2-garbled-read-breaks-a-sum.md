@@ -12,4 +12,7 @@
 
 **Cost.** Those steps run twice.
 
-**Still open.** A version that fails on its own values, or in a later junction, is a dead letter, and a sum of `change` lacks it: `StepKnownBugsTest.keepsASumOfChangesRightIfAVersionFailsInALaterStep`.
+**A version that fails on its own values** was still missing from the sum. The key's entry now stores its `change`, and the interval's next version includes it (`UndeliveredChanges`).
+So the sum equals the last delivered versions. Tests: `CorrectionsTest.addsTheChangeOfAFailedVersionToTheNext`, `keepsTheChangeOfAFailedVersionAfterTheFailingStepIsRemoved` and
+`StepKnownBugsTest.keepsASumOfChangesRightIfAVersionFailsInALaterStep`. A batch with two versions of one interval passes the later steps in parts.
+No generator reached it, because the reference evaluator had the product's rule. It now keeps each interval's last delivered value.

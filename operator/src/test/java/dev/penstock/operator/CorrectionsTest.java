@@ -5,6 +5,7 @@ import static dev.penstock.operator.JunctionFixture.createReading;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import dev.penstock.core.data.RecordFailure;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -255,6 +256,40 @@ class CorrectionsTest {
     assertThat(sendValues(fixture, new String[] {"change"}, 0, 5, 10, 0, 10, 8, 20, 8, 30, 12))
         .containsExactly("1-2/0 default 3", "1-4/0 default 4");
     assertThat(fixture.failures).extracting(RecordFailure::id).containsExactly("1-1", "1-3/0");
+  }
+
+  /** The versions of the first interval are 7, which fails, 3, 7 again and 5. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsTheChangeOfAFailedVersionToTheNext(boolean isOneBatch) {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', correctFor: '1h'")
+                .replace("]", ", {set: {rate: '12 / (wh - 7)'}}]"));
+    fixture.stopsCalls = true;
+    List<List<Object>> reads = new ArrayList<>(List.of(createReading("m", 0, 0)));
+    IntStream.of(7, 3, 7, 5).forEach(value -> reads.add(createReading("m", 10, value)));
+    List<String> lines = new ArrayList<>();
+    for (List<List<Object>> batch : Lists.partition(reads, isOneBatch ? reads.size() : 1)) {
+      lines.addAll(fixture.processRows(batch, "version", "change"));
+      fixture.promoteFollower();
+    }
+    assertThat(lines).containsExactly("1-2/0 default 2 3", "1-4/0 default 4 2");
+    assertThat(fixture.failures).extracting(RecordFailure::id).containsExactly("1-1/0", "1-3/0");
+  }
+
+  @Test
+  void keepsTheChangeOfAFailedVersionAfterTheFailingStepIsRemoved() {
+    String definition = defineResample("counter: 'value', correctFor: '1h'");
+    JunctionFixture fixture =
+        new JunctionFixture(definition.replace("]", ", {set: {rate: '12 / (wh - 7)'}}]"));
+    sendValues(fixture, new String[0], 0, 0, 10, 7);
+    for (int seconds = 20; seconds < 1000; seconds += 10) {
+      sendValues(fixture, new String[0], seconds, seconds);
+    }
+    fixture.junction = JunctionFixture.compile(definition);
+    assertThat(sendValues(fixture, new String[] {"wh", "change"}, 10, 8))
+        .containsExactly("1-100/0 default 8 8", "1-100/1 default 12 -1");
   }
 
   /** The gap has 12,000 intervals, which are too many to fill before the late read. */

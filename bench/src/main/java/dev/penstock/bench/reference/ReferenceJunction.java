@@ -146,7 +146,10 @@ final class ReferenceJunction {
         ReferenceResample resample =
             new ReferenceResample(argument, slots, state.getTable(node, "resample"));
         yield (row, key) ->
-            resample.addRow(row, key).forEach(output -> processInterval(output, key, next));
+            resample
+                .addRow(row, key)
+                .forEach(output ->
+                    resample.deliverOutput(output, key, () -> processInterval(output, key, next)));
       }
       case "lookup" -> compileLookup(argument, next);
       default ->
@@ -156,15 +159,17 @@ final class ReferenceJunction {
     };
   }
 
-  /** An interval fails alone, and its read stays. */
-  private void processInterval(@Nullable Object[] interval, long key, Step next) {
+  /** An interval fails alone, and its read stays. Returns whether it has passed. */
+  private boolean processInterval(@Nullable Object[] interval, long key, Step next) {
     int outputCount = outputs.size();
     undoLog.clear();
     try {
       next.applyTo(interval, key);
+      return true;
     } catch (Expression.Failure _) {
       undoLog.reversed().forEach(Runnable::run);
       outputs.subList(outputCount, outputs.size()).clear();
+      return false;
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  * and computes an interval as the difference of two cumulative totals.
  */
 final class ReferenceResample {
-  private record Output(long value, long version) {}
+  private record Output(long value, long version, long deliveredValue) {}
 
   private record History(NavigableMap<Long, Long> valuesByTime, Map<Long, Output> outputsByStart) {}
 
@@ -78,13 +79,23 @@ final class ReferenceResample {
     List<@Nullable Object[]> outputs = new ArrayList<>();
     for (long start = fromTime - fromTime % intervalNanos; start < toTime; start += intervalNanos) {
       if (start >= reads.firstKey() && start + intervalNanos <= reads.lastKey()) {
-        Output former = history.outputsByStart.getOrDefault(start, new Output(0, 0));
+        Output former = history.outputsByStart.getOrDefault(start, new Output(0, 0, 0));
         if (!isInner || computeValue(reads, start) != former.value) {
           outputs.add(emitInterval(history, start, former, row));
         }
       }
     }
     return outputs;
+  }
+
+  /** Passes {@code output} to {@code laterSteps}, which returns whether no step has failed. */
+  void deliverOutput(@Nullable Object[] output, Object key, BooleanSupplier laterSteps) {
+    Long start = (Long) output[outputSlots[0]];
+    if (laterSteps.getAsBoolean()) {
+      ((History) Objects.requireNonNull(historiesByKey.get(key)))
+          .outputsByStart.computeIfPresent(
+              start, (_, latest) -> new Output(latest.value, latest.version, latest.value));
+    }
   }
 
   private long subtractValues(long later, long earlier) {
@@ -96,7 +107,7 @@ final class ReferenceResample {
     long end = start + intervalNanos;
     NavigableMap<Long, Long> reads = history.valuesByTime;
     long value = computeValue(reads, start);
-    history.outputsByStart.put(start, new Output(value, former.version + 1));
+    history.outputsByStart.put(start, new Output(value, former.version + 1, former.deliveredValue));
     List<Object> fields =
         List.of(
             start,
@@ -104,7 +115,7 @@ final class ReferenceResample {
             value,
             !reads.containsKey(start) || !reads.containsKey(end),
             former.version + 1,
-            value - former.value);
+            value - former.deliveredValue);
     @Nullable Object[] output = row.clone();
     for (int i = 0; i < outputSlots.length; i++) {
       output[outputSlots[i]] = fields.get(i);

@@ -23,6 +23,11 @@ record CounterArithmetic(boolean isDouble, long rollover) {
     return isDouble ? toBits(toDouble(first) + toDouble(second)) : Math.addExact(first, second);
   }
 
+  /** Adds two differences of one interval. An int wraps around, so later ones restore the sum. */
+  long addChanges(long first, long second) {
+    return isDouble ? addValues(first, second) : first + second;
+  }
+
   long subtractValues(long first, long second) {
     return isDouble
         ? toBits(toDouble(first) - toDouble(second))

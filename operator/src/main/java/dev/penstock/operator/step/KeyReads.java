@@ -7,6 +7,9 @@ import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +28,18 @@ final class KeyReads {
   private static final int INTERVALS_PER_PAGE = 8;
   private static final int FORMAT_VERSION = 1;
 
+  /** The same, followed by {@link #undeliveredChanges}. */
+  private static final int UNDELIVERED_FORMAT_VERSION = 2;
+
   // A read at the start of the next interval, whose intervals were emitted once, has no flag.
   private static final int TIME_FLAG = 1;
   private static final int VERSION_FLAG = 2;
   private static final int INNER_FLAG = 4;
 
   final KeyArchive archive;
+
+  /** By interval index, the sum of {@code change} since the last version that no step failed. */
+  final NavigableMap<Long, Long> undeliveredChanges = new TreeMap<>();
 
   /** A read before this time may need neighbors that have been removed. */
   long finalUntilNanos = Long.MIN_VALUE;
@@ -48,17 +57,32 @@ final class KeyReads {
   }
 
   static KeyReads readEntry(ByteReader input, long intervalNanos) {
-    KeyReads entry = new KeyReads(intervalNanos, readHeader(input));
+    int version = readVersion(input);
+    KeyReads entry = new KeyReads(intervalNanos, KeyArchive.readArchive(input));
     entry.finalUntilNanos = input.readLong();
     entry.decodeReads(input, entry.recentReads);
+    long index = 0;
+    for (int count = version == FORMAT_VERSION ? 0 : input.readLength(); count > 0; count--) {
+      index += input.readVarint();
+      entry.undeliveredChanges.put(index, input.readVarint());
+    }
     return entry;
   }
 
   void writeEntry(ByteWriter output) {
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(undeliveredChanges.isEmpty() ? FORMAT_VERSION : UNDELIVERED_FORMAT_VERSION);
     archive.writeArchive(output);
     output.writeLong(finalUntilNanos);
     encodeReads(recentReads, output);
+    if (!undeliveredChanges.isEmpty()) {
+      output.writeVarint(undeliveredChanges.size());
+      long previousIndex = 0;
+      for (Map.Entry<Long, Long> change : undeliveredChanges.entrySet()) {
+        output.writeVarint(change.getKey() - previousIndex);
+        output.writeVarint(change.getValue());
+        previousIndex = change.getKey();
+      }
+    }
   }
 
   /** Returns whether the values of {@code table} are entries, and not pages. */
@@ -94,10 +118,11 @@ final class KeyReads {
   static ByteWriter inlinePages(StateTable table, int address, StateTable pageTable) {
     int length = table.getValueLength(address);
     ByteReader input = new ByteReader(Arrays.copyOf(table.readValue(address), length), 0);
-    KeyArchive archive = readHeader(input);
+    int version = readVersion(input);
+    KeyArchive archive = KeyArchive.readArchive(input);
     archive.inlineAllPages(pageTable, table.copyKey(address));
     ByteWriter output = new ByteWriter(length);
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(version);
     archive.writeArchive(output);
     output.writeBytes(input.getData(), input.getPosition(), length - input.getPosition());
     return output;
@@ -179,14 +204,21 @@ final class KeyReads {
       }
       archive.removePagesBefore(isNeeded ? findFirstNeededPage() : pageIndex + 1);
     }
+    IndexRuns pageIndexes = archive.getIndexes();
+    undeliveredChanges
+        .headMap(
+            pageIndexes.isEmpty()
+                ? recentReads.getFirst().intervalIndex
+                : pageIndexes.findHigher(IndexRuns.NONE) * INTERVALS_PER_PAGE)
+        .clear();
   }
 
-  private static KeyArchive readHeader(ByteReader input) {
+  private static int readVersion(ByteReader input) {
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != UNDELIVERED_FORMAT_VERSION) {
       throw new IllegalStateException("Unsupported resample state: version=" + version);
     }
-    return KeyArchive.readArchive(input);
+    return version;
   }
 
   /** Each page has at least one read. */

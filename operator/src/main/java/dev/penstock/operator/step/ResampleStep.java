@@ -30,6 +30,11 @@ record ResampleStep(
     Schema outputSchema,
     int[] outputIndexes)
     implements Step {
+  // Indexes of outputIndexes.
+  static final int START = 0;
+  static final int VERSION = 4;
+  static final int CHANGE = 5;
+
   /** Bounds the reads of one key, which a transfer copies as one entry. */
   private static final int MAX_CORRECTED_COUNT = 300_000;
 

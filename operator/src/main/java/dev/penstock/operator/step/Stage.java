@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +55,20 @@ final class Stage {
 
   private final @Nullable Stage nextStage;
 
+  /** The {@code resample} of this stage, if it has {@code correctFor}. */
+  private final @Nullable ResampleStep correctingStep;
+
   Stage(List<Step> allSteps) {
     int end = findStageEnd(allSteps);
     nextStage = end == allSteps.size() ? null : new Stage(allSteps.subList(end, allSteps.size()));
     steps = List.copyOf(allSteps.subList(0, end));
+    correctingStep =
+        steps.stream()
+            .filter(ResampleStep.class::isInstance)
+            .map(ResampleStep.class::cast)
+            .filter(step -> step.correctionNanos() != 0)
+            .findFirst()
+            .orElse(null);
     stateCount = steps.stream().mapToInt(step -> step.getStateDeclarations().size()).sum();
     int statelessCount = 0;
     while (statelessCount < steps.size()
@@ -88,7 +99,32 @@ final class Stage {
       Junction.@Nullable StateContext state,
       long evictionTimeNanos,
       List<FailedRecords.Chunk> failures) {
-    NavigableMap<Integer, String> errors = new TreeMap<>();
+    Records output = runOwnSteps(input, state, evictionTimeNanos, failures, new TreeMap<>());
+    BiFunction<Records, NavigableMap<Integer, String>, Records> laterSteps =
+        (rows, errors) ->
+            nextStage == null
+                ? rows
+                : nextStage.runOwnSteps(rows, state, evictionTimeNanos, failures, errors);
+    if (correctingStep == null) {
+      return laterSteps.apply(output, new TreeMap<>());
+    }
+    Records result =
+        new UndeliveredChanges(correctingStep, output, Objects.requireNonNull(state))
+            .runSteps(laterSteps);
+    BatchLimit limit = BatchLimit.findCurrent();
+    if (limit != null) {
+      limit.checkSize(result.getRowCount(), result.getSizeBytes());
+    }
+    return result;
+  }
+
+  /** As {@link #evaluateRows}, and also adds the failed rows to {@code failures}. */
+  private Records runOwnSteps(
+      Records input,
+      Junction.@Nullable StateContext state,
+      long evictionTimeNanos,
+      List<FailedRecords.Chunk> failures,
+      NavigableMap<Integer, String> errors) {
     Records output = evaluateRows(input, state, evictionTimeNanos, errors);
     if (!errors.isEmpty()) {
       List<Field> fields = new ArrayList<>(input.batch().schema().fields());
@@ -97,9 +133,7 @@ final class Stage {
       failures.addAll(
           FailedRecords.createChunks(input.withBatch(input.batch().project(reported)), errors));
     }
-    return nextStage == null
-        ? output
-        : nextStage.runSteps(output, state, evictionTimeNanos, failures);
+    return output;
   }
 
   /** Returns the error of each row on which these steps, which must be stateless, fail. */
