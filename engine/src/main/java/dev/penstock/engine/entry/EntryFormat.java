@@ -24,6 +24,9 @@ public final class EntryFormat {
   /** Its marks add {@link Mark#heldTimes}, which is not empty. */
   private static final byte HELD_TIMES_VERSION = 4;
 
+  /** As {@link #VERSION}, with {@link HeldTimes#UNKNOWN}: the partition has delayed shares. */
+  private static final byte DELAYED_SHARES_VERSION = 5;
+
   private static final int REVISION_RANGE_BYTES = 2 * Long.BYTES;
 
   /** Its marks lack {@link Mark#skippedNumberCount}. It is only read. */
@@ -75,10 +78,13 @@ public final class EntryFormat {
             + (revisions == null ? 0 : REVISION_RANGE_BYTES)
             + barrierBytes.length
             + body.getSizeBytes();
-    byte version =
-        revisions == null ? VERSION : hasHeldTimes ? HELD_TIMES_VERSION : JUNCTION_STREAM_VERSION;
     ByteBuffer output =
-        allocate(version, generation, header.origin().partitionId(), updatesStart, updateBytes)
+        allocate(
+                selectVersion(mark),
+                generation,
+                header.origin().partitionId(),
+                updatesStart,
+                updateBytes)
             .putLong(header.origin().firstRecordNumber())
             .putLong(header.origin().revision())
             .putLong(header.previousPosition())
@@ -129,7 +135,11 @@ public final class EntryFormat {
             isInJunctionStream(payload)
                 ? new RevisionRange(input.getLong(), input.getLong())
                 : null,
-            payload[0] == HELD_TIMES_VERSION ? readHeldTimes(input) : HeldTimes.NONE);
+            switch (payload[0]) {
+              case HELD_TIMES_VERSION -> readHeldTimes(input);
+              case DELAYED_SHARES_VERSION -> HeldTimes.UNKNOWN;
+              default -> HeldTimes.NONE;
+            });
     Origin origin =
         new Origin(
             input.getLong(PARTITION_INDEX), firstRecordNumber, revision, mark.ingestTimeNanos());
@@ -178,7 +188,14 @@ public final class EntryFormat {
   }
 
   static boolean isInJunctionStream(byte[] payload) {
-    return payload[0] >= JUNCTION_STREAM_VERSION;
+    return payload[0] == JUNCTION_STREAM_VERSION || payload[0] == HELD_TIMES_VERSION;
+  }
+
+  private static byte selectVersion(Mark mark) {
+    if (mark.revisions() == null) {
+      return mark.getHeldTimes().isEmpty() ? VERSION : DELAYED_SHARES_VERSION;
+    }
+    return mark.getHeldTimes().isEmpty() ? JUNCTION_STREAM_VERSION : HELD_TIMES_VERSION;
   }
 
   private static int getBarrierLengthIndex(byte[] payload) {
@@ -205,12 +222,12 @@ public final class EntryFormat {
   }
 
   private static ByteBuffer wrap(byte[] payload) {
-    if (payload[0] < DENSE_NUMBERS_VERSION || payload[0] > HELD_TIMES_VERSION) {
+    if (payload[0] < DENSE_NUMBERS_VERSION || payload[0] > DELAYED_SHARES_VERSION) {
       throw new IllegalStateException(
           "Unknown log entry format: version="
               + payload[0]
               + ", supportedVersion="
-              + HELD_TIMES_VERSION);
+              + DELAYED_SHARES_VERSION);
     }
     return ByteBuffer.wrap(payload);
   }

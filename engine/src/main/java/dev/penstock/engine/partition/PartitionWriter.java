@@ -182,9 +182,8 @@ public final class PartitionWriter {
               request, queued.batch().rowCount(), recordNumber, logic.schema(), updates));
       recordNumber += queued.batch().rowCount();
     }
-    writer.appendRecords(
+    appendRecords(
         origin,
-        getNextPosition(),
         recordNumber,
         encodeBody(merged.getFirst().request(), Batch.concatenate(batches)),
         updates);
@@ -269,8 +268,7 @@ public final class PartitionWriter {
         && !log.isBacklogFull(partitionId)
         && !log.isLogFull()
         && !commits.isStalled()) {
-      writer.appendRecords(
-          origin, getNextPosition(), origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
+      appendRecords(origin, origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
       commits.observeAppend();
     }
   }
@@ -443,10 +441,14 @@ public final class PartitionWriter {
                 batch,
                 letterIndexes);
     failures.appendWithFailures(
-        letters,
-        updates,
-        () -> writer.appendRecords(origin, getNextPosition(), nextRecordNumber, body, updates));
+        letters, updates, () -> appendRecords(origin, nextRecordNumber, body, updates));
     commits.observeAppend();
+  }
+
+  private void appendRecords(
+      Origin origin, long nextRecordNumber, EntryBody body, List<StateUpdate> updates) {
+    writer.appendRecords(
+        origin, getNextPosition(), nextRecordNumber, null, outbox.getHeldTimes(), body, updates);
   }
 
   private Origin createOrigin() {

@@ -1,6 +1,7 @@
 package dev.penstock.engine.partition;
 
 import dev.penstock.core.Backoff;
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.engine.api.Partitions.Reason;
 import dev.penstock.engine.entry.EncodedShare;
@@ -12,9 +13,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,13 @@ public final class ShareOutbox {
   private static final long RETRY_NANOS_PER_BYTE = 50;
 
   private static final long MAX_BACKPRESSURE_RETRY_NANOS = 1_000_000_000;
+
+  /** A delivery that takes longer is delayed. A new re-keyed key waits 3 s for faster ones. */
+  private static final long MAX_DELIVERY_NANOS = 2_000_000_000;
+
+  /** For this long after a delayed delivery, the consumers may not have read its shares. */
+  private static final long READ_DELAY_NANOS = 1_000_000_000;
+
   private static final Set<Reason> RETRIABLE_REASONS =
       Set.of(Reason.NOT_PRIMARY, Reason.INTERRUPTED, Reason.BACKPRESSURE);
   private static final AppendResult INTERRUPTED =
@@ -47,6 +57,10 @@ public final class ShareOutbox {
   /** A request, with the shares that have no final answer yet. */
   private static final class Delivery {
     final UnsentRequest request;
+
+    /** The monotonic time from which it is delayed. */
+    final long deadlineNanos;
+
     final Map<Long, EncodedShare> unanswered = new LinkedHashMap<>();
     final Set<Long> refusingPartitionIds = new HashSet<>();
     final List<AppendResult.Accepted> results = new ArrayList<>();
@@ -56,7 +70,8 @@ public final class ShareOutbox {
     long retryNanos = BACKOFF.minNanos();
     boolean isCommitted;
 
-    Delivery(UnsentRequest request) {
+    Delivery(UnsentRequest request, long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
       this.request = request;
       request.shares().forEach(share -> unanswered.put(share.partitionId(), share));
     }
@@ -76,6 +91,11 @@ public final class ShareOutbox {
   private final Map<String, ArrayDeque<Delivery>> queuesByProducer = new LinkedHashMap<>();
   private final List<Runnable> deliveryListeners = new ArrayList<>();
   private final Set<Long> fullPartitionIds = new HashSet<>();
+
+  /** Oldest first. */
+  private final SequencedSet<Delivery> deliveries = new LinkedHashSet<>();
+
+  private long delayedUntilNanos;
   private @Nullable String refusal;
 
   ShareOutbox(
@@ -84,7 +104,13 @@ public final class ShareOutbox {
     this.loop = loop;
     this.writer = writer;
     this.exchange = exchange;
-    writer.getState().getPartition().getUnsentRequests().listRequests().forEach(this::addRequest);
+    delayedUntilNanos = loop.getMonotonicNanos();
+    writer
+        .getState()
+        .getPartition()
+        .getUnsentRequests()
+        .listRequests()
+        .forEach(request -> addRequest(request, 0));
   }
 
   /** Adds an action that runs whenever a request has been delivered. */
@@ -94,7 +120,12 @@ public final class ShareOutbox {
 
   /** Forwards {@code request}, which has just been appended as an update. */
   void addRequest(UnsentRequest request) {
-    Delivery delivery = new Delivery(request);
+    addRequest(request, MAX_DELIVERY_NANOS);
+  }
+
+  private void addRequest(UnsentRequest request, long timeoutNanos) {
+    Delivery delivery = new Delivery(request, loop.getMonotonicNanos() + timeoutNanos);
+    deliveries.add(delivery);
     ArrayDeque<Delivery> queue =
         queuesByProducer.computeIfAbsent(request.producerId(), _ -> new ArrayDeque<>(1));
     queue.add(delivery);
@@ -119,6 +150,16 @@ public final class ShareOutbox {
 
   boolean hasRequests(String producerId) {
     return queuesByProducer.containsKey(producerId);
+  }
+
+  /**
+   * Returns {@link HeldTimes#UNKNOWN} while a share is delayed. A window behind a keyed relay then
+   * waits, because the share can have keys of records that this partition has passed on.
+   */
+  HeldTimes getHeldTimes() {
+    long nowNanos = loop.getMonotonicNanos();
+    boolean isDelayed = !deliveries.isEmpty() && nowNanos >= deliveries.getFirst().deadlineNanos;
+    return isDelayed || nowNanos < delayedUntilNanos ? HeldTimes.UNKNOWN : HeldTimes.NONE;
   }
 
   boolean isEmpty() {
@@ -228,6 +269,10 @@ public final class ShareOutbox {
 
   private void completeFirst(ArrayDeque<Delivery> queue) {
     Delivery delivery = queue.remove();
+    deliveries.remove(delivery);
+    if (loop.getMonotonicNanos() >= delivery.deadlineNanos) {
+      delayedUntilNanos = loop.getMonotonicNanos() + READ_DELAY_NANOS;
+    }
     delivery.cancelRetry();
     refusal = null;
     if (queue.isEmpty()) {

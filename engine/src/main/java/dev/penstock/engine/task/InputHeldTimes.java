@@ -53,7 +53,10 @@ final class InputHeldTimes {
       long partitionId = lane.getPartitionId();
       boolean isInput = input != null && input.origin().partitionId() == partitionId;
       Mark mark = input != null && isInput ? input.mark() : getProgressMark.apply(partitionId);
-      if ((isInput || lane.hasInput()) && !mark.getHeldTimes().isEmpty()) {
+      // An ingestor's delayed shares matter only behind a keyed relay.
+      if ((isInput || lane.hasInput())
+          && mark.revisions() != null
+          && !mark.getHeldTimes().isEmpty()) {
         timesByNodeKey.merge(
             FlowNode.getNodeKey(partitionId), mark.getHeldTimes(), HeldTimes::addAll);
       }

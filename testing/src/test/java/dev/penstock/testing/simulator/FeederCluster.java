@@ -26,8 +26,16 @@ final class FeederCluster {
           new Field("feeder", FieldType.STRING, false),
           new Field("time", FieldType.TIMESTAMP, false));
 
-  final ScriptedCluster cluster = new ScriptedCluster(1);
+  final ScriptedCluster cluster;
   private long nextSequence;
+
+  FeederCluster() {
+    this(1);
+  }
+
+  FeederCluster(long seed) {
+    cluster = new ScriptedCluster(seed);
+  }
 
   /** Adds {@code nodes} and an emitter of {@code p.totals}. */
   void startGraph(Operation... nodes) {
@@ -76,12 +84,7 @@ final class FeederCluster {
   /** Appends one batch, with a reading at the start of each of the {@code minutes}. */
   void sendMinutes(String ingestorName, String meter, long... minutes) {
     NodePlacement node = cluster.getNode("p." + ingestorName);
-    Batch batch =
-        Batch.fromRows(
-            SCHEMA,
-            Arrays.stream(minutes)
-                .mapToObj(minute -> List.<Object>of(meter, "f", TimeUnit.MINUTES.toNanos(minute)))
-                .toList());
+    Batch batch = createBatch(meter, minutes);
     int index = selectPartition(meter, node.instances().size());
     AppendRequest request =
         new AppendRequest(node.nodeKey() + index, meter, nextSequence++, -1, 0, batch);
@@ -89,6 +92,14 @@ final class FeederCluster {
         node.instances().get(index).primary(),
         member -> member.dataPlane().getPartitions().append(request, _ -> {}));
     cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  static Batch createBatch(String meter, long... minutes) {
+    return Batch.fromRows(
+        SCHEMA,
+        Arrays.stream(minutes)
+            .mapToObj(minute -> List.<Object>of(meter, "f", TimeUnit.MINUTES.toNanos(minute)))
+            .toList());
   }
 
   /** Kills the primary of the first instance of {@code p.totals}, and starts it again. */
