@@ -12,6 +12,7 @@ import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTransfer;
 import dev.penstock.operator.state.StateTransfer.ScanPosition;
 import dev.penstock.operator.step.LargeFields;
+import dev.penstock.operator.step.LookupEntries;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,8 +144,7 @@ final class StateExport {
           .callStore(
               exchange.storeWorker,
               store ->
-                  StateTransfer.findEntries(
-                      store, LargeFields::inlineFields, lookup.tableName(), keys),
+                  StateTransfer.findEntries(store, new LookupEntries(), lookup.tableName(), keys),
               page -> {
                 account.updateUsage();
                 List<byte[]> remainingKeys = keys.subList(page.keyCount(), keys.size());

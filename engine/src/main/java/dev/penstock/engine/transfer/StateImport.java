@@ -188,7 +188,30 @@ final class StateImport {
     if (query == null) {
       onStored.run();
     } else {
-      startCall(parentId, query, answer -> lookUpKeys(parentId, answer.remainder(), onStored));
+      startCall(
+          parentId,
+          query,
+          answer -> {
+            if (answer.delta().length == 0
+                && answer.remainder() instanceof StateMessage.Lookup remainder) {
+              loop.schedule(CAPACITY_RETRY_NANOS, () -> retryLookup(parentId, remainder, onStored));
+            } else {
+              lookUpKeys(parentId, answer.remainder(), onStored);
+            }
+          });
+    }
+  }
+
+  /** The first key of {@code lookup} is too large for an answer, so it waits for the scan. */
+  private void retryLookup(long parentId, StateMessage.Lookup lookup, Runnable onStored) {
+    StoreTasks tasks = log.getWriter().getState().getStoreTasks();
+    if (!isClosed && !tasks.waitIfLent(() -> retryLookup(parentId, lookup, onStored))) {
+      List<byte[]> keys =
+          lookup.keys().stream().filter(createLookupTest(lookup.tableName())).toList();
+      lookUpKeys(
+          parentId,
+          keys.isEmpty() ? null : new StateMessage.Lookup(lookup.tableName(), keys),
+          onStored);
     }
   }
 

@@ -38,6 +38,9 @@ public record KeyPartitioning(int logCount, Field keyField) {
         || stateName.endsWith("/" + StateTable.WINDOW_LAYOUT)) {
       return key -> selectLog(key, 0, key.length);
     }
+    if (StateTable.hasWindowPages(tableName)) {
+      return key -> selectLog(key, 0, key.length - Long.BYTES);
+    }
     if (!stateName.startsWith("deduplicate")) {
       return _ -> NO_LOG;
     }

@@ -239,6 +239,11 @@ public final class StateTable {
     return holdsWindows;
   }
 
+  /** Returns whether the table has emitted windows, each under its key and an 8-byte index. */
+  public static boolean hasWindowPages(String tableName) {
+    return tableName.endsWith("/" + WINDOW_LAYOUT + HISTORY_SUFFIX);
+  }
+
   void writeEntry(int address, DeltaWriter output) {
     output.writePut(name, active.pages, address);
   }

@@ -24,7 +24,10 @@ public final class StateTransfer {
   /** What a segment of a table's directory counts as, beside its entries. */
   private static final int VISITS_PER_SEGMENT = 16;
 
-  /** A point in the tables, in the order of their names and hashes. It is valid in one process. */
+  /**
+   * A point in the tables, by descending name and then by hash. So a key's pages precede its entry.
+   * It is valid in one process.
+   */
   public record ScanPosition(String tableName, long hash) {
     public static final ScanPosition START = new ScanPosition("", 0);
   }
@@ -46,6 +49,11 @@ public final class StateTransfer {
   @FunctionalInterface
   public interface ValueResolver {
     @Nullable ByteWriter resolveValue(StateStore store, StateTable table, int address);
+
+    /** Returns whether the entry's key has too much state for a lookup. */
+    default boolean requiresScan(StateStore store, StateTable table, int address) {
+      return false;
+    }
   }
 
   private final StateStore store;
@@ -71,7 +79,11 @@ public final class StateTransfer {
       KeyPartitioning target,
       int maxPageBytes) {
     StateTransfer transfer = new StateTransfer(store, resolver, target.logCount(), maxPageBytes);
-    for (StateTable table : getTables(store).tailMap(start.tableName, true).values()) {
+    NavigableMap<String, StateTable> tables =
+        start.equals(ScanPosition.START)
+            ? getTables(store)
+            : getTables(store).headMap(start.tableName, true);
+    for (StateTable table : tables.descendingMap().values()) {
       ToIntFunction<byte[]> selector = target.createSelector(table.getName());
       long hash = table.getName().equals(start.tableName) ? start.hash : 0;
       while (hash != StateTable.END && !table.isShared()) {
@@ -114,7 +126,7 @@ public final class StateTransfer {
     return key -> table == null || !table.isLoaded(key);
   }
 
-  /** Returns the entries of at least the first of {@code keys}. */
+  /** Returns the entries of the first {@code keys}, up to one that requires a scan. */
   public static LookupPage findEntries(
       StateStore store, ValueResolver resolver, String tableName, List<byte[]> keys) {
     StateTable table = getTables(store).get(tableName);
@@ -122,10 +134,14 @@ public final class StateTransfer {
     DeltaWriter output = transfer.outputs.getFirst();
     int keyCount = table == null ? keys.size() : 0;
     while (table != null && keyCount < keys.size() && output.getLength() < MAX_LOOKUP_BYTES) {
-      int address = table.findAddress(keys.get(keyCount++));
+      int address = table.findAddress(keys.get(keyCount));
       if (address != StateTable.ABSENT) {
+        if (resolver.requiresScan(store, table, address)) {
+          break;
+        }
         transfer.copyEntry(table, address, output);
       }
+      keyCount++;
     }
     return new LookupPage(output.drainBytes(), keyCount);
   }
@@ -149,7 +165,7 @@ public final class StateTransfer {
                 if (table.getName().equals(StreamHistory.TABLE_NAME)) {
                   StreamHistory.read(store)
                       .addInherited(key, new ByteReader(delta, run.valueOffsets[i]));
-                } else if (address == StateTable.ABSENT
+                } else if ((address == StateTable.ABSENT && !hasOwnerEntry(store, table, key))
                     || (table.isShared() && table.getTimeNanos(address) < run.timesNanos[i])) {
                   value.clear();
                   value.writeBytes(delta, run.valueOffsets[i], run.valueLengths[i]);
@@ -157,6 +173,19 @@ public final class StateTransfer {
                 }
               }
             });
+  }
+
+  /** A key that has its entry also has all of its pages, except those that it has since deleted. */
+  private static boolean hasOwnerEntry(StateStore store, StateTable table, byte[] pageKey) {
+    String name = table.getName();
+    StateTable owners =
+        StateTable.hasWindowPages(name)
+            ? getTables(store)
+                .get(name.substring(0, name.length() - StateTable.HISTORY_SUFFIX.length()))
+            : null;
+    return owners != null
+        && owners.findAddress(Arrays.copyOf(pageKey, pageKey.length - Long.BYTES))
+            != StateTable.ABSENT;
   }
 
   private long scanSegment(StateTable table, long position, ToIntFunction<byte[]> selector) {

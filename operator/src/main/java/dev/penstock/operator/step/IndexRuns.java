@@ -33,6 +33,10 @@ final class IndexRuns {
     return bounds.length == 0;
   }
 
+  int countRuns() {
+    return bounds.length / 2;
+  }
+
   long countIndexes() {
     long count = 0;
     for (int i = 0; i < bounds.length; i += 2) {

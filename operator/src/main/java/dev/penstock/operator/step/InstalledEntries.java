@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the entries that a replay has rebuilt into those of the live junction. They are
- * self-contained, as after {@link LargeFields#inlineFields}.
+ * otherwise as after {@link LargeFields#inlineFields}.
  *
  * @param revision the one that installs them
  * @param baseVersion is added to the version of each window, and of each emitted interval
@@ -20,6 +20,13 @@ public record InstalledEntries(long revision, long baseVersion)
     implements StateTransfer.ValueResolver {
   @Override
   public @Nullable ByteWriter resolveValue(StateStore store, StateTable table, int address) {
+    if (StateTable.hasWindowPages(table.getName())) {
+      byte[] page =
+          convertPage(Arrays.copyOf(table.readValue(address), table.getValueLength(address)));
+      ByteWriter value = new ByteWriter(page.length);
+      value.writeBytes(page, 0, page.length);
+      return value;
+    }
     ByteWriter inlined = LargeFields.inlineFields(store, table, address);
     if (!table.holdsWindows() && !KeyReads.isEntryTable(table)) {
       return inlined;
@@ -45,13 +52,12 @@ public record InstalledEntries(long revision, long baseVersion)
       window.version += baseVersion;
       window.streamRevision = revision;
     }
-    if (entry.retained != null) {
-      entry.retained.archive.replaceInlinePages(page -> {
-        OpenWindow window = KeyWindowsCodec.decodeWindow(page);
-        window.version += baseVersion;
-        return KeyWindowsCodec.encodeWindow(window, List.of());
-      });
-    }
     KeyWindowsCodec.writeEntry(entry, false, List.of(), output, new ByteWriter(0));
+  }
+
+  private byte[] convertPage(byte[] page) {
+    OpenWindow window = KeyWindowsCodec.decodeWindow(page);
+    window.version += baseVersion;
+    return KeyWindowsCodec.encodeWindow(window, List.of());
   }
 }

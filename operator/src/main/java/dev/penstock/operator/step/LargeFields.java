@@ -50,10 +50,16 @@ public record LargeFields(StateDeclaration declaration, Junction.StateContext st
   }
 
   /**
-   * A {@link StateTransfer.ValueResolver}, which puts the large fields back into their windows, and
-   * the pages of a {@link KeyArchive} into their entry.
+   * The {@link StateTransfer.ValueResolver} of a scan. It puts the large fields back into their
+   * windows, and the pages of a {@code resample} into their entry.
    */
   public static @Nullable ByteWriter inlineFields(StateStore store, StateTable table, int address) {
+    return inlineReferences(store, table, address, false);
+  }
+
+  /** As {@link #inlineFields}, and also for the pages of {@link RetainedWindows} if requested. */
+  static @Nullable ByteWriter inlineReferences(
+      StateStore store, StateTable table, int address, boolean inlinesWindowPages) {
     StateTable pages =
         ((PagedStateStore) store).findTable(table.getName() + StateTable.HISTORY_SUFFIX);
     if (!table.holdsWindows()) {
@@ -63,12 +69,12 @@ public record LargeFields(StateDeclaration declaration, Junction.StateContext st
     }
     StateTable fields =
         ((PagedStateStore) store).findTable(table.getName() + StateTable.FIELDS_SUFFIX);
-    if (fields == null && pages == null) {
+    if (fields == null && (pages == null || !inlinesWindowPages)) {
       return null;
     }
     KeyWindows entry =
         KeyWindowsCodec.readEntry(null, table, address, new Junction.StateContext(store, 0, 0));
-    if (pages != null && entry.retained != null) {
+    if (inlinesWindowPages && pages != null && entry.retained != null) {
       entry.retained.archive.inlineAllPages(pages, table.copyKey(address));
     } else if (entry.countReferencedBytes() == 0) {
       return null;

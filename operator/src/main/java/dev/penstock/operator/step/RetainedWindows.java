@@ -12,8 +12,8 @@ import dev.penstock.operator.state.ByteWriter;
  * time that the rows of one record have covered.
  */
 final class RetainedWindows {
-  /** A transfer copies a key's windows as one entry. */
-  private static final int MAX_BYTES = 4 << 20;
+  /** Bounds the key's entry, which lists each run of consecutive windows. */
+  private static final int MAX_RUN_COUNT = 1 << 18;
 
   /** In the stored {@link #maxPageBytes}, marks that the fields of the span follow. */
   private static final long SPAN_FLAG = 1L << 32;
@@ -117,6 +117,11 @@ final class RetainedWindows {
     }
   }
 
+  /** Returns an upper bound on the size of the pages. */
+  long getMaxSizeBytes() {
+    return archive.getIndexes().countIndexes() * maxPageBytes;
+  }
+
   long getPartialUntilNanos() {
     return partialUntilNanos;
   }
@@ -141,7 +146,7 @@ final class RetainedWindows {
     archive.removePagesBefore(
         timing.getWindowIndex(
             LongMath.saturatedSubtract(finalUntilNanos, timing.getMaxSizeNanos())));
-    while (indexes.countIndexes() * maxPageBytes > MAX_BYTES) {
+    while (indexes.countRuns() > MAX_RUN_COUNT) {
       long oldestIndex = indexes.findHigher(IndexRuns.NONE);
       archive.removePagesBefore(oldestIndex + 1);
       finalUntilNanos =

@@ -110,11 +110,21 @@ final class ScriptedCluster {
   }
 
   AppendResult submitBatch(NodePlacement node, Batch batch) {
+    return submitBatch(node, 0, batch);
+  }
+
+  /** Submits {@code batch} to the partition of its first row, whose first field is the key. */
+  AppendResult submitToKeyPartition(NodePlacement node, Batch batch) {
+    return submitBatch(
+        node, Keys.selectPartition(batch.columns().getFirst(), 0, node.instances().size()), batch);
+  }
+
+  private AppendResult submitBatch(NodePlacement node, int partitionIndex, Batch batch) {
     AppendRequest request =
-        new AppendRequest(node.nodeKey(), "source", nextSequence++, -1, 0, batch);
+        new AppendRequest(node.nodeKey() + partitionIndex, "source", nextSequence++, -1, 0, batch);
     List<AppendResult> results = new ArrayList<>();
     members.runOn(
-        node.instances().getFirst().primary(),
+        node.instances().get(partitionIndex).primary(),
         member -> member.dataPlane().getPartitions().append(request, results::add));
     simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
     return results.getFirst();

@@ -43,9 +43,7 @@ final class StepKnownBugsTest {
     appendReading(10, 3, "");
 
     assertThat(listValues("used")).endsWith(3L);
-    expectFailure(
-        "values5-2",
-        () -> assertThat(listValues("change").mapToLong(Long.class::cast).sum()).isEqualTo(3));
+    assertThat(listValues("change").mapToLong(Long.class::cast).sum()).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -60,7 +58,29 @@ final class StepKnownBugsTest {
 
     appendReading(1, 0, text);
 
-    checkResult("J6", textLength > 1, () -> assertThat(listValues("recordCount")).endsWith(2L));
+    assertThat(listValues("recordCount")).endsWith(2L);
+  }
+
+  /** The correction waits in the new partition while the junction copies the key's windows. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void correctsAWindowDuringARepartitioning(int textLength) {
+    startPipeline("{'window': {'time': 'time', 'size': '10s', 'correctFor': '1d'}}");
+    String text = "x".repeat(textLength);
+    for (int index = 0; index < 200; index++) {
+      appendReading(10L * index, 0, text);
+    }
+    cluster.setPaused("p.step", true);
+    cluster.applyChange(List.of(createNode("p.in", "data-1", INGESTOR + ", 'partitions': 2")));
+    for (int index = 0; index < 199; index += 22) {
+      appendReading(10L * index + 1, 0, "");
+    }
+    cluster.setPaused("p.step", false);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNode("p.step").instances()).hasSize(2);
+    assertThat(listValues("recordCount").skip(199)).hasSize(10).containsOnly(2L);
+    assertThat(listValues("version").skip(199)).containsOnly(2L);
   }
 
   @ParameterizedTest
@@ -125,7 +145,7 @@ final class StepKnownBugsTest {
   }
 
   private void appendReading(long seconds, long value, String text) {
-    cluster.submitBatch(
+    cluster.submitToKeyPartition(
         cluster.getNode("p.in"),
         Batch.fromRows(
             SCHEMA, List.of(List.of("k", TimeUnit.SECONDS.toNanos(seconds), value, text))));
