@@ -9,7 +9,6 @@ The causes are from reading the code, and the fixes are untried.
 | stalls5-2 | Yes | `SortInterruptions` matches keys by ingestor id, so a replacement counts as another key | Compare the keys of the ingestors that leave and join |
 | stalls5-3 | Yes | It stops at any later holding step, which holds drained records only for its own `idleTimeout` | Stop only at a step whose durations cover the drained sort's |
 | stalls5-4 | Yes | `SortExchanges` ignores a sink that is not behind the sort in the base graph, although the sort holds records for it | Count closed segments |
-| windows5-4 | No | A barrier of 0.4.0 has no `SourceChange`, and the fallback ignores re-keyed sources | Derive the successors at the conversion |
 | replay5-10 | Yes | `FlowTally` counts the route `late` as a window's output | Exclude that route |
 | replay5-11 | Yes | `FlowComparison.laterLogicIds` omits later edits upstream | Include them |
 

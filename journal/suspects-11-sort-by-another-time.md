@@ -11,5 +11,10 @@ A busy sort is never empty, so the junction stores a snapshot of the held times,
 
 **Cost.** Such a window waits for up to twice the time that the sort holds a row.
 
-**Open.** The rule needs a row that shows the offset. It misses two fields that were equal in all rows so far, a varying time before an upstream window, and a second window behind the first.
-Tracing the time field in the planner would close these.
+**Second fix.** That rule needed a row that shows the offset. It missed two fields that were equal so far, a varying time before an upstream window, and a second window behind the first.
+The leader now follows the `time` field through the graph (`EventTimeTracer`), and the junction's slice has the number of steps that hold rows by another time.
+A second `sort` gives a row a new arrival time, so the snapshot takes one round for each such step.
+
+**Tests.** `HeldTimesTest.awaitsTheFirstRowThatIsHeldByAnotherTime`, `awaitsARowThatTwoStepsHoldInTurn`, `awaitsARowWhoseTimeIsAtAVaryingDistanceBeforeItsWindow` and `EventTimeTracerTest`.
+
+**Cost.** A `time` that an unrecognized expression computes waits for all held rows, even if it equals the upstream one.

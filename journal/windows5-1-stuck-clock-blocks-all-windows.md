@@ -11,5 +11,3 @@ That also halves the longest wait. The snapshot remains for upstream windows, wh
 **Test.** `HeldTimesTest.doesNotAwaitTheLaterRowsOfAStuckClock`. No generator has a meter whose clock stands still.
 
 **Cost.** One more field in a stream's entries. A window whose `idleTimeout` is below the sort's `maxHoldTime` is still partial while such a meter sends. A backlog of 0.4.0 has no arrival times, so its windows do not wait for them.
-
-**Open.** A review noted that a second `sort` gives a record a new arrival time, so a window behind both may stop waiting for it (suspects-11). That was not run.

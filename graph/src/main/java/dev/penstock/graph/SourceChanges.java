@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what one change does to the sources of a {@code window} or {@code sort}. */
-final class SourceChanges {
+public final class SourceChanges {
   /** Bounds a barrier that replaces many ingestors by many unrelated ones. */
   private static final int MAX_REPLACEMENT_COUNT = 16;
 
@@ -54,6 +54,29 @@ final class SourceChanges {
     for (SourceNode source : before.keySet()) {
       if (!after.containsKey(source)) {
         changes.add(new SourceChange(source, false, successors.listSuccessors(source)));
+      }
+    }
+    return changes;
+  }
+
+  /**
+   * Returns a change for each former key of the ingestors that reach a window or sort through a
+   * keyed relay. The barriers of release 0.4.0 have none.
+   */
+  public static List<SourceChange> listRekeyedRepartitionings(Graph graph, String nodeId) {
+    GraphNode node = graph.findNode(nodeId);
+    if (node == null || !tracksSources(node)) {
+      return List.of();
+    }
+    List<SourceChange> changes = new ArrayList<>();
+    for (SourceNode source : collectIngestorKeys(graph, node).keySet()) {
+      for (long formerKey :
+          source.isRekeyed()
+              ? graph.getNodeByKey(source.nodeKey()).formerKeys()
+              : List.<Long>of()) {
+        // The former count is unknown. With a coprime one, each partition overlaps all new ones.
+        SourceNode former = new SourceNode(formerKey, source.partitionCount() + 1, true);
+        changes.add(new SourceChange(former, false, List.of(source)));
       }
     }
     return changes;

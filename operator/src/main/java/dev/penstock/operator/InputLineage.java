@@ -1,17 +1,22 @@
 package dev.penstock.operator;
 
+import dev.penstock.core.data.UnrelatedHolders;
 import dev.penstock.operator.state.SourceChange;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The repartitionings that no barrier has stored: those of a replay, and those that release 0.4.0
- * has passed. Immutable.
- */
+/** What no barrier has stored about a junction's inputs. Immutable. */
 @FunctionalInterface
 public interface InputLineage {
   /** The lineage of inputs that never change. */
   InputLineage NONE = (_, _) -> null;
 
-  /** Returns the change, possibly a future one, that gives the node another partition count. */
+  /**
+   * Returns the change, possibly a future one, that gives the node another partition count. A
+   * replay stores none, and neither did release 0.4.0.
+   */
   @Nullable SourceChange findRepartitioning(long nodeKey, boolean isRekeyed);
+
+  default UnrelatedHolders getUnrelatedHolders() {
+    return UnrelatedHolders.NONE;
+  }
 }

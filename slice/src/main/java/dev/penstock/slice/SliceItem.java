@@ -1,8 +1,10 @@
 package dev.penstock.slice;
 
 import dev.penstock.core.data.RestoreGap;
+import dev.penstock.core.data.UnrelatedHolders;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.log.LogAssignment;
+import dev.penstock.operator.state.SourceChange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ public sealed interface SliceItem {
    * @param forcedDeletions the deleted ingestors whose receipts this partition may still lack
    * @param restoreGaps those of the cluster, oldest first
    * @param hasRestoredSource whether the ingestor had a source at the cut of the latest restore
+   * @param unrelatedHolders those of a {@code window} or {@code sort} in the current graph
+   * @param rekeyedRepartitionings those of the ingestors that reach such a step through a keyed
+   *     relay
    */
   record Log(
       LogAssignment assignment,
@@ -56,7 +61,9 @@ public sealed interface SliceItem {
       StreamConversion conversion,
       SilenceWatch silenceWatch,
       List<RestoreGap> restoreGaps,
-      boolean hasRestoredSource)
+      boolean hasRestoredSource,
+      UnrelatedHolders unrelatedHolders,
+      List<SourceChange> rekeyedRepartitionings)
       implements SliceItem {
     public Log withAssignment(LogAssignment newAssignment) {
       return new Log(
@@ -73,7 +80,9 @@ public sealed interface SliceItem {
           conversion,
           silenceWatch,
           restoreGaps,
-          hasRestoredSource);
+          hasRestoredSource,
+          unrelatedHolders,
+          rekeyedRepartitionings);
     }
 
     public static String createKey(long logId) {

@@ -7,7 +7,10 @@ import dev.penstock.control.state.FlowRecord;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.RetainedParents;
+import dev.penstock.core.data.UnrelatedHolders;
+import dev.penstock.graph.EventTimeTracer;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.SourceChanges;
 import dev.penstock.log.LogAssignment;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -49,6 +52,7 @@ final class SliceRenderer {
   private final Map<Long, Overlay> overlays = new HashMap<>();
   private final HeldFlows heldFlows;
   private final SilenceWatches silenceWatches = new SilenceWatches();
+  private final EventTimeTracer eventTimes = new EventTimeTracer();
   private final Map<Long, BarrierHolds.Recipients> recipientsByRevision = new HashMap<>();
 
   SliceRenderer(ControlState state, ProgressTracker progress, SegmentWindows windows) {
@@ -288,7 +292,9 @@ final class SliceRenderer {
           StreamConversion.NONE,
           SliceItem.SilenceWatch.NONE,
           List.of(),
-          false);
+          false,
+          UnrelatedHolders.NONE,
+          List.of());
     }
 
     return new SliceItem.Log(
@@ -309,7 +315,9 @@ final class SliceRenderer {
         state.getStreamConversions().getOrDefault(node.getKey(), StreamConversion.NONE),
         silenceWatches.findWatch(state.getGraph(), node.definition()),
         state.getRestoreGaps(),
-        state.hasRestoredSource(node.definition()));
+        state.hasRestoredSource(node.definition()),
+        eventTimes.findUnrelatedHolders(state.getGraph(), node.definition().nodeId()),
+        SourceChanges.listRekeyedRepartitionings(state.getGraph(), node.definition().nodeId()));
   }
 
   private long getActiveRevision(NodeRecord ingestor) {

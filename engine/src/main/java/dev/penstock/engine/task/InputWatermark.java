@@ -65,7 +65,7 @@ final class InputWatermark {
 
   private @Nullable Junction junction;
   private Set<Long> inputPartitionIds = Set.of();
-  private InputLineage lineage = InputLineage.NONE;
+  private Map<Long, Long> nextKeys = Map.of();
   private boolean importsState;
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
@@ -128,7 +128,7 @@ final class InputWatermark {
 
   /** Returns {@link Junction.StateContext#lineage}. */
   InputLineage getLineage() {
-    return lineage;
+    return new SliceLineage(nextKeys, log.getItem());
   }
 
   /** Returns {@link Junction.StateContext#availability} for the entry {@code input}. */
@@ -289,7 +289,7 @@ final class InputWatermark {
   void onSliceChanged(
       SliceItem.Task item, Collection<SliceItem.Flow> flows, PredecessorWatches predecessors) {
     importsState = item.stateParent() != null;
-    lineage = SliceLineage.fromFlows(flows);
+    nextKeys = SliceLineage.mapNextKeys(flows);
     availability.setFlows(flows);
     successors.setFlows(flows, predecessors);
     onLanesChanged();

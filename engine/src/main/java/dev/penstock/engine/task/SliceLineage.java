@@ -1,5 +1,6 @@
 package dev.penstock.engine.task;
 
+import dev.penstock.core.data.UnrelatedHolders;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.state.SourceChange;
 import dev.penstock.operator.state.SourceNode;
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * The {@link InputLineage} of the streams that a junction reads, from its slice.
  *
  * @param nextKeys for each former key of such a stream, the key that the node had next
+ * @param log the junction's own
  */
-record SliceLineage(Map<Long, Long> nextKeys) implements InputLineage {
-  static SliceLineage fromFlows(Collection<SliceItem.Flow> flows) {
+record SliceLineage(Map<Long, Long> nextKeys, SliceItem.Log log) implements InputLineage {
+  /** Returns the {@code nextKeys} of {@code flows}. */
+  static Map<Long, Long> mapNextKeys(Collection<SliceItem.Flow> flows) {
     Map<Long, Long> nextKeys = new HashMap<>();
     for (SliceItem.Flow flow : flows) {
       long key = flow.ingestorKey();
@@ -25,15 +28,26 @@ record SliceLineage(Map<Long, Long> nextKeys) implements InputLineage {
         key = formerKey;
       }
     }
-    return new SliceLineage(nextKeys);
+    return nextKeys;
   }
 
   @Override
   public @Nullable SourceChange findRepartitioning(long nodeKey, boolean isRekeyed) {
-    Long nextKey = isRekeyed ? null : nextKeys.get(nodeKey);
+    if (isRekeyed) {
+      return log.rekeyedRepartitionings().stream()
+          .filter(change -> change.source().nodeKey() == nodeKey)
+          .findFirst()
+          .orElse(null);
+    }
+    Long nextKey = nextKeys.get(nodeKey);
     return nextKey == null
         ? null
         : new SourceChange(createNode(nodeKey), false, List.of(createNode(nextKey)));
+  }
+
+  @Override
+  public UnrelatedHolders getUnrelatedHolders() {
+    return log.unrelatedHolders();
   }
 
   private static SourceNode createNode(long nodeKey) {

@@ -1,6 +1,8 @@
 package dev.penstock.operator.step;
 
+import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.TimeRanges;
+import dev.penstock.core.data.UnrelatedHolders;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.HoldSnapshot;
 import dev.penstock.operator.state.StateStore;
@@ -19,7 +21,13 @@ final class UpstreamHolds {
   /** Whether any held row can belong to any window. */
   private final boolean isUnrelated;
 
-  /** Null unless that also applies to upstream windows, which have no arrival time. */
+  /** Whether that applies to upstream windows, which have no arrival time. */
+  private final boolean hasUnrelatedWindow;
+
+  /** The greatest number of steps that can hold one such row in turn. */
+  private final int depth;
+
+  /** Null if the arrival times of one sort suffice. */
   private final @Nullable HoldSnapshot snapshot;
 
   UpstreamHolds(WindowTiming timing, Junction.StateContext state, TimeOffset offset) {
@@ -29,9 +37,13 @@ final class UpstreamHolds {
           .heldInputs()
           .forEach(input -> holds.add(new Hold(input, offset.getEventTimes(input.times()))));
     }
-    isUnrelated = offset.isUnrelated();
+    UnrelatedHolders traced = state.lineage().getUnrelatedHolders();
+    // The rows of a backlog can show what the current graph does not.
+    isUnrelated = traced.depth() > 0 || offset.isUnrelated();
+    hasUnrelatedWindow = traced.hasWindow() || (offset.isUnrelated() && offset.hasWindowRows());
+    depth = Math.max(1, traced.depth());
     snapshot =
-        isUnrelated && offset.hasWindowRows() && !holds.isEmpty()
+        (hasUnrelatedWindow || depth > 1) && !holds.isEmpty()
             ? HoldSnapshot.read(state.store())
             : null;
   }
@@ -39,11 +51,15 @@ final class UpstreamHolds {
   /** Stores for later calls which rows are held at the ingest time {@code progressNanos}. */
   void updateSnapshot(StateStore store, long progressNanos) {
     if (snapshot != null) {
-      TimeRanges heldTimes =
-          holds.stream()
-              .map(hold -> hold.input.times().spans())
-              .reduce(TimeRanges.NONE, TimeRanges::addAll);
-      HoldSnapshot advanced = snapshot.advance(heldTimes, progressNanos);
+      HeldTimes held =
+          holds.stream().map(hold -> hold.input.times()).reduce(HeldTimes.NONE, HeldTimes::addAll);
+      HoldSnapshot advanced =
+          snapshot.advance(
+              hasUnrelatedWindow
+                  ? held
+                  : new HeldTimes(TimeRanges.NONE, TimeRanges.NONE, held.oldestArrivalNanos()),
+              progressNanos,
+              depth);
       if (!advanced.equals(snapshot)) {
         advanced.write(store);
       }

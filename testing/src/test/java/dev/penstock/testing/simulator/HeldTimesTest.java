@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window of two minutes waits for the rows that a window or sort upstream holds. */
@@ -28,6 +28,8 @@ final class HeldTimesTest {
       "{'sort': {'time': 'time', 'lateness': '30s', 'idleTimeout': '100s'}}";
   private static final String LAST_WINDOW =
       "{'window': {'time': 'time', 'size': '120s', 'idleTimeout': '200s'}}";
+  private static final String SET_SENT =
+      "{'set': {'sent': 'time + (key == \\'silent\\' ? duration(\\'9h\\') : duration(\\'0s\\'))'}}, ";
   private static final int PERIOD_SECONDS = 5;
 
   private final ScriptedCluster cluster =
@@ -91,14 +93,56 @@ final class HeldTimesTest {
   @ParameterizedTest
   @ValueSource(strings = {MINUTES, SORT})
   void awaitsTheFirstRowThatIsHeldByAnotherTime(String steps) {
-    startGraph(
-        "{'set': {'sent': 'time + (key == \\'silent\\' ? duration(\\'9h\\') : duration(\\'0s\\'))'}}, "
-            + steps.replace("'time': 'time'", "'time': 'sent'"));
+    startGraph(SET_SENT + steps.replace("'time': 'time'", "'time': 'sent'"));
     appendReading("p.in", "silent", 60);
     appendSteadyReadings(0, 1800);
 
-    assertThat(listWindows()).isNotEmpty();
-    expectFailure("suspects-11", () -> assertThat(listWindows()).startsWith("3"));
+    assertThat(listWindows()).startsWith("3", "2");
+  }
+
+  /** Each of the two steps holds the first row for 100 s, and the steady key never leaves them. */
+  @ParameterizedTest
+  @CsvSource({
+    "sort, sent, sort, sent",
+    "sort, sent, sort, time",
+    "window, sent, window, sent",
+    "sort, sent, window, time"
+  })
+  void awaitsARowThatTwoStepsHoldInTurn(
+      String firstType, String firstTime, String secondType, String secondTime) {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createJunction("first", "'in'", SET_SENT + defineHolder(firstType, firstTime)),
+            createJunction(
+                "second",
+                "'first'",
+                defineHolder(secondType, secondTime) + ", {'set': {'region': 1}}"),
+            createNode(
+                "p.relay", "data-3", "'kind': 'relay', 'key': 'region', 'inputs': ['second']"),
+            createJunction("last", "'relay'", LAST_WINDOW.replace("200s", "1h")),
+            createEmitter("p.out", "data-2", "last", 1)));
+    appendReading("p.in", "silent", 60);
+    appendSteadyReadings(0, 5400);
+
+    assertThat(listWindows()).startsWith("3", "2").containsOnly("3", "2");
+  }
+
+  /** The silent key's row is in the window of 9 h, and its time is before that by 9 h. */
+  @Test
+  void awaitsARowWhoseTimeIsAtAVaryingDistanceBeforeItsWindow() {
+    startGraph(
+        MINUTES
+            + ", {'set': {'time': 'time - (key == \\'silent\\' ? duration(\\'9h\\') : duration(\\'0s\\'))'}}");
+    appendReading("p.in", "silent", 9 * 3600 + 60);
+    appendSteadyReadings(0, 1800);
+
+    assertThat(listWindows()).startsWith("3", "2");
+  }
+
+  private static String defineHolder(String type, String timeField) {
+    return (type.equals("sort") ? SORT : MINUTES)
+        .replace("'time': 'time'", "'time': '" + timeField + "'");
   }
 
   @Test
