@@ -16,3 +16,7 @@
 So the sum equals the last delivered versions. Tests: `CorrectionsTest.addsTheChangeOfAFailedVersionToTheNext`, `keepsTheChangeOfAFailedVersionAfterTheFailingStepIsRemoved` and
 `StepKnownBugsTest.keepsASumOfChangesRightIfAVersionFailsInALaterStep`. A batch with two versions of one interval passes the later steps in parts.
 No generator reached it, because the reference evaluator had the product's rule. It now keeps each interval's last delivered value.
+
+**In a later junction**, the `resample` cannot learn of the failure, and no version retracts one that passed. As for the filter of suspects-4, the plan is refused if an unguarded expression
+can fail on a corrected field before a sum of `change` (`FailureCauses`). Test: `CorrectionCheckTest.refusesAStepThatFailsOnSomeVersionsInALaterJunction`.
+An integer overflow, or a failure despite a guard, is still a dead letter whose `change` the sum lacks.

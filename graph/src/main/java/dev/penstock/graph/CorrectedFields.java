@@ -25,7 +25,15 @@ final class CorrectedFields {
   /** The fields whose sum over all versions of a record is its latest value. */
   private final Set<String> changeNames = new TreeSet<>();
 
+  /** Names an expression that can fail on only some versions of an interval, or is null. */
+  private @Nullable String failingPath;
+
+  boolean hasChanges() {
+    return !changeNames.isEmpty();
+  }
+
   void addInput(CorrectedFields input) {
+    failingPath = failingPath == null ? input.failingPath : failingPath;
     sourceId = sourceId == null ? input.sourceId : sourceId;
     valueNames.addAll(input.valueNames);
     changeNames.addAll(input.changeNames);
@@ -43,6 +51,10 @@ final class CorrectedFields {
   }
 
   String formatAdvice() {
+    if (failingPath != null) {
+      return failingPath
+          + " can fail on one version, whose 'change' the sum would then lack; guard it with a condition, or move it into the junction of the resample, before any sort";
+    }
     return changeNames.isEmpty()
         ? "read the records from before that junction, or sum the field 'change' of a resample that no filter or route on corrected values follows; a filter on a field of the read belongs before the resample"
         : "sum '%s', the difference from the previous version, and combine it only with the key, the interval's bounds or a lookup by those"
@@ -92,6 +104,16 @@ final class CorrectedFields {
     }
   }
 
+  /** A failure that depends on {@code fieldNames} passes only some versions, as a filter does. */
+  void applyFailure(String path, Set<String> fieldNames) {
+    if (hasChanges()
+        && fieldNames.stream().anyMatch(name -> valueNames.contains(name) || changeNames.contains(name))) {
+      failingPath = path;
+      valueNames.addAll(changeNames);
+      changeNames.clear();
+    }
+  }
+
   private void applyAssignments(JsonNode expressions, Set<String> writtenNames) {
     Map<String, Set<String>> targets = new HashMap<>();
     expressions.forEachEntry((name, expression) -> {
@@ -106,6 +128,7 @@ final class CorrectedFields {
 
   private void clearFields() {
     sourceId = null;
+    failingPath = null;
     valueNames.clear();
     changeNames.clear();
   }

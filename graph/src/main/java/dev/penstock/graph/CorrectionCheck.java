@@ -1,5 +1,8 @@
 package dev.penstock.graph;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,13 +26,15 @@ final class CorrectionCheck {
   /** The output of a node. {@code windowIds} has the last window on each path to it. */
   private record Output(CorrectedFields fields, Set<String> windowIds) {}
 
+  private final JunctionCompiler compiler;
   private final Graph graph;
   private final boolean checksReadFields;
   private final Map<String, Output> outputsByNodeId = new HashMap<>();
   private final Set<String> checkedIds = new TreeSet<>();
   private final List<NodeProblem> problems = new ArrayList<>();
 
-  private CorrectionCheck(Graph graph, boolean checksReadFields) {
+  private CorrectionCheck(JunctionCompiler compiler, Graph graph, boolean checksReadFields) {
+    this.compiler = compiler;
     this.graph = graph;
     this.checksReadFields = checksReadFields;
   }
@@ -42,6 +47,7 @@ final class CorrectionCheck {
    * @param isSplit tests by its node key whether the change splits the windows of a junction
    */
   static List<NodeProblem> findProblems(
+      JunctionCompiler compiler,
       Graph before,
       GraphDelta delta,
       Graph.Transition transition,
@@ -52,7 +58,7 @@ final class CorrectionCheck {
     delta.upserts().forEach(node -> nodeIds.add(node.nodeId()));
     transition.flowChanges().forEach(change -> nodeIds.add(change.nodeId()));
     Graph after = transition.graph();
-    Set<String> successorIds = findSuccessorIds(before, after, nodeIds);
+    Set<String> successorIds = findSuccessorIds(compiler, before, after, nodeIds);
     Predicate<GraphNode> losesWindows =
         window ->
             !allowsReset.test(window)
@@ -60,7 +66,7 @@ final class CorrectionCheck {
                     || (isSplit.test(window.nodeKey())
                         && before.getNodeByKey(window.nodeKey()).getLogic().correctsWindows()));
     List<NodeProblem> problems =
-        new CorrectionCheck(after, !restores).checkNodes(nodeIds, losesWindows);
+        new CorrectionCheck(compiler, after, !restores).checkNodes(nodeIds, losesWindows);
     Set<String> uneditedIds = new HashSet<>();
     for (NodeProblem problem : problems) {
       GraphNode old = before.findNode(problem.node());
@@ -68,15 +74,15 @@ final class CorrectionCheck {
         uneditedIds.add(old.nodeId());
       }
     }
-    problems.removeAll(new CorrectionCheck(before, true).checkNodes(uneditedIds, _ -> false));
+    problems.removeAll(new CorrectionCheck(compiler, before, true).checkNodes(uneditedIds, _ -> false));
     return problems;
   }
 
   /** Returns the new windows before an upserted table that one of its former windows leaves. */
-  private static Set<String> findSuccessorIds(Graph before, Graph after, Set<String> nodeIds) {
-    Map<String, Map<Long, String>> formerWindows = listUpsertedWindows(before, nodeIds);
+  private static Set<String> findSuccessorIds(JunctionCompiler compiler, Graph before, Graph after, Set<String> nodeIds) {
+    Map<String, Map<Long, String>> formerWindows = listUpsertedWindows(compiler, before, nodeIds);
     Set<String> successorIds = new HashSet<>();
-    listUpsertedWindows(after, nodeIds)
+    listUpsertedWindows(compiler, after, nodeIds)
         .forEach((destination, idsByKey) -> {
           if (!idsByKey
               .keySet()
@@ -90,8 +96,8 @@ final class CorrectionCheck {
 
   /** Returns, by destination, the ids by node key of the windows before the given emitters. */
   private static Map<String, Map<Long, String>> listUpsertedWindows(
-      Graph graph, Set<String> nodeIds) {
-    CorrectionCheck check = new CorrectionCheck(graph, false);
+      JunctionCompiler compiler, Graph graph, Set<String> nodeIds) {
+    CorrectionCheck check = new CorrectionCheck(compiler, graph, false);
     Map<String, Map<Long, String>> windowsByDestination = new HashMap<>();
     for (String nodeId : nodeIds) {
       GraphNode emitter = graph.findNode(nodeId);
@@ -178,7 +184,16 @@ final class CorrectionCheck {
       Set<String> readNames = new HashSet<>();
       node.inputSchema().fields().forEach(field -> readNames.add(field.name()));
       node.keyFields().forEach(field -> readNames.remove(field.name()));
+      // A resample itself keeps the change of a version that fails before the next holding step.
+      boolean keepsFailedChanges = false;
+      Supplier<Map<String, Set<String>>> failureCauses =
+          Suppliers.memoize(() -> compiler.mapFailureCauses(GraphJson.MAPPER.readTree(node.logicJson()), node.inputSchema()));
       for (int i = 0; i < steps.size(); i++) {
+        if (checksReadFields && !keepsFailedChanges && output.fields.hasChanges()) {
+          applyFailures(node, "steps[" + i + "]", steps.get(i), failureCauses.get(), output.fields);
+        }
+        keepsFailedChanges =
+            steps.get(i).has("resample") || (keepsFailedChanges && !steps.get(i).has("sort"));
         if (output.fields.sourceId != null && checkedIds.contains(node.nodeId())) {
           checkStep(node, "steps[" + i + "]", steps.get(i), output.fields);
         }
@@ -195,6 +210,27 @@ final class CorrectionCheck {
     }
     outputsByNodeId.put(node.nodeId(), output);
     return output;
+  }
+
+  private static void applyFailures(
+      GraphNode node,
+      String stepPath,
+      JsonNode step,
+      Map<String, Set<String>> failureCauses,
+      CorrectedFields fields) {
+    String prefix = "in '" + node.nodeId() + "', ";
+    failureCauses.forEach((path, fieldNames) -> {
+      if (path.startsWith(stepPath + ".")) {
+        fields.applyFailure(prefix + path, fieldNames);
+      }
+    });
+    if (step.at("/lookup/onMissing").asString("").equals("fail")) {
+      for (String name : List.of("key", "asOf")) {
+        fields.applyFailure(
+            prefix + stepPath + ".lookup",
+            Set.copyOf(RecordSelections.findInputWords(step.path("lookup").path(name))));
+      }
+    }
   }
 
   /** Adds the fields that {@code step} writes, unless it computes them from the key alone. */

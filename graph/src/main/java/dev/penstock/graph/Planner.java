@@ -206,6 +206,7 @@ public final class Planner {
       problems.addAll(SilenceCheck.findProblems(delta, transition));
       problems.addAll(
           CorrectionCheck.findProblems(
+              compiler,
               graph, delta, transition, restores, splits::isSplit, removals::allowsReset));
       if (!problems.isEmpty()) {
         return new PlanResult.Invalid(List.copyOf(problems));

@@ -61,6 +61,40 @@ class CorrectionCheckTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "12 / (wh - 7)|false",
+        "double(voltage)|false",
+        "phase + 1|false",
+        "12.0 / wh|true",
+        "wh / 1000|true",
+        "double(wh)|true",
+        "int(meter)|true",
+        "wh == 0 ? 0 : 12 / wh|true",
+        "phase == null|true"
+      })
+  void refusesAStepThatFailsOnSomeVersionsInALaterJunction(String expression, boolean isAccepted) {
+    String set = "{'set':{'x':'%s'}}".formatted(expression);
+    String resample =
+        "{'resample':{'time':'time','every':'15m','counter':'register','as':'wh','correctFor':'3d'}}";
+    graph.commit(
+        putIngestor(",'voltage':'string','phase':'int?'"),
+        putJunction("p.intervals", "'steps':[%s,%s]".formatted(resample, set), "in"),
+        putDaily(CORRECTED));
+    Operation[] operations = {
+      putJunction("p.later", "'steps':[%s]".formatted(set), "intervals"),
+      putWindow("p.weekly", "later", "'size':'7d'", "change")
+    };
+
+    if (isAccepted) {
+      graph.commit(operations);
+    } else {
+      assertRefused("in 'p.later', steps[0].set.x can fail on one version", operations);
+    }
+  }
+
   @Test
   void acceptsAFilterOnAFieldThatOnlyTheKeyDetermines() {
     String steps =

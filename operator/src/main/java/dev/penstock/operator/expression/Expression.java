@@ -1,5 +1,6 @@
 package dev.penstock.operator.expression;
 
+import java.util.Set;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.FieldType;
 import java.util.List;
@@ -14,14 +15,17 @@ public final class Expression {
   private final boolean nullable;
   private final boolean isInterpreted;
 
+  private final Set<String> failureCauses;
   private final Supplier<List<Register>> registers;
 
   Expression(
       FieldType type,
       boolean nullable,
       boolean isInterpreted,
+      Set<String> failureCauses,
       Supplier<List<Register>> registers,
       long sizeBytes) {
+    this.failureCauses = failureCauses;
     this.sizeBytes = sizeBytes;
     this.isInterpreted = isInterpreted;
     this.type = type;
@@ -54,6 +58,11 @@ public final class Expression {
 
   public boolean isInterpreted() {
     return isInterpreted;
+  }
+
+  /** Returns the names of the fields that {@link FailureCauses} finds. */
+  public Set<String> getFailureCauses() {
+    return failureCauses;
   }
 
   public boolean isNullable() {

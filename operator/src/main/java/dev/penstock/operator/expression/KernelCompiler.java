@@ -39,6 +39,7 @@ final class KernelCompiler {
         type,
         compiler.isNullable(root, Set.of()),
         compiler.isInterpreted,
+        FailureCauses.listFieldNames(checked),
         RegisterCache.holdRegisters(
             List.copyOf(compiler.registers), compiler.sizeBytes, () -> compileRegisters(checked)),
         compiler.sizeBytes);

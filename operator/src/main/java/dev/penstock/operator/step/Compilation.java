@@ -1,5 +1,7 @@
 package dev.penstock.operator.step;
 
+import java.util.TreeMap;
+import java.util.Map;
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -41,6 +43,7 @@ final class Compilation {
   /** The fields that the steps so far have set. */
   private final Set<String> writtenNames = new HashSet<>();
 
+  private final Map<String, Set<String>> failureCauses = new TreeMap<>();
   private final StateLineage lineage;
   private final int expressionVersion;
   private final String pipeline;
@@ -92,6 +95,11 @@ final class Compilation {
     return isInterpreted;
   }
 
+  /** Returns {@link Expression#getFailureCauses} by the path of each expression so far. */
+  Map<String, Set<String>> getFailureCauses() {
+    return failureCauses;
+  }
+
   List<Problem> getProblems() {
     return problems;
   }
@@ -140,6 +148,9 @@ final class Compilation {
                 addSize(
                     expressions.compileExpression(text, scope, expectedType, expressionVersion)));
     isInterpreted |= expression != null && expression.isInterpreted();
+    if (expression != null) {
+      failureCauses.put(property.path(), expression.getFailureCauses());
+    }
     return expression;
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import java.util.Set;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
@@ -88,6 +89,14 @@ public final class JunctionCompiler {
   /** Like {@link #compile}, but also refuses the mistakes that earlier releases accepted. */
   public Junction compileForPlan(JsonNode definition, Schema inputSchema) {
     return parser.parseJunction(definition, inputSchema, true, "");
+  }
+
+  /**
+   * Returns, by the path of each expression, the fields whose null, 0 or malformed text makes it
+   * fail.
+   */
+  public Map<String, Set<String>> mapFailureCauses(JsonNode definition, Schema inputSchema) {
+    return parser.mapFailureCauses(definition, inputSchema);
   }
 
   /** Loads and exercises the compiler and the most used kernels, which all junctions share. */

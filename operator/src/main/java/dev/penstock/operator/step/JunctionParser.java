@@ -1,5 +1,6 @@
 package dev.penstock.operator.step;
 
+import java.util.Map;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
@@ -42,6 +43,17 @@ public final class JunctionParser {
       JsonNode definition, Schema inputSchema, boolean isPlanned, String pipeline) {
     return parseSteps(
         definition, createCompilation(definition, inputSchema, pipeline), isPlanned, false);
+  }
+
+  /** See {@link JunctionCompiler#mapFailureCauses}. */
+  Map<String, Set<String>> mapFailureCauses(JsonNode definition, Schema inputSchema) {
+    Compilation compilation = createCompilation(definition, inputSchema, "");
+    try {
+      var _ = parseSteps(definition, compilation, false, false);
+    } catch (InvalidDefinitionException _) {
+      // A stored junction can lack its lookup table, and its other steps still count.
+    }
+    return compilation.getFailureCauses();
   }
 
   /** Compiles the steps of {@code logic} from its window or sort on, and its routes. */
