@@ -17,6 +17,7 @@ import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.RestoreContext;
+import dev.penstock.operator.state.ClockLag;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -29,10 +30,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /** Gives a stateful junction's calls their context, and maintains its store across changes. */
 final class JunctionState {
+  /** The clocks of healthy servers differ by less. */
+  private static final long MIN_CLOCK_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Programs programs;
   private final ServingLog log;
   private final LogState state;
@@ -145,6 +150,36 @@ final class JunctionState {
       }
     }
     log.getWriter().appendUpdates(updates, false);
+  }
+
+  /** Stores the {@link ClockLag}, if any, of the partition that {@code barrier} connects. */
+  void recordClockLag(Program program, FeedEntry barrier) {
+    StreamHeader header = barrier.getHeader();
+    if (!program.getNode().hasStep("deduplicate") || header.mark().revisions() != null) {
+      return;
+    }
+    Origin origin = header.origin();
+    long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
+    long committedNanos =
+        flows.stream()
+            .flatMap(flow -> flow.segments().stream())
+            .filter(segment -> segment.openRevision() == revision)
+            .mapToLong(SliceItem.Segment::committedNanos)
+            .max()
+            .orElse(0);
+    // The leader's clock may be the wrong one, and no state is evicted beyond the inputs' times.
+    long untilNanos =
+        Math.min(
+            committedNanos,
+            state.getStreams().stream()
+                .mapToLong(stream -> stream.head().ingestTimeNanos())
+                .max()
+                .orElse(0));
+    if (untilNanos - origin.ingestTimeNanos() >= MIN_CLOCK_LAG_NANOS) {
+      new ClockLag(untilNanos, committedNanos - origin.ingestTimeNanos())
+          .write(state.getStore(), origin.partitionId());
+      appendUpdates();
+    }
   }
 
   /** Returns the changes that the event loop has made to the store. */

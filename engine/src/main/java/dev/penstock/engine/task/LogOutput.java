@@ -303,6 +303,8 @@ final class LogOutput implements TaskOutput {
     }
     if (change != null && isConnected) {
       junctionState.closeSegment(program, entry, change);
+    } else if (change != null) {
+      junctionState.recordClockLag(program, entry);
     }
     return true;
   }

@@ -12,6 +12,7 @@ import dev.penstock.operator.BatchLimit;
 import dev.penstock.operator.expression.AllocationBudget;
 import dev.penstock.operator.expression.Vector;
 import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.ClockLag;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.state.TableLookup;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drops repeated rows. An entry's key is the fields, and its time is when they last passed. A
  * lagging partition's row is a duplicate if an equal one passed less than {@code within} before or
- * after it.
+ * after it. With a {@link ClockLag}, that also applies to its corrected time.
  *
  * @param inputFields the compared fields; empty if an earlier step of the junction sets one
  */
@@ -85,15 +86,20 @@ record DeduplicateStep(
         declaration.getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
     long cutoffNanos = attempt.getEvictionTimeNanos() - declaration.expiryNanos();
     PassHistory history = new PassHistory(declaration, attempt.getState(), cutoffNanos);
+    ClockLag lag = ClockLag.find(attempt.getState().store(), input.origin().partitionId());
+    long lagNanos = lag != null && nowNanos < lag.untilNanos() ? lag.lagNanos() : 0;
+    long endNanos = LongMath.saturatedAdd(nowNanos, declaration.expiryNanos());
     int[] rows = new int[keys.getGroupCount()];
     int count = 0;
     for (int group = 0; group < rows.length; group++) {
       int address = lookup.getAddress(group);
       if (address == StateTable.ABSENT
-          || !history.hasPassBetween(
-              address,
-              expiredUntilNanos,
-              LongMath.saturatedAdd(nowNanos, declaration.expiryNanos()))) {
+          || !(history.hasPassBetween(address, expiredUntilNanos, endNanos)
+              || (lagNanos != 0
+                  && history.hasPassBetween(
+                      address,
+                      expiredUntilNanos + lagNanos,
+                      LongMath.saturatedAdd(endNanos, lagNanos))))) {
         rows[count++] = keys.getFirstRow(group);
       }
     }

@@ -121,11 +121,12 @@ final class StepKnownBugsTest {
     appendKeys("p.other", "k", "marker");
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(listValues("key")).endsWith("marker");
-    checkResult(
-        "J18",
-        skewSeconds > 0,
-        () -> assertThat(listValues("key")).containsExactly("k", "filler", "k", "marker"));
+    assertThat(listValues("key")).containsExactly("k", "filler", "k", "marker");
+
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    appendKeys("p.other", "k");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(listValues("key")).endsWith("marker", "k");
   }
 
   private static void checkResult(String bugId, boolean hasTrigger, Runnable assertion) {
