@@ -127,14 +127,14 @@ class CorrectionsTest {
   }
 
   @Test
-  void retainsAtMostFourMebibytesOfAKeysWindows() {
+  void retainsEveryWindowOfALargeKeyWithinCorrectFor() {
     JunctionFixture fixture = new JunctionFixture(defineWindow("size: '10s', correctFor: '1d'"));
     for (long i = 0; i < 100; i++) {
       fixture.processRows(List.of(List.of("a", 10 * i * SECOND, 1L, 0.0, "x".repeat(100_000))));
     }
-    assertThat(fixture.store.getSizeBytes()).isLessThan(4_500_000);
-    assertThat(sendValues(fixture, WINDOW_FIELDS, 500, 1, 600, 1))
-        .containsExactly("1-100/late late 1 0 true", "1-60/w~9.2 default 2 2 false");
+    assertThat(fixture.maxDeltaBytes).isLessThan(300_000);
+    assertThat(sendValues(fixture, WINDOW_FIELDS, 0, 1, 600, 1))
+        .containsExactly("1-0/w~9.2 default 2 2 false", "1-60/w~9.2 default 2 2 false");
   }
 
   @Test

@@ -119,7 +119,7 @@ final class ScriptedCluster {
         node, Keys.selectPartition(batch.columns().getFirst(), 0, node.instances().size()), batch);
   }
 
-  private AppendResult submitBatch(NodePlacement node, int partitionIndex, Batch batch) {
+  AppendResult submitBatch(NodePlacement node, int partitionIndex, Batch batch) {
     AppendRequest request =
         new AppendRequest(node.nodeKey() + partitionIndex, "source", nextSequence++, -1, 0, batch);
     List<AppendResult> results = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -19,6 +20,8 @@ import dev.penstock.operator.Outage;
 import dev.penstock.operator.RestoreContext;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.step.JunctionCompiler;
+import dev.penstock.simulation.SimulatedServer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +132,88 @@ class SilenceReferenceTest {
     store.close();
 
     checkEvents(eventsByKey, timesByKey, observedNanos);
+  }
+
+  /**
+   * The cluster derives the outages: all servers stop, or the other partition is full. Their bounds
+   * are inexact, so each gap of a key is far from {@code after}, and most outages exceed that.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void countsOnlyTheTimeOutsideTheOutagesThatTheClusterRecords(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    ScriptedCluster cluster = new ScriptedCluster(seed);
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.in",
+                "data-1",
+                ScriptedCluster.INGESTOR + ", 'partitions': 2, 'maxBacklog': '1MiB'"),
+            createNode(
+                "p.silence",
+                "data-2",
+                "'kind': 'junction', 'inputs': ['in'], 'steps': [{'silence': {'after': '10s'}}]"),
+            createNode(
+                "p.out",
+                "data-3",
+                "'kind': 'emitter', 'inputs': ['silence:silent', 'silence:restored'], 'sink': {'destination': 1}"),
+            createNode(
+                "p.raw",
+                "data-3",
+                "'kind': 'emitter', 'inputs': ['in'], 'sink': {'destination': 2}")));
+    List<String> keys =
+        IntStream.range(0, KEY_COUNT)
+            .mapToObj(index -> FeederCluster.findMeter(2 * index, 2 * KEY_COUNT))
+            .toList();
+    ListMultimap<String, Long> timesByKey = ArrayListMultimap.create();
+    long[] nextSeconds = new long[KEY_COUNT];
+    for (long second = 0; second < 120; second++) {
+      List<List<Object>> rows = new ArrayList<>();
+      for (int index = 0; index < KEY_COUNT && second < 100; index++) {
+        if (nextSeconds[index] == second) {
+          rows.add(List.of(keys.get(index), (long) timesByKey.get(keys.get(index)).size()));
+          timesByKey.put(keys.get(index), second * SECOND);
+          nextSeconds[index] +=
+              random.nextInt(4) == 0 ? random.nextInt(16, 20) : random.nextInt(1, 4);
+        }
+      }
+      cluster.submitBatch(cluster.getNode("p.in"), Batch.fromRows(ScriptedCluster.SCHEMA, rows));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      if (second % 20 == 10 && second < 100) {
+        Duration outage = Duration.ofSeconds(random.nextInt(8, 30));
+        if (random.nextBoolean()) {
+          cluster.simulation.getServers().forEach(SimulatedServer::kill);
+          cluster.simulation.runFor(outage);
+          cluster.simulation.startAll();
+          cluster.simulation.runFor(Duration.ofSeconds(3));
+        } else {
+          cluster.setPaused("p.raw", true);
+          cluster.submitBatch(
+              cluster.getNode("p.in"),
+              1,
+              ScriptedCluster.createBatch(List.of("x".repeat(2 << 20))));
+          cluster.simulation.runFor(outage);
+          cluster.setPaused("p.raw", false);
+        }
+      }
+    }
+
+    for (String key : keys) {
+      assertThat(
+              cluster.getOutputs().stream()
+                  .filter(
+                      output -> output.destination() == 1 && key.equals(output.fields().get("key")))
+                  .map(output ->
+                      new ReferenceSilence.Event(
+                          output.fields().get("silent").equals(true) ? "silent" : "restored",
+                          Math.toIntExact((Long) output.fields().get("time"))))
+                  .distinct())
+          .containsExactlyElementsOf(
+              ReferenceSilence.listEvents(
+                  JsonMapper.shared().readTree("{\"after\": \"10s\"}"),
+                  timesByKey.get(key),
+                  120 * SECOND));
+    }
   }
 
   private static Junction.StateContext createContext(
