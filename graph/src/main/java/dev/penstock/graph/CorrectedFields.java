@@ -107,7 +107,8 @@ final class CorrectedFields {
   /** A failure that depends on {@code fieldNames} passes only some versions, as a filter does. */
   void applyFailure(String path, Set<String> fieldNames) {
     if (hasChanges()
-        && fieldNames.stream().anyMatch(name -> valueNames.contains(name) || changeNames.contains(name))) {
+        && fieldNames.stream()
+            .anyMatch(name -> valueNames.contains(name) || changeNames.contains(name))) {
       failingPath = path;
       valueNames.addAll(changeNames);
       changeNames.clear();

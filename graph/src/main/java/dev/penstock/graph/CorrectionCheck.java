@@ -1,6 +1,5 @@
 package dev.penstock.graph;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +74,14 @@ final class CorrectionCheck {
         uneditedIds.add(old.nodeId());
       }
     }
-    problems.removeAll(new CorrectionCheck(compiler, before, true).checkNodes(uneditedIds, _ -> false));
+    problems.removeAll(
+        new CorrectionCheck(compiler, before, true).checkNodes(uneditedIds, _ -> false));
     return problems;
   }
 
   /** Returns the new windows before an upserted table that one of its former windows leaves. */
-  private static Set<String> findSuccessorIds(JunctionCompiler compiler, Graph before, Graph after, Set<String> nodeIds) {
+  private static Set<String> findSuccessorIds(
+      JunctionCompiler compiler, Graph before, Graph after, Set<String> nodeIds) {
     Map<String, Map<Long, String>> formerWindows = listUpsertedWindows(compiler, before, nodeIds);
     Set<String> successorIds = new HashSet<>();
     listUpsertedWindows(compiler, after, nodeIds)
@@ -187,7 +189,9 @@ final class CorrectionCheck {
       // A resample itself keeps the change of a version that fails before the next holding step.
       boolean keepsFailedChanges = false;
       Supplier<Map<String, Set<String>>> failureCauses =
-          Suppliers.memoize(() -> compiler.mapFailureCauses(GraphJson.MAPPER.readTree(node.logicJson()), node.inputSchema()));
+          Suppliers.memoize(() ->
+              compiler.mapFailureCauses(
+                  GraphJson.MAPPER.readTree(node.logicJson()), node.inputSchema()));
       for (int i = 0; i < steps.size(); i++) {
         if (checksReadFields && !keepsFailedChanges && output.fields.hasChanges()) {
           applyFailures(node, "steps[" + i + "]", steps.get(i), failureCauses.get(), output.fields);

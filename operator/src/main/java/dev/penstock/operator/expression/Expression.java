@@ -1,9 +1,9 @@
 package dev.penstock.operator.expression;
 
-import java.util.Set;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.FieldType;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** A compiled expression. Immutable. */

@@ -1,7 +1,5 @@
 package dev.penstock.operator.step;
 
-import java.util.TreeMap;
-import java.util.Map;
 import dev.penstock.core.Problem;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
@@ -17,7 +15,9 @@ import dev.penstock.operator.expression.ListExpression;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

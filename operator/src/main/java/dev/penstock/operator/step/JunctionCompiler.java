@@ -1,6 +1,5 @@
 package dev.penstock.operator.step;
 
-import java.util.Set;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
@@ -15,6 +14,7 @@ import dev.penstock.operator.state.StateStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

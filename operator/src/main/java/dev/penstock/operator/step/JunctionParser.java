@@ -1,6 +1,5 @@
 package dev.penstock.operator.step;
 
-import java.util.Map;
 import dev.penstock.core.data.Schema;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
@@ -12,6 +11,7 @@ import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
