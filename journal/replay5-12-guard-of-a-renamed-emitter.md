@@ -1,13 +1,16 @@
-# replay5-12: a guard kept a change whose records were all rejected
+# replay5-12: a guard kept a change whose records were rejected
 
-In an independent test of the fixes of replays, a change renamed an emitter, and its sink rejected 650 of 650 records. The guard ended as `failed`. Release 0.4.0 reverted.
+An independent test of guards renamed an emitter in a change that made its sink reject every record. The guard ended as `failed` with "0 of 0 before the change".
 
-Cause: The baseline comes from the emitter's own tasks, and a renamed one has no earlier records.
+**Cause.** `RejectionCheck` read the baseline only from the new emitter's tasks, and a removed task's counters ended with it.
 
-Fix: Without a baseline, the guard reverts if the sink of a renamed emitter rejects every record, since a revert cannot raise that share. A smaller share still ends as `failed`: that needs the deleted emitter's counters, which end with its tasks.
+**First attempt.** It reverted without a baseline if the sink rejected every record. A sink that rejected half still kept the change.
 
-Test: `GuardTest.revertsIfTheSinkOfARenamedEmitterRejectsEverything`.
+**Fix.** The baseline is the sum over all tasks that delivered to the sink before the change. A server keeps a removed emitter task's counts for 5 minutes (`RemovedEmitters`), and the
+guard asks all data servers if the emitter's own tasks have none. That also covers an emitter that the change moves to another server.
 
-Cost: The guard also reverts if the sink rejected everything before the change.
+**Tests.** `GuardTest.comparesTheRejectionsOfAnEmitterWithThoseOfItsPredecessor`, and `GuardRun`.
 
-Generator: The tests of renames had no rejecting sink.
+**Cost.** One status request to each data server for such an emitter, until the baseline is stored.
+
+**Why no generator reached it.** No random run had a guard.

@@ -709,6 +709,22 @@ class MosquittoTest {
     assertThat(sendNote(sink, "a", 5000)).hasSize(1);
   }
 
+  /** The new broker's messages have the identifiers and bytes of the former broker's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'redelivery':'drop'"})
+  void makesDeadLettersOfApparentRedeliveriesAtANewAddress(String properties) throws Exception {
+    startBroker("");
+    identityField = "meter";
+    sourceProperties = properties;
+    appendValues("5", 5L, 7L);
+    MosquittoProcess former = broker;
+    startBroker("");
+    assertThat(broker.getAddress()).isNotEqualTo(former.getAddress());
+    publishApparentRedeliveries();
+
+    assertLettersOfApparentRedeliveries("former address");
+  }
+
   /** The stored messages have the identifiers and bytes of the new ones. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -718,27 +734,12 @@ class MosquittoTest {
     identityField = "meter";
     appendValues("5", 5L, 7L);
     broker.restartProcess();
-    subscribeClient("meters", "in").disconnect();
-    publishMessages(Flowable.just(5L, 7L).map(value -> createMessage(value, false)));
-    openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
-    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m2,");
-    latestSource.close();
-    broker.waitForLog("Received DISCONNECT from meters\n", 2);
-    publishValues(9, 10);
+    publishApparentRedeliveries();
     if (isRemoved) {
       finishSource("5", storedHashes);
     }
 
-    BlockingQueue<Object> values = openSource("5");
-
-    await().until(() -> values.contains(9L));
-    assertThat(values).containsExactly(9L);
-    assertThat(letters).allMatch(letter -> letter.error().contains("'redelivery'"));
-    assertThat(letters)
-        .map(letter -> JsonMapper.shared().readTree(letter.dataJson()).path("base64").binaryValue())
-        .containsExactly(
-            createMessage(5, false).getPayloadAsBytes(),
-            createMessage(7, false).getPayloadAsBytes());
+    assertLettersOfApparentRedeliveries("'redelivery'");
   }
 
   @ParameterizedTest
@@ -1081,6 +1082,30 @@ class MosquittoTest {
 
   private void publishRetained(long value) {
     publishMessages(Flowable.just(createMessage(value, true)));
+  }
+
+  /** Leaves the values 5 and 7 unacknowledged in a new session, and publishes 9. */
+  private void publishApparentRedeliveries() throws Exception {
+    subscribeClient("meters", "in").disconnect();
+    publishMessages(Flowable.just(5L, 7L).map(value -> createMessage(value, false)));
+    openSourceWithoutAcknowledgements("5", new CopyOnWriteArrayList<>());
+    broker.waitForLog("Sending PUBLISH to meters (d0, q1, r0, m2,");
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 2);
+    publishValues(9, 10);
+  }
+
+  private void assertLettersOfApparentRedeliveries(String expectedError) {
+    BlockingQueue<Object> values = openSource("5");
+
+    await().until(() -> values.contains(9L));
+    assertThat(values).containsExactly(9L);
+    assertThat(letters).allMatch(letter -> letter.error().contains(expectedError));
+    assertThat(letters)
+        .map(letter -> JsonMapper.shared().readTree(letter.dataJson()).path("base64").binaryValue())
+        .containsExactly(
+            createMessage(5, false).getPayloadAsBytes(),
+            createMessage(7, false).getPayloadAsBytes());
   }
 
   private void publishValues(long startValue, long endValue) {

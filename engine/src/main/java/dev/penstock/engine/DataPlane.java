@@ -222,7 +222,8 @@ public final class DataPlane implements SliceConsumer {
         nodeId == null ? tasks.getPipelineUsages() : List.of(),
         shardLoad.get(),
         List.of(),
-        retention.getUsages(nodeId));
+        retention.getUsages(nodeId),
+        tasks.getRemovedStatuses(nodeId));
   }
 
   /** Reports the nodes' activity since the previous call, which takes many short tasks. */

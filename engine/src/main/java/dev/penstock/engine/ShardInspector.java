@@ -101,7 +101,8 @@ public final class ShardInspector implements Inspector {
         List.copyOf(usages.values()),
         first.shard(),
         first.rejections(),
-        concatLists(first.retentions(), second.retentions()));
+        concatLists(first.retentions(), second.retentions()),
+        concatLists(first.removedTasks(), second.removedTasks()));
   }
 
   /** The shards share their lookup tables. */

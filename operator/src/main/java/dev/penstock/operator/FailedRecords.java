@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The dead letters of one batch. It keeps the failed rows as columns and formats a letter on each
@@ -33,8 +35,8 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
   /** For each chunk, the index after its last letter. */
   private final int[] endIndexes;
 
-  /** Failed rows that fit in one log entry, with the error of each. */
-  public record Chunk(Records records, List<String> errors) {}
+  /** Failed rows that fit in one log entry, with the error of each. A part has one row. */
+  public record Chunk(Records records, List<String> errors, RecordFailure.@Nullable Part part) {}
 
   public FailedRecords(List<Chunk> chunks) {
     this.chunks = List.copyOf(chunks);
@@ -113,7 +115,10 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
         chunk.errors().get(row),
         JsonText.formatRow(records.batch(), row),
         Keys.encodeKey(records.keys(), row),
-        records.getIngestTimeNanos(row));
+        records.getIngestTimeNanos(row),
+        null,
+        0,
+        chunk.part());
   }
 
   private static long getOverheadBytes(Schema schema) {
@@ -122,15 +127,23 @@ public final class FailedRecords extends AbstractList<RecordFailure> implements 
   }
 
   private static void addChunks(Records records, List<String> errors, List<Chunk> chunks) {
-    Batch batch = records.batch();
+    List<Batch> parts = divideFields(records.batch()).toList();
+    for (int i = 0; i < parts.size(); i++) {
+      chunks.add(
+          new Chunk(
+              records.withBatch(parts.get(i)),
+              errors,
+              parts.size() == 1 ? null : new RecordFailure.Part(i, parts.size())));
+    }
+  }
+
+  private static Stream<Batch> divideFields(Batch batch) {
     List<Field> fields = batch.schema().fields();
     if (batch.getSizeBytes() <= MAX_LETTER_BYTES || fields.size() == 1) {
-      chunks.add(new Chunk(records, errors));
-      return;
+      return Stream.of(batch);
     }
     int half = fields.size() / 2;
-    for (List<Field> part : List.of(fields.subList(0, half), fields.subList(half, fields.size()))) {
-      addChunks(records.withBatch(batch.project(new Schema(part))), errors, chunks);
-    }
+    return Stream.of(fields.subList(0, half), fields.subList(half, fields.size()))
+        .flatMap(part -> divideFields(batch.project(new Schema(part))));
   }
 }

@@ -7,15 +7,28 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The nodes that a guard judges, by their current ids.
  *
  * @param endRevisions for each node in the change's scope that no later change has deleted, the
  *     next revision that has it in scope, or {@link Long#MAX_VALUE}
- * @param laterEditedIds the nodes that later changes have added or edited
+ * @param laterEditedIds the nodes that later changes have added, or given other records or logic
  */
 public record GuardScope(Map<String, Long> endRevisions, List<String> laterEditedIds) {
+  /** The properties that change neither the records at a node nor their values. */
+  private static final List<String> NEUTRAL_PROPERTIES =
+      List.of(
+          "description",
+          "server",
+          "durability",
+          "retention",
+          "producerExpiry",
+          "maxBacklog",
+          "partitions");
+
   public static GuardScope create(PlanSummary plan) {
     Map<String, Long> endRevisions = new TreeMap<>();
     plan.gates().forEach(gate -> endRevisions.put(gate.node(), Long.MAX_VALUE));
@@ -32,7 +45,9 @@ public record GuardScope(Map<String, Long> endRevisions, List<String> laterEdite
     Map<String, Long> newEndRevisions = new TreeMap<>(endRevisions);
     Set<String> editedIds = new TreeSet<>(laterEditedIds);
     for (PlanSummary.NodeDiff diff : plan.diff()) {
-      editedIds.add(diff.node());
+      if (affectsRecords(diff)) {
+        editedIds.add(diff.node());
+      }
       if (diff.action() != PlanSummary.Action.EDIT) {
         newEndRevisions.remove(diff.node());
       }
@@ -44,5 +59,17 @@ public record GuardScope(Map<String, Long> endRevisions, List<String> laterEdite
       newEndRevisions.replace(gate.node(), Long.MAX_VALUE, later.revision());
     }
     return new GuardScope(newEndRevisions, List.copyOf(editedIds));
+  }
+
+  private static boolean affectsRecords(PlanSummary.NodeDiff diff) {
+    if (diff.beforeJson() == null || diff.afterJson() == null || diff.resetState()) {
+      return true;
+    }
+    ObjectNode before = JsonMapper.shared().readTree(diff.beforeJson()).asObject();
+    ObjectNode after = JsonMapper.shared().readTree(diff.afterJson()).asObject();
+    if (before.has("sink")) {
+      return !before.path("inputs").equals(after.path("inputs"));
+    }
+    return !before.remove(NEUTRAL_PROPERTIES).equals(after.remove(NEUTRAL_PROPERTIES));
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param ingestTimeNanos 0 in a letter that one of those releases has stored
  * @param upstreamNodeId the node that failed, if a log owner downstream of it reports the failure
  * @param writerKey the key of the node that wrote the letter, which outlasts renames; 0 if unknown
+ * @param part null unless the record's fields are divided among several letters
  */
 public record RecordFailure(
     String id,
@@ -19,7 +20,11 @@ public record RecordFailure(
     @Nullable String key,
     long ingestTimeNanos,
     @Nullable String upstreamNodeId,
-    long writerKey) {
+    long writerKey,
+    @Nullable Part part) {
+  /** Identifies one of the {@code count} letters of a record. They are stored in index order. */
+  public record Part(int index, int count) {}
+
   public RecordFailure(
       String id,
       long revision,
@@ -27,7 +32,7 @@ public record RecordFailure(
       String dataJson,
       @Nullable String key,
       long ingestTimeNanos) {
-    this(id, revision, error, dataJson, key, ingestTimeNanos, null, 0);
+    this(id, revision, error, dataJson, key, ingestTimeNanos, null, 0, null);
   }
 
   public RecordFailure(String id, long revision, String error, String dataJson) {
@@ -36,11 +41,16 @@ public record RecordFailure(
 
   public RecordFailure withUpstreamNodeId(String nodeId) {
     return new RecordFailure(
-        id, revision, error, dataJson, key, ingestTimeNanos, nodeId, writerKey);
+        id, revision, error, dataJson, key, ingestTimeNanos, nodeId, writerKey, part);
   }
 
   public RecordFailure withWriterKey(long nodeKey) {
     return new RecordFailure(
-        id, revision, error, dataJson, key, ingestTimeNanos, upstreamNodeId, nodeKey);
+        id, revision, error, dataJson, key, ingestTimeNanos, upstreamNodeId, nodeKey, part);
+  }
+
+  public RecordFailure withData(String newDataJson, @Nullable Part newPart) {
+    return new RecordFailure(
+        id, revision, error, newDataJson, key, ingestTimeNanos, upstreamNodeId, writerKey, newPart);
   }
 }

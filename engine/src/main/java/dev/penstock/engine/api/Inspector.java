@@ -65,21 +65,27 @@ public interface Inspector {
    */
   CompletableFuture<Void> addState(String server, long logId, long revision, byte[] delta);
 
-  /** What runs on one server. Counters start at 0 with each generation. */
+  /**
+   * What runs on one server. Counters start at 0 with each generation.
+   *
+   * @param removedTasks the last counts of the queried emitter's recently removed tasks
+   */
   record ServerStatus(
       List<TaskStatus> tasks,
       List<LogUsage> logs,
       List<PipelineUsage> pipelines,
       @Nullable ShardLoad shard,
       List<Rejections> rejections,
-      List<RetentionUsage> retentions) {
+      List<RetentionUsage> retentions,
+      List<TaskStatus> removedTasks) {
     public ServerStatus withRejections(List<Rejections> newRejections) {
-      return new ServerStatus(tasks, logs, pipelines, shard, newRejections, retentions);
+      return new ServerStatus(
+          tasks, logs, pipelines, shard, newRejections, retentions, removedTasks);
     }
 
     /** Creates the status of a server that measures no usage. */
     public ServerStatus(List<TaskStatus> tasks, List<LogUsage> logs) {
-      this(tasks, logs, List.of(), null, List.of(), List.of());
+      this(tasks, logs, List.of(), null, List.of(), List.of(), List.of());
     }
   }
 

@@ -189,11 +189,25 @@ public sealed interface StateUpdate {
    * {@link UnsentFailures} removes them.
    */
   record UnsentRows(
-      long offset, long partitionId, long position, byte[] records, List<String> errors)
+      long offset,
+      long partitionId,
+      long position,
+      byte[] records,
+      List<String> errors,
+      RecordFailure.@Nullable Part part)
       implements StateUpdate {}
 
   /** In a dead-letter log: the first letters of a position that one writer has not completed. */
   record WriterProgress(long writerId, long partitionId, long position, int letterCount)
+      implements StateUpdate {}
+
+  /**
+   * In a dead-letter log: adds the fingerprints of letters that the task of {@code cursor} can
+   * repeat until it has committed {@code position}, and removes those up to {@code
+   * committedPosition}.
+   */
+  record RepeatableLetters(
+      String nodeId, CursorKey cursor, long position, long[] fingerprints, long committedPosition)
       implements StateUpdate {}
 
   /** In a dead-letter log: the last position that one writer has reported on one partition. */

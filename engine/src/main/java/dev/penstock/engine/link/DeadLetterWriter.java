@@ -152,7 +152,8 @@ public final class DeadLetterWriter implements LogLink.Participant {
               group.position(),
               letters,
               firstIndex,
-              index == group.failures().size()));
+              index == group.failures().size(),
+              group.source()));
     }
     LogLink link = getLink();
     inFlight =

@@ -76,7 +76,8 @@ public final class FailureOutbox {
               partitionId,
               position,
               BatchCodec.encodeRecords(chunk.records()),
-              chunk.errors());
+              chunk.errors(),
+              chunk.part());
       writer.appendUpdates(List.of(unsent), false);
       stagedRows.add(unsent);
     }
@@ -125,7 +126,8 @@ public final class FailureOutbox {
 
   private void forward(StateUpdate.UnsentRows rows) {
     FailedRecords.Chunk chunk =
-        new FailedRecords.Chunk(BatchCodec.decodeRecords(rows.records()), rows.errors());
+        new FailedRecords.Chunk(
+            BatchCodec.decodeRecords(rows.records()), rows.errors(), rows.part());
     forward(new StateUpdate.UnsentFailures(rows.offset(), new FailedRecords(List.of(chunk))));
   }
 

@@ -105,6 +105,7 @@ public final class LogLink {
         dispatch(entries.subscriptionId(), response);
       }
       case LogResponse.CursorStatus status -> dispatch(status.key(), response);
+      case LogResponse.CursorPosition position -> dispatch(position.key(), response);
       case LogResponse.AdvanceRequested requested -> dispatch(requested.key(), response);
       case LogResponse.RowsGranted granted -> dispatch(granted.sessionId(), response);
       case LogResponse.LeasesRenewed renewed -> dispatch(renewed.requestId(), response);

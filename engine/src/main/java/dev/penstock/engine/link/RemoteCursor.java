@@ -32,6 +32,8 @@ public final class RemoteCursor implements LogLink.Participant {
   private @Nullable Mark mark;
   private long sentByteCount;
   private boolean isQueued;
+  private long committedPosition = -1;
+  private boolean isReadingPosition;
   private long delayNanos;
   private Runnable onLogFull = () -> {};
 
@@ -71,6 +73,18 @@ public final class RemoteCursor implements LogLink.Participant {
   /** Returns the last mark that the log reported or the task committed. */
   public @Nullable Mark getMark() {
     return mark;
+  }
+
+  /**
+   * Returns a position up to which the log has committed the cursor, or -1, and requests a newer
+   * one for the next call.
+   */
+  public long pollCommittedPosition() {
+    if (!isReadingPosition && phase == Phase.OPEN) {
+      isReadingPosition = true;
+      link.send(new LogRequest.ReadCursor(link.getLogId(), key));
+    }
+    return committedPosition;
   }
 
   /** Returns whether the task may still have work in flight on the cursor's segment. */
@@ -173,6 +187,7 @@ public final class RemoteCursor implements LogLink.Participant {
 
   @Override
   public void resend() {
+    isReadingPosition = false;
     switch (phase) {
       case OPENING -> link.send(new LogRequest.OpenCursor(link.getLogId(), key, generation));
       case FINISHING -> link.send(new LogRequest.FinishCursor(link.getLogId(), key, generation));
@@ -191,6 +206,11 @@ public final class RemoteCursor implements LogLink.Participant {
   public void onResponse(LogResponse response) {
     if (response instanceof LogResponse.AdvanceRequested) {
       onLogFull.run();
+      return;
+    }
+    if (response instanceof LogResponse.CursorPosition committed) {
+      isReadingPosition = false;
+      committedPosition = committed.position();
       return;
     }
     Mark reported = ((LogResponse.CursorStatus) response).mark();

@@ -84,6 +84,15 @@ final class CursorService {
     }
   }
 
+  void readCursor(String server, CursorKey key) {
+    Cursor cursor = writer.getState().getCursors().find(key);
+    if (cursor != null) {
+      LogResponse response =
+          new LogResponse.CursorPosition(writer.getLog().getLogId(), key, cursor.mark().position());
+      writer.runAfterCommit(() -> responses.send(server, Network.Lane.LIVE, response));
+    }
+  }
+
   /** Appends at once the fences that the claimed generations would get by opening their cursors. */
   void appendFences(List<Claim> claims) {
     claims.forEach(claim -> fences.merge(new FenceKey(claim.key()), claim.generation(), Math::max));

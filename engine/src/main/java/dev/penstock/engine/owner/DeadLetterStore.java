@@ -6,6 +6,7 @@ import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StateUpdate.LetterExtent;
 import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.state.DeadLetterTable;
+import dev.penstock.engine.state.LetterFingerprints;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.log.ReplicatedLog;
 import dev.penstock.operator.FailedRecords;
@@ -66,7 +67,7 @@ public final class DeadLetterStore {
     List<RecordFailure> failures = new ArrayList<>();
     for (LogRequest.LetterGroup group : request.groups()) {
       if (group.position() < 0) {
-        failures.addAll(group.failures());
+        addUnorderedLetters(request, group, failures, updates);
       } else if (group.position()
           > table.getWriterPosition(request.writerId(), group.partitionId())) {
         int endIndex = group.firstIndex() + group.failures().size();
@@ -74,6 +75,7 @@ public final class DeadLetterStore {
             table.getWrittenLetterCount(request.writerId(), group.partitionId(), group.position());
         group.failures().stream()
             .skip(Math.max(0, writtenCount - group.firstIndex()))
+            .filter(letter -> !isRepeated(request.nodeId(), group, letter))
             .forEach(failures::add);
         updates.add(
             group.isLast()
@@ -97,6 +99,37 @@ public final class DeadLetterStore {
     writer.runAfterCommit(() -> callback.accept(true));
   }
 
+  private void addUnorderedLetters(
+      LogRequest.AppendLetters request,
+      LogRequest.LetterGroup group,
+      List<RecordFailure> failures,
+      List<StateUpdate> updates) {
+    LogRequest.LetterSource source = group.source();
+    // An earlier task may have written the whole position in order.
+    if (source == null
+        || source.position() <= table.getWriterPosition(request.writerId(), group.partitionId())) {
+      return;
+    }
+    List<RecordFailure> added =
+        group.failures().stream()
+            .filter(letter -> !isRepeated(request.nodeId(), group, letter))
+            .toList();
+    failures.addAll(added);
+    updates.add(
+        new StateUpdate.RepeatableLetters(
+            request.nodeId(),
+            source.cursor(),
+            source.position(),
+            added.stream().mapToLong(LetterFingerprints::computeFingerprint).toArray(),
+            source.committedPosition()));
+  }
+
+  private boolean isRepeated(String nodeId, LogRequest.LetterGroup group, RecordFailure letter) {
+    LogRequest.LetterSource source = group.source();
+    return source != null
+        && table.getFingerprints().containsLetter(nodeId, source.cursor(), letter);
+  }
+
   /** Removes a node's letters below {@code endPosition}. */
   public void purgeLetters(String nodeId, long endPosition, Runnable onDurable) {
     if (isClosed) {
@@ -107,6 +140,9 @@ public final class DeadLetterStore {
         .takeWhile(extent -> extent.endPosition() <= endPosition)
         .forEach(extent -> updates.add(extent.createRemoval()));
     LetterExtent split = table.findExtent(nodeId, endPosition);
+    if (split == null) {
+      updates.addAll(table.getFingerprints().createRemovals(nodeId));
+    }
     if (split == null || split.firstPosition() >= endPosition) {
       finishPurge(updates, onDurable);
     } else if (!split.isIndexed()) {

@@ -280,6 +280,7 @@ public final class ServingLog {
       case LogRequest.OpenCursor open -> cursors.openCursor(server, open);
       case LogRequest.AdvanceCursors advance -> cursors.advanceCursors(advance);
       case LogRequest.FinishCursor finish -> cursors.finishCursor(server, finish);
+      case LogRequest.ReadCursor read -> cursors.readCursor(server, read.key());
       case LogRequest.WatchCursor watch -> cursors.watchCursor(server, watch);
       case LogRequest.RenewLeases renewal -> leases.renewLeases(server, renewal);
       case LogRequest.DeclareDelay delay -> delayedCursors.declareDelay(server, delay);

@@ -7,6 +7,7 @@ import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.slice.CursorKey;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a consumer's server to a log's primary. Each may be sent again after a reset. */
 public sealed interface LogRequest {
@@ -50,6 +51,9 @@ public sealed interface LogRequest {
 
   /** Asks for an answer when another task's cursor has finished. */
   record WatchCursor(long logId, CursorKey key) implements LogRequest {}
+
+  /** Asks for a {@link LogResponse.CursorPosition}. A finished cursor gives no answer. */
+  record ReadCursor(long logId, CursorKey key) implements LogRequest {}
 
   /** Appends dead letters. A writer has one request in flight. */
   record AppendLetters(
@@ -151,16 +155,25 @@ public sealed interface LogRequest {
    * are duplicates, unless it is -1.
    *
    * @param isLast whether the entry has no further failures
+   * @param source identifies duplicates by their content; null if the position always suffices
    */
   record LetterGroup(
       long partitionId,
       long position,
       List<RecordFailure> failures,
       int firstIndex,
-      boolean isLast) {
+      boolean isLast,
+      @Nullable LetterSource source) {
     /** Creates a group with all failures of the entry. */
     public LetterGroup(long partitionId, long position, List<RecordFailure> failures) {
-      this(partitionId, position, failures, 0, true);
+      this(partitionId, position, failures, 0, true, null);
     }
   }
+
+  /**
+   * The step of a segment that has produced dead letters.
+   *
+   * @param committedPosition no task reads the segment's entries up to this position again
+   */
+  record LetterSource(CursorKey cursor, long position, long committedPosition) {}
 }

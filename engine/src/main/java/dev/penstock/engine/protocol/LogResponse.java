@@ -37,6 +37,9 @@ public sealed interface LogResponse {
   /** A cursor's mark, or null if the cursor has finished. */
   record CursorStatus(long logId, CursorKey key, @Nullable Mark mark) implements LogResponse {}
 
+  /** The committed position of a cursor. Unlike a {@link CursorStatus}, it implies no fence. */
+  record CursorPosition(long logId, CursorKey key, long position) implements LogResponse {}
+
   /** The log is full, and the cursor retains entries under a {@link LogRequest.DeclareDelay}. */
   record AdvanceRequested(long logId, CursorKey key) implements LogResponse {}
 

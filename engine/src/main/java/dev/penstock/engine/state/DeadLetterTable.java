@@ -35,6 +35,7 @@ public final class DeadLetterTable {
       new TreeSet<>(extentsByOffset.comparator());
   private final Map<String, Long> letterCountsByNode = new TreeMap<>();
   private final Map<String, Long> bytesByPipeline = new HashMap<>();
+  private final LetterFingerprints fingerprints = new LetterFingerprints();
   private long liveBytes;
   private long writtenBytes;
 
@@ -48,6 +49,10 @@ public final class DeadLetterTable {
   public int getWrittenLetterCount(long writerId, long partitionId, long position) {
     StateUpdate.WriterProgress progress = writerProgress.get(new Writer(writerId, partitionId));
     return progress != null && progress.position() == position ? progress.letterCount() : 0;
+  }
+
+  public LetterFingerprints getFingerprints() {
+    return fingerprints;
   }
 
   /** Returns a view of a node's extents, oldest first. */
@@ -118,6 +123,7 @@ public final class DeadLetterTable {
     switch (update) {
       case StateUpdate.WriterPosition position -> putPosition(position);
       case StateUpdate.WriterProgress progress -> putProgress(progress);
+      case StateUpdate.RepeatableLetters letters -> fingerprints.applyUpdate(letters);
       case StateUpdate.LetterRange range -> putRange(range);
       case LetterExtent extent -> putExtent(extent);
       case StateUpdate.WrittenLetterBytes(long sizeBytes) -> writtenBytes = sizeBytes;
@@ -169,12 +175,14 @@ public final class DeadLetterTable {
 
   long getSizeBytes() {
     return (long) writerPositions.size() * ESTIMATED_WRITER_BYTES
-        + (long) extentsByOffset.size() * ESTIMATED_EXTENT_BYTES;
+        + (long) extentsByOffset.size() * ESTIMATED_EXTENT_BYTES
+        + fingerprints.getSizeBytes();
   }
 
   void captureWriters(List<StateUpdate> updates) {
     updates.addAll(writerPositions.values());
     updates.addAll(writerProgress.values());
+    fingerprints.captureFingerprints(updates);
     if (writtenBytes > 0) {
       updates.add(new StateUpdate.WrittenLetterBytes(writtenBytes));
     }

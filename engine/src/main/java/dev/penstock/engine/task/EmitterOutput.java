@@ -11,7 +11,6 @@ import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.link.OrderedSender;
 import dev.penstock.engine.link.SendLease;
 import dev.penstock.engine.program.Program;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.EventLoop;
@@ -251,9 +250,10 @@ final class EmitterOutput implements TaskOutput {
 
   private void submitRecords(Program program, Step step, Records records, Runnable onDone) {
     SendLease lease = step.getLease();
+    StepLetters letters = step.getLetters();
     OrderedSender sender = step.findSender();
     if (sender == null) {
-      sendRecords(program, records, lease, onDone);
+      sendRecords(program, records, lease, letters, onDone);
       return;
     }
     sender.addRecords(
@@ -261,12 +261,13 @@ final class EmitterOutput implements TaskOutput {
         step.getHeader(),
         (part, onPartDone) -> {
           lease.markUsed();
-          sendRecords(program, part, lease, onPartDone);
+          sendRecords(program, part, lease, letters, onPartDone);
         },
         onDone);
   }
 
-  private void sendRecords(Program program, Records records, SendLease lease, Runnable onDone) {
+  private void sendRecords(
+      Program program, Records records, SendLease lease, StepLetters letters, Runnable onDone) {
     int rowCount = records.getRowCount();
     counters.inputCount += rowCount;
     counters.deliveryCount++;
@@ -290,7 +291,8 @@ final class EmitterOutput implements TaskOutput {
             program.getNode().keyFields(),
             repair.isReprocessed(records.origin()),
             lease,
-            rejected -> loop.execute(() -> onDelivered(origin, rowCount, rejected, onFinished))));
+            rejected ->
+                loop.execute(() -> onDelivered(origin, rowCount, rejected, letters, onFinished))));
     if (sink.buffer != null) {
       sink.buffer.onSent(sizeBytes, records.origin().ingestTimeNanos(), sink.rollAfterNanos);
     }
@@ -360,7 +362,11 @@ final class EmitterOutput implements TaskOutput {
   }
 
   private void onDelivered(
-      Origin origin, int rowCount, List<RecordFailure> rejected, Runnable onFinished) {
+      Origin origin,
+      int rowCount,
+      List<RecordFailure> rejected,
+      StepLetters letters,
+      Runnable onFinished) {
     if (isClosed) {
       return;
     }
@@ -371,7 +377,7 @@ final class EmitterOutput implements TaskOutput {
       onFinished.run();
     } else {
       // Deliveries finish out of order, so their positions cannot identify duplicates.
-      deadLetters.write(new LogRequest.LetterGroup(origin.partitionId(), -1, rejected), onFinished);
+      deadLetters.write(letters.createUnorderedGroup(origin.partitionId(), rejected), onFinished);
     }
   }
 }

@@ -50,6 +50,7 @@ public final class LocalTasks {
   private final Map<Long, Map<Long, SliceItem.Task>> itemsByNodeKey = new HashMap<>();
   private final Map<Long, Map<Long, SliceItem.Flow>> flowsByNodeKey = new HashMap<>();
   private final Map<Long, Task> tasks = new HashMap<>();
+  private final RemovedEmitters removedEmitters;
   private final TaskCostMeter costMeter = new TaskCostMeter();
   private final Set<Long> changedNodeKeys = new LinkedHashSet<>();
 
@@ -67,6 +68,7 @@ public final class LocalTasks {
       StateExchange stateExchange,
       Consumer<NodeActivity> endedActivities) {
     this.endedActivities = endedActivities;
+    this.removedEmitters = new RemovedEmitters(loop);
     this.sinkWindows = new SinkWindows(limits.sinkWindowBytes(), loop.getShard());
     this.rollBuffers = new RollBuffers(loop, HeapBudget.ROLL_BUFFER_BYTES);
     this.context =
@@ -102,6 +104,7 @@ public final class LocalTasks {
     Task task = tasks.remove(taskId);
     if (task != null) {
       endedActivities.accept(task.takeActivity());
+      removedEmitters.addTask(task);
       handovers.closeTask(task);
     }
   }
@@ -172,6 +175,7 @@ public final class LocalTasks {
     Task task = tasks.remove(taskId);
     if (task != null) {
       endedActivities.accept(task.takeActivity());
+      removedEmitters.addTask(task);
       task.close();
     }
   }
@@ -202,6 +206,10 @@ public final class LocalTasks {
         .filter(task -> nodeId == null || task.getItem().nodeId().equals(nodeId))
         .map(Task::getStatus)
         .toList();
+  }
+
+  public List<Inspector.TaskStatus> getRemovedStatuses(@Nullable String nodeId) {
+    return removedEmitters.listStatuses(nodeId);
   }
 
   public List<Inspector.PipelineUsage> getPipelineUsages() {

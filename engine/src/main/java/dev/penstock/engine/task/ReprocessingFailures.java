@@ -5,7 +5,6 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.program.Program;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +60,7 @@ final class ReprocessingFailures {
                 nodeId,
                 _ -> new DeadLetterWriter(context.links(), task.taskId(), nodeId, false, null))
             .write(
-                new LogRequest.LetterGroup(
-                    getStreamId(program, origin, nodeId), step.getLetterPosition(), failures),
+                step.getLetters().createGroup(getStreamId(program, origin, nodeId), failures),
                 () -> {
                   countDown.run();
                   wakeLanes.run();

@@ -34,6 +34,11 @@ final class SegmentCursors {
     return cursors.stream().allMatch(RemoteCursor::isFinished);
   }
 
+  /** See {@link RemoteCursor#pollCommittedPosition}. */
+  long pollCommittedPosition() {
+    return cursors.stream().mapToLong(RemoteCursor::pollCommittedPosition).min().orElse(-1);
+  }
+
   /** Advances each cursor to its mark, or finishes all if {@code marks} is null. */
   void commit(Mark @Nullable [] marks) {
     for (int i = 0; i < cursors.size(); i++) {

@@ -413,6 +413,7 @@ final class SegmentReader {
     }
     Step step = evaluator.evaluateStep(selected, whole, repair.isReprocessed(entry));
     if (step != null) {
+      step.setCursors(Objects.requireNonNull(cursors));
       if (context.destination() != null) {
         step.setLease(lane.useLease());
         step.setSender(context.sharing().findSender());

@@ -121,8 +121,7 @@ final class ShuffleOutput implements TaskOutput {
       return sendRows(step, output.records(), onDone);
     }
     deadLetters.write(
-        new LogRequest.LetterGroup(
-            step.getHeader().origin().partitionId(), step.getLetterPosition(), output.failures()),
+        step.getLetters().createGroup(step.getHeader().origin().partitionId(), output.failures()),
         wakeLanes);
     Runnable onCommitted = () -> deadLetters.runWhenWritten(onDone);
     if (!sendRows(step, output.records(), onCommitted)) {

@@ -3,7 +3,6 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.execution.WriteWindow;
 import dev.penstock.engine.link.DeadLetterWriter;
 import dev.penstock.engine.program.Program;
-import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +51,7 @@ final class StatelessOutput implements TaskOutput {
       return false;
     }
     deadLetters.write(
-        new LogRequest.LetterGroup(
-            input.records().origin().partitionId(), step.getLetterPosition(), output.failures()),
+        step.getLetters().createGroup(input.records().origin().partitionId(), output.failures()),
         () -> {
           onDone.run();
           wakeLanes.run();

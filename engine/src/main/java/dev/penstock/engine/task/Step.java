@@ -39,6 +39,7 @@ final class Step {
   private boolean isPartial;
   private boolean isRepeatable = true;
 
+  private @Nullable SegmentCursors cursors;
   private @Nullable SendLease lease;
   private @Nullable OrderedSender sender;
 
@@ -160,9 +161,12 @@ final class Step {
     return isPartial;
   }
 
-  /** Returns the position by which the dead-letter log recognizes a repetition, or -1. */
-  long getLetterPosition() {
-    return isRepeatable ? entry.getPosition() : -1;
+  void setCursors(SegmentCursors segmentCursors) {
+    cursors = segmentCursors;
+  }
+
+  StepLetters getLetters() {
+    return new StepLetters(Objects.requireNonNull(cursors), entry.getPosition(), isRepeatable);
   }
 
   void setLease(SendLease laneLease) {

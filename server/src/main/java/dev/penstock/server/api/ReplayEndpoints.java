@@ -8,11 +8,13 @@ import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.Durations;
+import dev.penstock.core.data.RecordFailure;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.NodeIds;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.DeadLetterReader;
 import dev.penstock.server.repair.StatedSuffixes;
+import dev.penstock.server.replay.DividedLetters;
 import dev.penstock.server.replay.LetterPages;
 import dev.penstock.server.replay.OriginalOutputs;
 import dev.penstock.server.replay.Redelivery;
@@ -281,11 +283,14 @@ final class ReplayEndpoints {
                     redelivery.deliverOutputs();
                   };
               ReplayDecoders.Page pageDecoders = decoders.openPage(nodeId, offset, page);
+              List<RecordFailure> joined =
+                  new DividedLetters(next -> letters.readPage(nodeId, next), offset, page)
+                      .joinLetters(nodeId, redelivery);
               LetterPages.evaluateLetters(
                   services,
                   id -> call.requireScope(NodeIds.getPipeline(id)),
                   nodeId,
-                  page.records(),
+                  joined,
                   suffixes,
                   pageDecoders,
                   redelivery,

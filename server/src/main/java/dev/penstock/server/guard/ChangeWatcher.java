@@ -9,8 +9,10 @@ import dev.penstock.control.api.GuardSample;
 import dev.penstock.control.api.Job;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.ClusterServices;
+import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * Samples the records in the scope of one guarded change, and evaluates them both with the current
  * graph and with the one that a revert would give. Both see the same records, so no pattern of
  * traffic looks like a drop. Confined to its executor.
+ *
+ * <p>A guard passes only if each dead letter and sampled loss in its scope also occurs without the
+ * change. It reverts only if both versions have evaluated the same records, and no later edit lies
+ * between the ingestor and the difference. Anything else is an ambiguous {@link Finding}.
  */
 final class ChangeWatcher implements AutoCloseable {
   /** Bounds records times nodes in one sample. */
@@ -42,6 +48,7 @@ final class ChangeWatcher implements AutoCloseable {
   private static final int MAX_RECORD_COUNT = 5000;
   private static final int MAX_PARTITION_COUNT = 256;
   private static final int MAX_CHECKED_SINK_COUNT = 16;
+  private static final int MAX_SCANNED_NODE_COUNT = 32;
 
   /**
    * A drop must last this many samples, so that the first of several sources' bursts does not
@@ -66,6 +73,7 @@ final class ChangeWatcher implements AutoCloseable {
   private final Budget budget;
   private final long revision;
   private final Map<Long, FlowComparison> comparisonsByIngestorKey = new TreeMap<>();
+  private final LiveFailureCheck liveFailures;
   private Function<FlowNode, Junction> junctions;
   private TailSampler sampler;
   private CandidateFlows revert = new CandidateFlows(0, List.of(), 0, List.of(), Map.of());
@@ -86,11 +94,15 @@ final class ChangeWatcher implements AutoCloseable {
   /** The emitters whose sinks have been checked since the end of the duration. */
   private final Set<String> checkedIds = new HashSet<>();
 
+  /** The emitters for which all servers have been asked, and whose baseline is stored or empty. */
+  private final Set<String> searchedIds = new HashSet<>();
+
   ChangeWatcher(ClusterServices services, Executor executor, Budget budget, long revision) {
     this.services = services;
     this.executor = executor;
     this.budget = budget;
     this.revision = revision;
+    liveFailures = new LiveFailureCheck(services, executor, budget, revision);
     junctions = services.createJunctionCache();
     sampler = new TailSampler(services.inspector(), executor);
   }
@@ -101,17 +113,15 @@ final class ChangeWatcher implements AutoCloseable {
     return (needsPlan || job.graphRevision() > revert.revision()
             ? services.control().getJobs().planRevert(revision)
             : CompletableFuture.completedFuture(revert))
-        .thenComposeAsync(plan -> readSample(job, plan), executor)
         .thenComposeAsync(
-            sample -> {
-              List<Finding> findings = compareSample(job, sample);
-              return checkRejections(job)
-                  .handleAsync(
-                      (baselines, failure) ->
-                          failure == null
-                              ? judgeFindings(job, findings, baselines, sample.error())
-                              : judgeFindings(job, findings, Map.of(), describeFailure(failure)),
-                      executor);
+            plan -> {
+              applyPlan(job, plan);
+              CompletableFuture<LiveFailureCheck.Pages> letters =
+                  liveFailures.readPages(selectTurn(listFailingIds(job), MAX_SCANNED_NODE_COUNT));
+              return letters
+                  .handle((_, failure) -> failure == null)
+                  .thenComposeAsync(_ -> readSample(), executor)
+                  .thenComposeAsync(sample -> checkSample(job, sample, letters), executor);
             },
             executor)
         .exceptionallyAsync(
@@ -129,8 +139,33 @@ final class ChangeWatcher implements AutoCloseable {
     comparisonsByIngestorKey.clear();
   }
 
-  private CompletableFuture<TailSampler.Sample> readSample(
-      Job.WatchChange job, CandidateFlows plan) {
+  /** A check that fails keeps the guard from passing, but hides no finding of the others. */
+  private CompletableFuture<GuardSample> checkSample(
+      Job.WatchChange job,
+      TailSampler.Sample sample,
+      CompletableFuture<LiveFailureCheck.Pages> letters) {
+    List<Finding> findings = compareSample(job, sample);
+    CompletableFuture<Map<Long, Guard.SinkCounts>> baselines = checkRejections(job);
+    return CompletableFuture.allOf(
+            baselines,
+            job.isLast()
+                ? liveFailures.checkProgress(streamFlows(revert).toList())
+                : CompletableFuture.allOf(),
+            letters.thenCompose(
+                pages -> liveFailures.explainFailures(pages, comparisonsByIngestorKey, listLogs())))
+        .handleAsync(
+            (_, failure) -> {
+              needsPlan |= failure != null;
+              return judgeFindings(
+                  job,
+                  findings,
+                  baselines.isCompletedExceptionally() ? Map.of() : baselines.resultNow(),
+                  failure == null ? sample.error() : describeFailure(failure));
+            },
+            executor);
+  }
+
+  private void applyPlan(Job.WatchChange job, CandidateFlows plan) {
     boolean hasOtherFlows = !listSignatures(plan).equals(listSignatures(revert));
     if (hasOtherFlows && plan.revision() != job.graphRevision()) {
       throw new IllegalStateException(
@@ -146,14 +181,29 @@ final class ChangeWatcher implements AutoCloseable {
       earlierRecordCount = 0;
       restartComparisons(job);
     }
-    int nodeCount = streamFlows(plan).mapToInt(flow -> flow.nodes().size()).max().orElse(1);
+  }
+
+  private CompletableFuture<TailSampler.Sample> readSample() {
+    int nodeCount = streamFlows(revert).mapToInt(flow -> flow.nodes().size()).max().orElse(1);
     return sampler.readSample(
-        selectTurn(
-            streamFlows(plan)
-                .flatMap(flow -> flow.getLogs(flow.getIngestor().nodeKey()).stream())
-                .toList(),
-            MAX_PARTITION_COUNT),
+        selectTurn(listLogs(), MAX_PARTITION_COUNT),
         Math.clamp(MAX_EVALUATION_COUNT / nodeCount, MIN_RECORD_COUNT, MAX_RECORD_COUNT));
+  }
+
+  private List<SliceItem.Location> listLogs() {
+    return streamFlows(revert)
+        .flatMap(flow -> flow.getLogs(flow.getIngestor().nodeKey()).stream())
+        .toList();
+  }
+
+  /** Returns the nodes in scope whose dead letters are failures of the graph, not of a sink. */
+  private List<String> listFailingIds(Job.WatchChange job) {
+    return streamFlows(revert)
+        .flatMap(flow -> flow.nodes().stream())
+        .filter(node -> node.kind() != NodeKind.EMITTER && job.scope().containsNode(node.nodeId()))
+        .map(FlowNode::nodeId)
+        .distinct()
+        .toList();
   }
 
   private void restartComparisons(Job.WatchChange job) {
@@ -243,13 +293,19 @@ final class ChangeWatcher implements AutoCloseable {
       List<Finding> flowFindings,
       Map<Long, Guard.SinkCounts> baselines,
       @Nullable String error) {
-    List<Finding> findings =
-        Stream.concat(flowFindings.stream(), rejectionsByNodeId.values().stream()).toList();
+    List<Finding> findings = new ArrayList<>(flowFindings);
+    findings.addAll(rejectionsByNodeId.values());
+    Finding liveFailure = liveFailures.getFinding();
+    // A failure of unknown cause does not end the guard early, which could still find a violation.
+    if (liveFailure != null && (liveFailure.isViolation() || job.isLast())) {
+      findings.add(liveFailure);
+    }
     inconclusiveSampleCount = findings.isEmpty() ? 0 : inconclusiveSampleCount + 1;
     boolean isWithinLimits =
         findings.isEmpty()
             && dropSampleCount == 0
             && error == null
+            && liveFailures.isComplete(listFailingIds(job))
             && checkedIds.containsAll(findRejectingEmitters(job).keySet());
     return new GuardSample(
         revision,
@@ -260,7 +316,9 @@ final class ChangeWatcher implements AutoCloseable {
             .findFirst()
             .map(Finding::formatReason)
             .orElse(null),
-        error,
+        error == null && job.isLast() && !liveFailures.isComplete(listFailingIds(job))
+            ? "a junction has a backlog, or its dead letters are too many to check"
+            : error,
         inconclusiveSampleCount >= INCONCLUSIVE_SAMPLE_COUNT
             ? findings.getFirst().formatReason()
             : null,
@@ -320,10 +378,18 @@ final class ChangeWatcher implements AutoCloseable {
             selectTurn(List.copyOf(emitters.values()), MAX_CHECKED_SINK_COUNT).stream()
                 .map(emitter ->
                     check
-                        .checkEmitter(emitter, findPredecessor(emitter))
+                        .checkEmitter(
+                            emitter,
+                            listPredecessorIds(emitter),
+                            !searchedIds.contains(emitter.nodeId())
+                                || rejectionsByNodeId.containsKey(emitter.nodeId()))
                         .thenAcceptAsync(
                             result -> {
                               baselines.put(emitter.nodeKey(), result.baseline());
+                              if (result.baseline().recordCount() == 0
+                                  || job.baselines().containsKey(emitter.nodeKey())) {
+                                searchedIds.add(emitter.nodeId());
+                              }
                               rejectionsByNodeId.compute(
                                   emitter.nodeId(), (_, _) -> result.finding());
                               if (job.isLast()) {
@@ -346,21 +412,21 @@ final class ChangeWatcher implements AutoCloseable {
     return emitters;
   }
 
-  private RejectionCheck.Predecessor findPredecessor(FlowNode emitter) {
-    List<FlowNode> earlierNodes =
+  /** Returns the emitters that {@code emitter} continues: itself, or those that it has replaced. */
+  private List<String> listPredecessorIds(FlowNode emitter) {
+    List<String> earlierIds =
         revert.ingestors().stream()
             .map(CandidateFlows.Ingestor::after)
             .filter(Objects::nonNull)
             .flatMap(flow -> flow.nodes().stream())
             .filter(earlier -> NodePairs.continuesEmitter(emitter, earlier))
+            .map(FlowNode::nodeId)
+            .distinct()
             .toList();
-    if (revert.flowCountsByEmitter().containsKey(emitter.nodeId())
-        || earlierNodes.stream().anyMatch(earlier -> earlier.nodeId().equals(emitter.nodeId()))) {
-      return RejectionCheck.Predecessor.SAME_NODE;
-    }
-    return earlierNodes.isEmpty()
-        ? RejectionCheck.Predecessor.NONE
-        : RejectionCheck.Predecessor.DELETED_NODE;
+    return revert.flowCountsByEmitter().containsKey(emitter.nodeId())
+            || earlierIds.contains(emitter.nodeId())
+        ? List.of(emitter.nodeId())
+        : earlierIds;
   }
 
   /** Returns up to {@code maxCount} elements, and others for the next sample. */

@@ -12,6 +12,11 @@ record Finding(String description, @Nullable String ambiguity) {
     return ambiguity == null;
   }
 
+  /** Returns {@code earlier}, unless that is null or only this one is a violation. */
+  Finding selectStronger(@Nullable Finding earlier) {
+    return earlier == null || (isViolation() && !earlier.isViolation()) ? this : earlier;
+  }
+
   String formatReason() {
     return ambiguity == null ? description : description + ", but " + ambiguity;
   }

@@ -5,6 +5,7 @@ import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.GuardScope;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
@@ -12,19 +13,25 @@ import dev.penstock.server.guard.FlowTally.Measure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one ingestor's records with and without a change. Confined to one thread. */
 final class FlowComparison implements AutoCloseable {
+  private static final int MAX_SAMPLED_FAILURE_COUNT = 10_000;
   private static final String SCHEMA_AMBIGUITY =
       "the records do not fit the schema from before the change, so other data can be the cause";
   private static final String LATER_EDIT_AMBIGUITY =
-      "a later change of a junction on their path can be the cause";
+      "a later change of a node on their path can be the cause";
+  private static final String REPAIR_AMBIGUITY =
+      "the change also repairs failures, which the samples count only in part";
 
   /** A node without the change, and its successor if that is still in these flows. */
   private record Pair(FlowNode earlier, @Nullable FlowNode current, Measure measure) {
@@ -43,7 +50,7 @@ final class FlowComparison implements AutoCloseable {
   /** The emitters and windows that the guard judges. */
   private final List<Pair> pairs = new ArrayList<>();
 
-  /** The junctions downstream of the change that have a later edit, and the nodes after them. */
+  /** The nodes with a later edit, before or after the change, and those downstream of them. */
   private final Set<String> laterLogicIds;
 
   /** The outputs for each record from before the change. */
@@ -52,7 +59,17 @@ final class FlowComparison implements AutoCloseable {
   /** By node id, the drop that the change causes in the records from before it. */
   private final Map<String, Double> earlierDrops = new HashMap<>();
 
+  /** The junctions with state, and the nodes downstream of them. */
+  private final Set<String> statefulIds;
+
+  /**
+   * The latest source ids that have failed in a sample. The value is a new failure on temporary
+   * state, which counts only if the live flow has it too.
+   */
+  private final SequencedMap<String, @Nullable Finding> sampledFailures = new LinkedHashMap<>();
+
   private boolean hadFailures;
+  private boolean hasRepairedFailure;
   private long recordCount;
 
   /** The records that do not fit the schema from before the change. */
@@ -89,15 +106,13 @@ final class FlowComparison implements AutoCloseable {
       }
     }
     pairs.removeIf(pair -> isLaterNode(pair.getNodeId()));
-    Set<String> earlierSignatures =
-        expected.getNodes().stream().map(FlowNode::signature).collect(Collectors.toSet());
+    statefulIds =
+        NodePairs.listDownstream(current.nodes(), FlowEvaluator::isStateful).stream()
+            .map(FlowNode::nodeId)
+            .collect(Collectors.toSet());
     laterLogicIds =
         NodePairs.listDownstream(
-                current.nodes(),
-                node ->
-                    node.kind() == NodeKind.JUNCTION
-                        && !earlierSignatures.contains(node.signature())
-                        && scope.laterEditedIds().contains(node.nodeId()))
+                current.nodes(), node -> scope.laterEditedIds().contains(node.nodeId()))
             .stream()
             .map(FlowNode::nodeId)
             .collect(Collectors.toSet());
@@ -184,11 +199,68 @@ final class FlowComparison implements AutoCloseable {
             return;
           }
           actualIds.add(getSourceId(failure));
+          sampledFailures.putIfAbsent(getSourceId(failure), null);
           if (!expectedIds.contains(getSourceId(failure)) && (unpairedCount == 0 || !hadFailures)) {
             noteFailure(nodeId, failure);
           }
         });
     failureSurplus += actualIds.size() - expectedIds.size();
+    hasRepairedFailure |= !actualIds.containsAll(expectedIds);
+    while (sampledFailures.size() > MAX_SAMPLED_FAILURE_COUNT) {
+      sampledFailures.pollFirstEntry();
+    }
+  }
+
+  boolean hasSampledFailure(FailedRecord failure) {
+    return sampledFailures.containsKey(failure.getSourceId());
+  }
+
+  /** Returns the sampled finding that the live {@code failure} confirms, or null. */
+  @Nullable Finding confirmFailure(FailedRecord failure) {
+    return failureSurplus > 0 ? sampledFailures.get(failure.getSourceId()) : null;
+  }
+
+  /**
+   * Evaluates the {@code sources} of live {@code failures} with both versions, on empty state.
+   * Returns a finding for each that does not also fail without the change.
+   */
+  List<Finding> explainFailures(List<FailedRecord> failures, List<Records> sources) {
+    Set<String> expectedIds = collectFailedIds(expected, sources);
+    Set<String> actualIds = collectFailedIds(actual, sources);
+    boolean isPaired = sources.stream().allMatch(expected::acceptsSchema);
+    List<Finding> findings = new ArrayList<>();
+    for (FailedRecord failure : failures) {
+      if (!actualIds.contains(failure.getSourceId())) {
+        findings.add(failure.createFinding(FailedRecord.UNREPRODUCED));
+      } else if (!expectedIds.contains(failure.getSourceId())) {
+        findings.add(
+            failure.createFinding(
+                !isPaired
+                    ? SCHEMA_AMBIGUITY
+                    : laterLogicIds.contains(failure.nodeId())
+                        ? LATER_EDIT_AMBIGUITY
+                        : hasRepairedFailure ? REPAIR_AMBIGUITY : null));
+      }
+    }
+    return findings;
+  }
+
+  private Set<String> collectFailedIds(FlowTally version, List<Records> sources) {
+    Set<String> failedIds = new HashSet<>();
+    try (FlowTally tally = new FlowTally(junctions, version.getNodes())) {
+      BiConsumer<String, RecordFailure> collector =
+          (nodeId, failure) -> {
+            if (!isLaterNode(nodeId)) {
+              failedIds.add(getSourceId(failure));
+            }
+          };
+      List<Records> accepted = sources.stream().filter(tally::acceptsSchema).toList();
+      tally.addRecords(accepted, collector);
+      if (!accepted.isEmpty()) {
+        tally.releaseSortedRecords(accepted.getLast().origin(), collector);
+      }
+    }
+    return failedIds;
   }
 
   /** Adds the counts of the emitters and windows, under their current ids, to {@code sums}. */
@@ -289,13 +361,11 @@ final class FlowComparison implements AutoCloseable {
         unpairedCount > 0
             ? SCHEMA_AMBIGUITY
             : laterLogicIds.contains(nodeId) ? LATER_EDIT_AMBIGUITY : null;
-    if (newFailure == null || (ambiguity == null && !newFailure.isViolation())) {
-      // The history is readable by every token, and an error can quote the record's values.
-      newFailure =
-          new Finding(
-              "%s fails on records that pass without the change, such as %s"
-                  .formatted(nodeId, failure.id()),
-              ambiguity);
+    Finding finding = new FailedRecord(nodeId, failure.id()).createFinding(ambiguity);
+    if (statefulIds.contains(nodeId)) {
+      sampledFailures.put(getSourceId(failure), finding);
+    } else {
+      newFailure = finding.selectStronger(newFailure);
     }
   }
 
@@ -304,6 +374,6 @@ final class FlowComparison implements AutoCloseable {
   }
 
   private static String getSourceId(RecordFailure failure) {
-    return failure.id().split("/", 2)[0];
+    return FailedRecord.removeSuffix(failure.id());
   }
 }

@@ -13,12 +13,12 @@ import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.NodeLogic;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -31,12 +31,15 @@ import tools.jackson.databind.node.ObjectNode;
 final class FlowTally implements AutoCloseable {
   private static final int COPY_PAGE_BYTES = 1 << 20;
 
+  /** A junction with a window has the routes {@code default} and {@code late} first. */
+  private static final int LATE_ROUTE_INDEX = 1;
+
   /** What is counted at a node. */
   enum Measure {
     OUTPUT_ROWS,
-    /** The sum of the field {@code recordCount} over a junction's outputs. */
+    /** The sum of the field {@code recordCount} over a junction's outputs that are not late. */
     WINDOW_RECORDS,
-    /** The records that reach a junction's window step. */
+    /** The records that reach a junction's window step, and are not late. */
     WINDOW_INPUTS
   }
 
@@ -45,7 +48,7 @@ final class FlowTally implements AutoCloseable {
   private final Function<FlowNode, Junction> junctions;
   private final List<FlowNode> nodes;
 
-  /** The {@link #nodes}, and a probe for each window. */
+  /** The {@link #nodes}, and the probes of each window. */
   private final List<FlowNode> evaluatedNodes;
 
   private final Map<Long, StateStore> stores = new HashMap<>();
@@ -61,7 +64,7 @@ final class FlowTally implements AutoCloseable {
                 nodes.stream(),
                 nodes.stream()
                     .filter(node -> node.getLogic().hasWindow())
-                    .map(FlowTally::createInputProbe))
+                    .flatMap(FlowTally::createProbes))
             .toList();
     evaluator = new FlowEvaluator(junctions, evaluatedNodes, stores, _ -> false);
   }
@@ -114,6 +117,25 @@ final class FlowTally implements AutoCloseable {
     }
   }
 
+  /** Passes the failures of the rows that sorts hold, except those of incomplete windows. */
+  void releaseSortedRecords(Origin origin, BiConsumer<String, RecordFailure> failures) {
+    List<String> windowedIds =
+        NodePairs.listDownstream(nodes, node -> node.getLogic().hasWindow()).stream()
+            .map(FlowNode::nodeId)
+            .toList();
+    evaluator.flushWindows(
+        origin,
+        outputs ->
+            countOutputs(
+                outputs,
+                counts,
+                (nodeId, failure) -> {
+                  if (!windowedIds.contains(nodeId)) {
+                    failures.accept(nodeId, failure);
+                  }
+                }));
+  }
+
   /** Releases the held rows, as a change does by default, and starts to count from 0. */
   void resetCounts(Origin origin) {
     evaluator.flushWindows(origin, _ -> {});
@@ -130,7 +152,8 @@ final class FlowTally implements AutoCloseable {
       if (successor != null && store != null) {
         stores.computeIfAbsent(successor.nodeKey(), _ -> copyStore(store));
         if (successor.getLogic().hasWindow()) {
-          stores.computeIfAbsent(getProbeKey(successor), _ -> copyStore(store));
+          stores.computeIfAbsent(getInputProbeKey(successor), _ -> copyStore(store));
+          stores.computeIfAbsent(getLateProbeKey(successor), _ -> copyStore(store));
         }
       }
     }
@@ -173,35 +196,50 @@ final class FlowTally implements AutoCloseable {
         if (hasRecordCount(node)) {
           sums.merge(
               new Counter(node.nodeKey(), Measure.WINDOW_RECORDS),
-              sumRecordCounts(batch),
+              sumRecordCounts(output),
               Long::sum);
         }
       }
-      Junction.Output probed = outputs.get(getProbeKey(node));
+      Junction.Output probed = outputs.get(getInputProbeKey(node));
       if (probed != null) {
         sums.merge(
             new Counter(node.nodeKey(), Measure.WINDOW_INPUTS),
             (long) probed.records().getRowCount(),
             Long::sum);
       }
+      Junction.Output windowed = outputs.get(getLateProbeKey(node));
+      if (windowed != null) {
+        sums.merge(
+            new Counter(node.nodeKey(), Measure.WINDOW_INPUTS),
+            -selectRows(windowed, true).count(),
+            Long::sum);
+      }
     }
   }
 
-  /** Returns a junction with the inputs of {@code node}, and its steps before the window. */
-  private static FlowNode createInputProbe(FlowNode node) {
-    ObjectNode logic = JsonMapper.shared().readTree(node.logicJson()).asObject();
+  /**
+   * Returns junctions with the inputs of {@code node}, and its steps before and with the window.
+   */
+  private static Stream<FlowNode> createProbes(FlowNode node) {
     List<JsonNode> steps =
-        logic
-            .path("steps")
-            .valueStream()
-            .takeWhile(step -> !step.has("window") && !step.has("silence"))
-            .toList();
+        JsonMapper.shared().readTree(node.logicJson()).path("steps").valueStream().toList();
+    int index =
+        (int) steps.stream().takeWhile(step -> !step.has("window") && !step.has("silence")).count();
+    FlowNode inputProbe = createProbe(node, getInputProbeKey(node), steps.subList(0, index));
+    return steps.get(index).has("window")
+        ? Stream.of(
+            inputProbe, createProbe(node, getLateProbeKey(node), steps.subList(0, index + 1)))
+        : Stream.of(inputProbe);
+  }
+
+  private static FlowNode createProbe(FlowNode node, long probeKey, List<JsonNode> steps) {
+    ObjectNode logic = JsonMapper.shared().readTree(node.logicJson()).asObject();
     logic.remove("routes");
     logic.putArray("steps").addAll(steps);
     String logicJson = logic.toString();
     return new FlowNode(
-        node.signature() + "/probe",
-        getProbeKey(node),
+        node.signature() + "/probe" + steps.size(),
+        probeKey,
         node.nodeId(),
         NodeKind.JUNCTION,
         logicJson,
@@ -209,25 +247,34 @@ final class FlowTally implements AutoCloseable {
         node.inputSchema(),
         List.of(),
         node.inputs(),
-        NodeLogic.of(logicJson).hasKeyedState(),
+        NodeLogic.of(logicJson).hasKeyedState() || NodeLogic.of(logicJson).hasWindow(),
         node.stateId(),
         null,
         null,
         1);
   }
 
-  /** The low bits of a node's key are zero, so no node has this one. */
-  private static long getProbeKey(FlowNode node) {
+  /** The low bits of a node's key are zero, so no node has the key of a probe. */
+  private static long getInputProbeKey(FlowNode node) {
     return node.nodeKey() + 1;
   }
 
-  private static long sumRecordCounts(Batch batch) {
-    return batch.rowCount() == 0
-        ? 0
-        : Arrays.stream(
-                ((LongColumn) batch.columns().get(batch.schema().indexOf("recordCount"))).values(),
-                0,
-                batch.rowCount())
-            .sum();
+  private static long getLateProbeKey(FlowNode node) {
+    return node.nodeKey() + 2;
+  }
+
+  private static long sumRecordCounts(Junction.Output output) {
+    Batch batch = output.records().batch();
+    return selectRows(output, false)
+        .mapToLong(row ->
+            ((LongColumn) batch.columns().get(batch.schema().indexOf("recordCount"))).values()[row])
+        .sum();
+  }
+
+  /** Returns the rows of a window's output that take the route {@code late}, or the others. */
+  private static IntStream selectRows(Junction.Output output, boolean isLate) {
+    byte[] routes = output.routes();
+    return IntStream.range(0, output.records().getRowCount())
+        .filter(row -> (routes != null && routes[row] == LATE_ROUTE_INDEX) == isLate);
   }
 }

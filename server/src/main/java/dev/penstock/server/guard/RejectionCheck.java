@@ -4,11 +4,13 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.Guard.SinkCounts;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.NodePlacement;
+import dev.penstock.control.api.ServerInfo;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.FlowNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,39 +28,63 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
   /** {@code baseline} has the records before the change that the emitter's tasks have counted. */
   record Result(SinkCounts baseline, @Nullable Finding finding) {}
 
-  /** What delivers to an emitter's sink without the change. */
-  enum Predecessor {
-    NONE,
-    SAME_NODE,
-    /** The counters of a deleted emitter end with its tasks. */
-    DELETED_NODE
-  }
-
-  CompletableFuture<Result> checkEmitter(FlowNode emitter, Predecessor predecessor) {
+  /**
+   * Checks one emitter.
+   *
+   * @param predecessorIds the emitters that deliver to its sink without the change
+   * @param searchesServers whether to ask every server for their tasks if the emitter's own have
+   *     counted no record from before the change
+   */
+  CompletableFuture<Result> checkEmitter(
+      FlowNode emitter, List<String> predecessorIds, boolean searchesServers) {
     return control
         .getNode(emitter.nodeId())
-        .thenCompose(node -> {
-          List<CompletableFuture<Inspector.ServerStatus>> statuses =
-              node.instances().stream()
-                  .map(NodePlacement.Instance::primary)
-                  .distinct()
-                  .map(server -> inspector.getStatus(server, emitter.nodeId()))
-                  .toList();
-          return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
-              .thenApply(_ ->
-                  compareCounts(
-                      emitter,
-                      predecessor,
-                      statuses.stream()
-                          .flatMap(status -> status.resultNow().tasks().stream())
-                          .toList()));
-        });
+        .thenCompose(node ->
+            collectTasks(
+                node.instances().stream()
+                    .map(NodePlacement.Instance::primary)
+                    .distinct()
+                    .map(server ->
+                        inspector
+                            .getStatus(server, emitter.nodeId())
+                            .thenApply(Inspector.ServerStatus::tasks))
+                    .toList()))
+        .thenCompose(tasks ->
+            (searchesServers && sumCounts(tasks, 0, job.revision()).recordCount() == 0
+                    ? searchTasks(predecessorIds)
+                    : CompletableFuture.completedFuture(tasks))
+                .thenApply(earlier ->
+                    compareCounts(
+                        emitter, predecessorIds, sumCounts(earlier, 0, job.revision()), tasks)));
+  }
+
+  /** Returns the running and the recently removed tasks, of the servers that answer. */
+  private CompletableFuture<List<Inspector.TaskStatus>> searchTasks(List<String> nodeIds) {
+    return collectTasks(
+        control.listServers().stream()
+            .filter(ServerInfo::data)
+            .flatMap(server -> nodeIds.stream().map(id -> inspector.getStatus(server.name(), id)))
+            .map(answer ->
+                answer
+                    .thenApply(status ->
+                        Stream.concat(status.tasks().stream(), status.removedTasks().stream())
+                            .toList())
+                    .exceptionally(_ -> List.of()))
+            .toList());
+  }
+
+  private static CompletableFuture<List<Inspector.TaskStatus>> collectTasks(
+      List<CompletableFuture<List<Inspector.TaskStatus>>> answers) {
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers.stream().flatMap(answer -> answer.resultNow().stream()).toList());
   }
 
   private Result compareCounts(
-      FlowNode emitter, Predecessor predecessor, List<Inspector.TaskStatus> tasks) {
+      FlowNode emitter,
+      List<String> predecessorIds,
+      SinkCounts observed,
+      List<Inspector.TaskStatus> tasks) {
     long endRevision = Objects.requireNonNull(job.scope().endRevisions().get(emitter.nodeId()));
-    SinkCounts observed = sumCounts(tasks, 0, job.revision());
     SinkCounts stored = job.baselines().getOrDefault(emitter.nodeKey(), SinkCounts.NONE);
     SinkCounts baseline = observed.recordCount() > stored.recordCount() ? observed : stored;
     SinkCounts own = sumCounts(tasks, job.revision(), endRevision);
@@ -72,13 +98,13 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
             rejectedCount / divisor + job.maxOutputDrop());
     // The highest share before the change that agrees with the baseline.
     double upperBound =
-        predecessor == Predecessor.NONE
+        predecessorIds.isEmpty()
             ? 0
             : (rejectedCount + 2 * Math.sqrt((double) rejectedCount) + UNSEEN_REJECTION_COUNT)
                 / divisor;
     // A revert cannot raise the share of a sink that accepts nothing, so that needs no baseline.
     boolean isTotalRejection =
-        predecessor == Predecessor.DELETED_NODE
+        !predecessorIds.contains(emitter.nodeId())
             && baseline.recordCount() == 0
             && own.rejectedCount() == own.recordCount();
     Finding finding = null;

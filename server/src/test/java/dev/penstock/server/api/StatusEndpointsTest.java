@@ -164,7 +164,7 @@ class StatusEndpointsTest {
         "getStatus",
         _ ->
             new Inspector.ServerStatus(
-                List.of(), List.of(log), List.of(), null, List.of(), List.of(usages)));
+                List.of(), List.of(log), List.of(), null, List.of(), List.of(usages), List.of()));
   }
 
   @Test
@@ -516,7 +516,7 @@ class StatusEndpointsTest {
         "getStatus",
         _ ->
             new Inspector.ServerStatus(
-                List.of(), List.of(), List.of(), null, rejections, List.of()));
+                List.of(), List.of(), List.of(), null, rejections, List.of(), List.of()));
 
     assertThat(api.get("/v1/status").format("/nodes/0/problem"))
         .contains("'error'", "rejected 4", "kwh=secret");

@@ -761,7 +761,9 @@ class RepairTest extends RepairFixture {
     var unjudged =
         pipeline.runCommand("apply", "--yes", "--watch=1ms", "--output=json", "-f", file);
     assertThat(unjudged.exitCode()).isOne();
-    assertThat(unjudged.out()).contains("no record in the change's scope could be compared");
+    assertThat(unjudged.getJson().at("/guard/state").asString()).isEqualTo("failed");
+    assertThat(unjudged.getJson().at("/guard/reason").asString())
+        .contains("no record in the change's scope could be compared");
 
     Pipeline busy = createPipeline("watched");
     busy.applyGraph(PASS, "watched");

@@ -8,7 +8,6 @@ import static dev.penstock.testing.simulator.SimulatedCluster.CONTROL_SERVERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.NodePlacement;
-import dev.penstock.core.data.RecordFailure;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -79,43 +78,6 @@ final class ClusterKnownBugsTest {
 
     NodePlacement ingestor = cluster.getNode("p.in");
     assertThat(ingestor.instances().getFirst().primary()).isNotEqualTo("data-1");
-  }
-
-  @Test
-  void storesTheLetterOfARejectionOnceIfItsRequestIsResent() {
-    cluster.applyChange(
-        List.of(createNode("p.in", "data-1", INGESTOR), createJunction("{'set': {'value': 13}}")));
-    String letterServer =
-        cluster.members.await(member -> member.control().locateDeadLetters("p.clean")).primary();
-    String emitterServer = letterServer.equals("data-2") ? "data-3" : "data-2";
-    cluster.applyChange(
-        List.of(
-            createNode(
-                "p.out",
-                emitterServer,
-                "'kind': 'emitter', 'inputs': ['clean'], 'onReject': 'deadLetter', 'sink': {'destination': 1}")));
-    cluster.appendRecords("p.in", List.of("first"));
-    simulation.runFor(Duration.ofSeconds(2));
-    cluster.members.stalledDestinations.add(1);
-    cluster.appendRecords("p.in", List.of("second"));
-    simulation.runFor(Duration.ofSeconds(1));
-    cluster.members.stalledDestinations.clear();
-    simulation.runUntil(() -> cluster.getOutputs().size() == 2, Duration.ofSeconds(10));
-
-    simulation.getTopology().partitionOneWay(List.of(letterServer), List.of(emitterServer));
-    simulation.runFor(Duration.ofMillis(100));
-    simulation.getTopology().heal();
-    simulation.getTopology().resetSession(letterServer, emitterServer);
-    simulation.runFor(Duration.ofSeconds(10));
-
-    List<RecordFailure> letters =
-        cluster
-            .members
-            .await(member -> member.inspector().readDeadLetters(letterServer, "p.out", 0))
-            .records();
-    assertThat(cluster.getOutputs()).hasSize(2);
-    assertThat(letters.stream().map(RecordFailure::id).distinct()).hasSize(2);
-    expectFailure("J28", () -> assertThat(letters).hasSize(2));
   }
 
   private void startPipeline() {

@@ -251,9 +251,12 @@ final class ClusterRun {
               NodeSpec.getIndex(nodeId), _ -> new ArrayList<>());
       // A renamed node can write a dead letter under each of its names.
       Set<RecordFailure> otherNameLetters = new HashSet<>(letters);
-      cluster.readDeadLetters(nodeId).stream()
-          .filter(letter -> !otherNameLetters.contains(letter))
-          .forEach(letters::add);
+      List<RecordFailure> stored = cluster.readDeadLetters(nodeId);
+      if (cluster.history.outputs.stream()
+          .anyMatch(output -> NodeSpec.getIndex(output.nodeId()) == NodeSpec.getIndex(nodeId))) {
+        DeadLetterChecker.requireDistinctLetters(stored);
+      }
+      stored.stream().filter(letter -> !otherNameLetters.contains(letter)).forEach(letters::add);
     }
   }
 

@@ -6,8 +6,10 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.testing.simulator.ExpectedResults.Arrival;
 import dev.penstock.testing.simulator.RunHistory.Reading;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,6 +26,18 @@ final class DeadLetterChecker {
     });
   }
 
+  /**
+   * Under one name, an emitter stores a rejected output once, however often it has delivered it.
+   */
+  static void requireDistinctLetters(List<RecordFailure> letters) {
+    Set<List<String>> contents = new HashSet<>();
+    for (RecordFailure letter : letters) {
+      if (!contents.add(List.of(letter.id(), letter.dataJson()))) {
+        throw new AssertionError("P1: repeated dead letter " + letter);
+      }
+    }
+  }
+
   boolean hasLetter(Arrival failure) {
     return lettersByNode.get(failure.node().index()).contains(describeLetter(failure));
   }
@@ -35,12 +49,12 @@ final class DeadLetterChecker {
     }
   }
 
-  /** Takes all letters for a failure in a reprocess, which an emitter writes at least once. */
+  /** Takes all letters for a failure in a reprocess, which each of its emitters writes. */
   void allowLetter(Arrival failure) {
     unexplainedByNode.get(failure.node().index()).removeIf(describeLetter(failure)::equals);
   }
 
-  /** Takes all letters for a rejected output, which an emitter writes at least once. */
+  /** Takes the letters of a rejected output, of which a reprocess can give several versions. */
   void allowLetter(RunHistory.Output output) {
     String origin = output.getWindowIndex() == 0 ? removeSuffix(output.id()) : "window";
     Map<String, Object> fields = output.fields();

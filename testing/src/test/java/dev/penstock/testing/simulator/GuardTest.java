@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -196,10 +195,16 @@ class GuardTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"13, REVERTED", "value + 1, PASSED"})
-  void revertsIfTheSinkOfARenamedEmitterRejectsEverything(
-      String expression, Guard.State expectedState) {
-    createPipeline(PASS, ", 'onReject': 'deadLetter'");
+  @CsvSource({
+    "value, 13, false, REVERTED",
+    "value, value + 1, false, PASSED",
+    "value, value % 2 == 0 ? 13 : value, false, REVERTED",
+    "value, value % 2 == 0 ? 13 : value, true, REVERTED",
+    "value % 2 == 0 ? 13 : value, value % 2 == 1 ? 13 : value, false, PASSED"
+  })
+  void comparesTheRejectionsOfAnEmitterWithThoseOfItsPredecessor(
+      String before, String expression, boolean isRenamed, Guard.State expectedState) {
+    createPipeline("{'set': {'value': '%s'}}".formatted(before), ", 'onReject': 'deadLetter'");
 
     Guard guard =
         appendAndWait(
@@ -209,7 +214,8 @@ class GuardTest {
                 Operation.delete("p.out"),
                 createNode(
                     "p.renamed",
-                    "'kind': 'emitter', 'inputs': ['step'], 'onReject': 'deadLetter', 'sink': {'type': 'simulated', 'destination': 0}")));
+                    (isRenamed ? "'renamedFrom': 'out', " : "")
+                        + "'kind': 'emitter', 'inputs': ['step'], 'onReject': 'deadLetter', 'sink': {'type': 'simulated', 'destination': 0}")));
 
     assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
   }
@@ -232,13 +238,21 @@ class GuardTest {
 
     Guard guard = appendAndWait(change);
 
-    expectFailure("replay5-11", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.REVERTED));
+    assertThat(guard.state()).isEqualTo(Guard.State.FAILED);
+    assertThat(guard.reason()).contains("a later change");
   }
 
-  @Test
-  void revertsAChangeThatMakesMostRecordsLate() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        ", {'drop': ['recordCount']}",
+        ", {'filter': 'size(key) > 0'}, {'drop': ['recordCount']}"
+      })
+  void revertsAChangeThatMakesMostRecordsLate(String laterSteps) {
     String window =
-        "{'set': {'time': 'timestamp(value < 10 ? 600 : 0)'}}, {'window': {'time': 'time', 'size': '1m', 'lateness': '%s'}}";
+        "{'set': {'time': 'timestamp(value < 10 ? 600 : 0)'}}, {'window': {'time': 'time', 'size': '1m', 'lateness': '%s'}}"
+            + laterSteps;
     cluster.applyChange(
         List.of(
             createNode("p.in", INGESTOR),
@@ -249,7 +263,71 @@ class GuardTest {
 
     Guard guard = appendAndWait(applyGuarded("5s", createJunction(window.formatted("0s"))));
 
-    expectFailure("replay5-10", () -> assertThat(guard.state()).isEqualTo(Guard.State.REVERTED));
+    assertThat(guard.state()).isEqualTo(Guard.State.REVERTED);
+    assertThat(guard.reason()).contains("lost 90% of the records in its windows");
+  }
+
+  @Test
+  void ignoresAFailureThatOnlyTemporaryStateHas() {
+    createPipeline(COUNT, "");
+    appendValues(0, 20_000);
+    ChangeView change =
+        applyGuarded(
+            "5s",
+            createJunction(COUNT + ", {'filter': 'value != 5 || 1 / (state.count / 20000) < 2'}"));
+
+    for (int count = 0; count < 6; count++) {
+      appendValues(0, 2000);
+      cluster.simulation.runFor(Duration.ofMillis(600));
+    }
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  @Test
+  void waitsForTheFailuresOfALaggingJunction() {
+    createPipeline(PASS, "");
+    ChangeView change = applyGuarded("3s", createJunction("{'filter': '1 / (value - 1000) < 2'}"));
+    cluster.setPaused("p.step", true);
+    appendValues(1000, 51_000);
+    appendValues(51_000, 101_000);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.setPaused("p.step", false);
+
+    Guard guard = waitForOutcome(change);
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.REVERTED);
+  }
+
+  /** One record in 100,000 fails, and it is the first of a burst, whose end a sample takes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "value >= 0 | 1 / (value - 1000) < 2 | | REVERTED",
+        "value >= 0 | 1 / (value - 1000) < 2 | {'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1s'}}, | REVERTED",
+        "1 / (value - 1000) < 2 | 1 / (value - 1000) < 3 | | PASSED",
+        "1 / (value - 1000) < 2 | 1 / (value - 1000) + 1 / (value - 1001) < 3 | | REVERTED",
+        "state.count > 0 | value == 1000 ? 1 / (state.count - 103) < 2 : true | {'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}, | FAILED"
+      })
+  void accountsForLiveFailuresThatNoSampleHas(
+      String before, String after, String firstStep, Guard.State expectedState) {
+    String steps = Objects.toString(firstStep, "") + "{'filter': '%s'}";
+    createPipeline(steps.formatted(before), "");
+    appendValues(200, 201);
+    appendValues(2000, 2001);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    ChangeView change = applyGuarded("5s", createJunction(steps.formatted(after)));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    appendValues(1000, 51_000);
+    appendValues(51_000, 101_000);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(cluster.members.readDeadLetters("p.step")).isNotEmpty();
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
   }
 
   @Test

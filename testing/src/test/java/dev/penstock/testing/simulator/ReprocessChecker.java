@@ -28,11 +28,7 @@ final class ReprocessChecker {
 
   /** A reading or a window's output at one emitter. */
   private record RecordKey(
-      int emitterIndex, Object key, Object sequence, long revision, List<Object> aggregates) {
-    RecordKey withoutAggregates() {
-      return new RecordKey(emitterIndex, key, sequence, revision, List.of());
-    }
-  }
+      int emitterIndex, Object key, Object sequence, long revision, List<Object> aggregates) {}
 
   /** The results of one record under one logic. */
   private static final class Version {
@@ -42,7 +38,11 @@ final class ReprocessChecker {
     /** The revision of the logic. */
     final long revision;
 
-    Version(long revision) {
+    /** Whether the operator had to accept a result that neither revision gives. */
+    final boolean mixesRevisions;
+
+    Version(long revision, boolean mixesRevisions) {
+      this.mixesRevisions = mixesRevisions;
       this.revision = revision;
     }
   }
@@ -67,8 +67,10 @@ final class ReprocessChecker {
               versionsByRecord
                   .computeIfAbsent(
                       getKey(reprocess.emitterIndex(), entry),
-                      _ -> new TreeMap<>(Map.of(0L, new Version(entry.revision()))))
-                  .computeIfAbsent(reprocess.submitNanos(), _ -> new Version(reprocess.revision()));
+                      _ -> new TreeMap<>(Map.of(0L, new Version(entry.revision(), false))))
+                  .computeIfAbsent(
+                      reprocess.submitNanos(),
+                      _ -> new Version(reprocess.revision(), reprocess.mixesRevisions()));
           version.outputs.addAll(results.outputs);
           results.failures.values().forEach(version.failures::addAll);
         }
@@ -94,10 +96,7 @@ final class ReprocessChecker {
 
   /** Returns whether a reprocess may have given one record's id to both outputs. */
   boolean isCorrection(Output first, Output second) {
-    if (replacesOutputOfEndedFlow(first, second)
-        || replacesOutputOfEndedFlow(second, first)
-        || hasChangedEmitter(first, second)
-        || hasChangedEmitter(second, first)) {
+    if (hasChangedEmitter(first, second) || hasChangedEmitter(second, first)) {
       return true;
     }
     return coversOutput(first)
@@ -108,23 +107,9 @@ final class ReprocessChecker {
   }
 
   /**
-   * Returns whether only a reprocess produces {@code output}, and {@code earlier} is the same
-   * reading on a flow that the reprocess has left alone. An edit has then moved an input across a
-   * sort, which keeps the ids of its records.
-   */
-  private boolean replacesOutputOfEndedFlow(Output output, Output earlier) {
-    RecordKey key = getKey(output);
-    return coversOutput(output)
-        && !hasOutput(versionsByRecord.get(key).get(0L), output)
-        && !coversOutput(earlier)
-        && key.aggregates.isEmpty() != getKey(earlier).aggregates.isEmpty()
-        && revisions.isSort((key.aggregates.isEmpty() ? earlier : output).getWindowIndex())
-        && key.withoutAggregates().equals(getKey(earlier).withoutAggregates());
-  }
-
-  /**
    * Returns whether only a reprocess produces {@code output}, and has taken that copy from the
-   * emitter of {@code other}. With allowMixedRevisions, such a record reaches both emitters.
+   * emitter of {@code other}. Such a record may reach both emitters only if the leader has refused
+   * the reprocess without allowMixedRevisions.
    */
   private boolean hasChangedEmitter(Output output, Output other) {
     RecordKey key = getKey(output);
@@ -136,6 +121,7 @@ final class ReprocessChecker {
             new RecordKey(otherIndex, key.key, key.sequence, key.revision, key.aggregates))
         && !hasOutput(versionsByRecord.get(key).get(0L), output)
         && versionsByRecord.get(key).subMap(0L, false, output.timeNanos(), true).values().stream()
+            .filter(version -> version.mixesRevisions)
             .anyMatch(version ->
                 version.outputs.stream()
                     .anyMatch(arrival ->

@@ -185,7 +185,7 @@ final class RunChecker {
     });
   }
 
-  /** A junction's failure has one letter, and a rejected output at least one. */
+  /** A junction's failure and a rejected output each have one letter. */
   private void checkDeadLetters() {
     DeadLetterChecker letters = new DeadLetterChecker(history);
     expected.failures.values().forEach(failures -> failures.forEach(letters::requireLetter));

@@ -82,8 +82,15 @@ final class RunHistory {
 
   /**
    * A committed reprocess at {@code revision} of a backlog that starts at {@code firstRevision}.
+   *
+   * @param mixesRevisions whether it was refused without {@code allowMixedRevisions}
    */
-  record Reprocess(int emitterIndex, long firstRevision, long revision, long submitNanos) {}
+  record Reprocess(
+      int emitterIndex,
+      long firstRevision,
+      long revision,
+      long submitNanos,
+      boolean mixesRevisions) {}
 
   /**
    * A pause that was certainly in force from {@code startNanos} to {@code endNanos}.

@@ -25,8 +25,8 @@ final class SeedRunner {
    * -Dsimulation.run} selects {@code cluster} (the default), {@code shards}, {@code sharedKeys},
    * {@code streams}, {@code shuffledStreams}, {@code rollingStreams}, {@code swappedStreams},
    * {@code repartition}, {@code repartitionedCluster}, {@code restore}, {@code rekey}, {@code
-   * rekeyedChain} or {@code replays}. A third of the seeds spill their keyed state, and with {@code
-   * -Dsimulation.alwaysSpills=true} all that have small limits do.
+   * rekeyedChain}, {@code guards} or {@code replays}. A third of the seeds spill their keyed state,
+   * and with {@code -Dsimulation.alwaysSpills=true} all that have small limits do.
    */
   static void main(String[] arguments) throws InterruptedException {
     long seedCount = Long.parseLong(arguments[1]);
@@ -50,6 +50,7 @@ final class SeedRunner {
           case "restore" -> RepartitionRun::runSeedWithRestore;
           case "rekey" -> RekeyRun::runSeed;
           case "rekeyedChain" -> RekeyRun::runSeedWithHolder;
+          case "guards" -> GuardRun::runSeed;
           case "replays" -> ReplayRun::runSeed;
           case String name -> throw new IllegalArgumentException("Unknown simulation.run=" + name);
         };

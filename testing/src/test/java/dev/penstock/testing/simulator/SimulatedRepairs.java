@@ -111,7 +111,10 @@ final class SimulatedRepairs {
         () -> submit.accept(0));
   }
 
-  /** Reprocesses the backlog of a current emitter, with {@code allowReorder}. */
+  /**
+   * Reprocesses the backlog of a current emitter, with {@code allowReorder}, and with {@code
+   * allowMixedRevisions} only if it is refused without.
+   */
   void reprocessBacklog(Runnable onDone) {
     NodeSpec emitter = pickEmitter(getRevision());
     if (emitter == null) {
@@ -121,39 +124,54 @@ final class SimulatedRepairs {
     callControl(
         cluster,
         control -> control.getNodeFlows(emitter.getNodeId()),
-        flows -> {
-          long firstRevision =
-              flows.segments().stream().mapToLong(NodeFlows.Segment::openRevision).min().orElse(0);
-          RunHistory.Reprocess reprocess =
-              new RunHistory.Reprocess(
-                  emitter.index(),
-                  firstRevision,
-                  flows.revision(),
-                  cluster.simulation.getNowNanos());
-          RepairLimits limits = new RepairLimits(flows.revision(), List.of());
-          retryWithSuffix(
-              emitter,
-              (idSuffix, onOutcome) ->
-                  runCommand(
-                      new AdminCommand.ReprocessBacklog(
-                          emitter.getNodeId(),
-                          flows.revision(),
-                          limits,
-                          Map.of(),
-                          true,
-                          firstRevision,
-                          true,
-                          idSuffix,
-                          Map.of()),
-                      onOutcome),
-              isCommitted -> {
-                if (isCommitted) {
-                  cluster.history.reprocesses.add(reprocess);
-                }
-                onDone.run();
-              });
-        },
+        flows ->
+            submitReprocess(
+                emitter,
+                flows,
+                false,
+                isCommitted -> {
+                  if (isCommitted) {
+                    onDone.run();
+                  } else {
+                    submitReprocess(emitter, flows, true, _ -> onDone.run());
+                  }
+                }),
         onDone);
+  }
+
+  private void submitReprocess(
+      NodeSpec emitter, NodeFlows flows, boolean mixesRevisions, Consumer<Boolean> onEnd) {
+    long firstRevision =
+        flows.segments().stream().mapToLong(NodeFlows.Segment::openRevision).min().orElse(0);
+    RunHistory.Reprocess reprocess =
+        new RunHistory.Reprocess(
+            emitter.index(),
+            firstRevision,
+            flows.revision(),
+            cluster.simulation.getNowNanos(),
+            mixesRevisions);
+    RepairLimits limits = new RepairLimits(flows.revision(), List.of());
+    retryWithSuffix(
+        emitter,
+        (idSuffix, onOutcome) ->
+            runCommand(
+                new AdminCommand.ReprocessBacklog(
+                    emitter.getNodeId(),
+                    flows.revision(),
+                    limits,
+                    Map.of(),
+                    mixesRevisions,
+                    firstRevision,
+                    true,
+                    idSuffix,
+                    Map.of()),
+                onOutcome),
+        isCommitted -> {
+          if (isCommitted) {
+            cluster.history.reprocesses.add(reprocess);
+          }
+          onEnd.accept(isCommitted);
+        });
   }
 
   /**

@@ -8,9 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs of replays without state. */
-final class RepairKnownBugsTest extends RepairFixture {
-  RepairKnownBugsTest() {
+/** Replays of records that are stored in several letters, or by a former ingestor. */
+final class RetainedRecordsTest extends RepairFixture {
+  RetainedRecordsTest() {
     super(1);
   }
 
@@ -47,15 +47,12 @@ final class RepairKnownBugsTest extends RepairFixture {
             .isPositive());
     pipeline.applyText(graph.formatted("rate >= 0", sink.getUrl("divided")));
 
-    pipeline.runCommand("dead-letters", "replay", "divided.step", "--yes");
+    pipeline.runJson("dead-letters", "replay", "divided.step", "--yes");
 
-    expectFailure(
-        "ops5-6",
-        () ->
-            assertThat(
-                    sink.getRecords("divided").stream()
-                        .map(record -> record.path("f").asString("").length()))
-                .containsExactly(textLength));
+    assertThat(
+            sink.getRecords("divided").stream()
+                .map(record -> record.path("f").asString("").length()))
+        .containsExactly(textLength);
   }
 
   @Test
