@@ -12,7 +12,7 @@ The causes are from reading the code, and the fixes are untried.
 | replay5-10 | Yes | `FlowTally` counts the route `late` as a window's output | Exclude that route |
 | replay5-11 | Yes | `FlowComparison.laterLogicIds` omits later edits upstream | Include them |
 
-**Checks that reviews found looser.** `RepartitionRun` accepts restore tags in any run that ever had an unkeyed `deduplicate`. `ReplayRun` skips the final values after an eviction, in any share of seeds.
+**Checks that reviews found looser.** `RepartitionRun` accepts restore tags in any run that ever had an unkeyed `deduplicate`.
 `ReprocessChecker` accepts one id at two emitters after a reprocess. `StreamRules.losesEmitter` permits a split when an emitter leaves and its sink stays. `StreamCluster` accepts every refusal that names `allowReorder`.
 `StateChangeTest` has no order across sinks, `MessageFilterTest` does not check the letter for a new address, and `SilenceReferenceTest` does not derive outages.
 

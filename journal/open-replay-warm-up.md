@@ -1,13 +1,10 @@
-# replay5-3 to replay5-6: the warm-up of a replay differs from what the state got
+# Replays that are still refused
 
-An independent test of the fixes of replays found these. Each ends with `exact: true`. `ReplayHistoryTest` and `testing/known-bugs/run.py replay5-5` show them. The causes are from reading the code.
+Each is refused before any effect, because no log or history has the facts. [The manual](../docs/replay.md#exact-replays) lists all refusals.
 
-| Id | Trigger | Cause |
-| --- | --- | --- |
-| replay5-3 | A split or `idleTimeout` emitted a window before the range | Rows that a boundary releases pass the current steps |
-| replay5-4 | A record failed behind the state step | `hashStateLogic` ends at the last stateful step, but later steps decide whether an update is kept |
-| replay5-5 | `expireAfter` was raised | The temporary state does not apply the former expiry at that change |
-| replay5-6 | A state variable was renamed after the range | A predecessor is searched only under the current name |
-
-The [rule](repair-exactness-rule.md) is right, but `FormerFlows` applies it by entry and by a hash of a part of the junction. It must apply to each row, with the junction's whole former version.
-`ReplayGraph` edits only upstream of all state, so no generator reaches these.
+| Id | Trigger | What is missing | Test of the refusal |
+| --- | --- | --- | --- |
+| repair-7 | A discard at a junction that is not paused, or behind a `window`, `sort` or keyed relay | The record at which each lane learned of the discard | `ReplayHistoryTest.refusesToUndoTheDiscardOfARunningJunction` |
+| repair-8 | An edit of the path has left the history | The former definitions | `ReplayHistoryTest.rebuildsAStateThatIsOlderThanTheHistoryUnlessAnEditHasExpired` |
+| repair-13 | A window has more delivered parts than corrected ones | A retraction, which no sink has | `RebuiltStateTest.isRefusedIfADeliveredPartRemainsBesideItsCorrection`, for an idle timeout |
+| repair-19 | The report of a split's positions is lost, or the other ingestor passes a keyed relay | The positions. A report that a successor repeats from the junction's log is not built | None |

@@ -4,10 +4,10 @@ An independent test of the repair commands replayed reads that a bad filter had 
 
 Cause: The live graph emitted the intervals after the revert's split, and the replay before it. Parts were compared only within one split.
 
-Fix: `WindowParts` compares them across splits, and compares the open windows too, in the pass that delivers nothing. A delivered part without a correction refuses the replay. Making it exact would need the retraction of that part, which no sink has.
+Fix: A pass before the deliveries pairs each delivered part that lacks a correction with the nearest correction that lacks a delivered part (`MovedParts`). A part that is left over refuses the replay, as all did in the first attempt. Taking the ids in the order of the parts failed: a correction then took the id of a later part that was still open.
 
-Test: `ReplayHistoryTest.refusesIntervalsThatTheBadChangeMovedAcrossASplit`, `refusesAWindowThatHasTheDuplicateOfADroppedRecord`.
+Test: `ReplayHistoryTest.correctsIntervalsThatTheBadChangeMovedAcrossASplit`, `refusesAWindowThatHasTheDuplicateOfADroppedRecord`.
 
-Cost: A replay through a `deduplicate` and a `window` runs to the present.
+Cost: Such a replay runs to the present, and evaluates its records once more.
 
 Generator: `ReplayRun` has no job with a plain window behind those steps. That gap remains.

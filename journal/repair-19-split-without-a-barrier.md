@@ -4,10 +4,10 @@ An independent test of the repair commands edited a filter behind one of two ing
 
 Cause: That ingestor has no barrier, so no log stores between which of its records the split fell. The replay guessed from the change's time.
 
-Fix: if that ingestor has no record in the range and unchanged steps, the replay omits its windows, and `SharedKeyCheck` verifies first that it shares no key. Otherwise [the rule](repair-exactness-rule.md) refuses the split. Storing each input's position at a split is not built: the junction's log is released, so the positions would have to reach the control plane.
+Fix: The junction reports those positions once the split is committed (`SplitReporter`), the history stores them, and `PartitionMerger` splits there. A barrier in every input would instead let an unrelated ingestor delay the change. Without the report, the replay omits that ingestor's windows if it shares no key, and is otherwise [refused](open-replay-warm-up.md).
 
-Test: `ReplayHistoryTest.omitsTheWindowsOfAnIngestorWithoutABarrierAndWithItsOwnKeys`, `ReplayHistoryTest.refusesASplitWithoutTheBarrierOfAnIngestor`.
+Test: `ReplayHistoryTest.repeatsASplitWithoutTheBarrierOfAnIngestor`, `correctsAKeyThatAnIngestorWithoutABarrierShares`.
 
-Cost: With shared keys, such a change has an exact replay only if it and its fix keep the windows.
+Cost: One report for each instance and split, which counts towards the size of the history.
 
-Generator: `ReplayRun` had both ingestors behind the edited junction. It now has one outside, except for a window behind installed state.
+Generator: `ReplayRun` now has an ingestor outside the change before a window of totals, in seeds without faults. Its sources share no keys.

@@ -4,10 +4,10 @@ An independent test of the repair commands discarded invalid readings, and later
 
 Cause: The warm-up read all retained records, and knew only of changes.
 
-Fix: `HistoryCheck` ([the rule](repair-exactness-rule.md)) refuses a discard or reprocess that the warm-up would undo. Skipping those records is not built: it needs the position at which the discard took effect in each partition, which only the junction's task knows.
+Fix: The discard of a paused junction stores the range of each partition (`DiscardStarts`), and the warm-up skips those records at that junction (`DiscardedRecords`). The first attempt refused every such replay. That [remains](open-replay-warm-up.md) where the range is unknown.
 
-Test: `ReplayHistoryTest.refusesToUndoADiscardBeforeTheRangeAndRestoresOneInIt`.
+Test: `ReplayHistoryTest.skipsADiscardBeforeTheRange`, `restoresADiscardInTheRangeAlsoForLaterReplays`.
 
-Cost: Such a total has no exact replay until it is reset, or replayed from before the discard.
+Cost: Such a discard waits up to 2 s for the cursors to reach the stopped lanes.
 
-Generator: `ReplayRun` had only a bad change and its revert, and still has no backlog repairs.
+Generator: `ReplayRun` has no backlog repairs. That gap remains.

@@ -4,10 +4,10 @@ An independent test of the repair commands evicted a reset from the history. The
 
 Cause: The search for the state's start ended silently at the oldest change.
 
-Fix: `HistoryCheck` ([the rule](repair-exactness-rule.md)) refuses a state that is older than the history, unless it has since been split or needs no record that old. Storing the state's start in the node is not enough, because the edits and repairs since then expire too.
+Fix: The oldest change carries an `ExpiredHistory`: the start of each state that no expired change has affected since, and the expired backlog repairs. The first attempt refused every state that is older than the history. That [remains](open-replay-warm-up.md) after an expired edit of its path.
 
-Test: `ReplayHistoryTest.refusesAStateThatIsOlderThanTheHistory`.
+Test: `ReplayHistoryTest.rebuildsAStateThatIsOlderThanTheHistoryUnlessAnEditHasExpired`.
 
-Cost: A total that is older than 10,000 changes has no exact replay.
+Cost: Each expiry copies one entry for each such junction.
 
 Generator: The history's limits are constants, which no simulated run reaches. That gap remains.

@@ -1,13 +1,13 @@
 # replay5-2: a record that a sort held at the bad change was repriced
 
-In an independent test of the fixes of replays, a held record from before the range went from 10,000 to 20,000 at the sink, with `exact: true`.
+An independent test of the fixes of replays saw a held record from before the range go from 10,000 to 20,000 at the sink, with `exact: true`.
 
-Cause: The replay selects the steps by the entry that releases a row. The live graph uses the row's revision.
+Cause: The replay selected the steps by the entry that releases a row. The live graph uses the row's revision.
 
-Fix: Only the wrong rows are prevented: `SortedRowCheck` refuses the replay before any effect. The bug stays open. An exact replay needs former flows that reach the emitter, and a division of a sort's output by revision.
+Fix: By [the rule of the warm-up](replay-warm-up-rule.md), a sorted record passes the version of its own entry, up to the emitter. The first attempt only refused such a replay, also after harmless edits.
 
-Test: `ReplayHistoryTest.refusesToRepriceARecordThatASortHeldAtTheStart`, whose last line is an expected failure.
+Test: `ReplayHistoryTest.keepsThePriceOfARecordThatASortHeldAtTheStart`.
 
-Cost: The check compares definitions, so it also refuses an edit that has no effect on the held records.
+Cost: With former versions, released rows are evaluated apart from the batch that released them.
 
-Generator: `ReplayGraph` edits prices only upstream of all state.
+Generator: `ReplayGraph` edited only upstream of all state. `EditedTotal` now edits prices behind a `sort`.

@@ -1,13 +1,13 @@
-# replay5-9: an edit in the junction of a window refused later repairs
+# replay5-9: one harmless edit refused later repairs
 
-In an independent test of the fixes of replays, a filter before a `window` was edited, and every later repair of the state behind it was refused.
+An independent test of the fixes of replays edited a filter before a `window` or a `resample`, and every later repair was refused. So it was after a replay with `--from-time`.
 
-Cause: The hash in `WindowFormat` covers the whole junction, so `FormerFlows.planFlow` saw another layout.
+Cause: The hash in `WindowFormat` covers the whole junction. The ids after an installation were derived as if all records had had the same steps. A period could have only one version.
 
-Fix: The former junction takes the current hash if the window, its fields and all later steps up to the last state are the same. An edit before a `resample` without `correctFor` is still refused.
+Fix: By [the rule of the warm-up](replay-warm-up-rule.md), a former window takes the current encoding, an installation stores its versions in its `RepairEvent`, and a version can start at a time.
 
-Test: `ReplayHistoryTest.repeatsAnEarlierFilterInTheJunctionOfAWindow`.
+Test: `ReplayHistoryTest.repeatsAnEarlierFilterInTheJunctionOfAWindow`, `repeatsAnEarlierFilterBeforeAResampleInTwoRepairs`, `repeatsAnEarlierReplayThatStartedAtATime`, `repeatsAVariableThatWasRemovedBeforeTheRange`.
 
-Cost: None known.
+Cost: Those versions count towards the size of the history.
 
-Generator: `ReplayGraph` edits prices only upstream of all state.
+Generator: `ReplayGraph` had no forward fix before a `resample`. It now has.

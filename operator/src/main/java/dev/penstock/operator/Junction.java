@@ -75,6 +75,15 @@ public interface Junction {
    */
   Junction reportIntervals(Consumer<Intervals> listener);
 
+  /**
+   * Returns a junction that ends with its {@code window} or {@code sort}, which it must have. Its
+   * outputs are the input of {@link #selectLaterSteps}.
+   */
+  Junction selectEarlierSteps();
+
+  /** Returns a junction of the routes, and the steps behind its {@code window} or {@code sort}. */
+  Junction selectLaterSteps();
+
   /** Returns null unless a step is a {@code window} or a {@code sort}. */
   @Nullable Holder getHolder();
 

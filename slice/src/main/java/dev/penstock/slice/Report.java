@@ -55,6 +55,14 @@ public sealed interface Report {
       long reopenedNanos)
       implements Report {}
 
+  /**
+   * A junction's log has committed the split of its windows at {@code revision}.
+   *
+   * @param nextNumbers for each input partition without that barrier, the first record after the
+   *     split
+   */
+  record WindowsSplit(long revision, long logId, Map<Long, Long> nextNumbers) implements Report {}
+
   /** The new costs of some of the sender's primaries, by log id or task id. */
   record CostsChanged(Map<Long, Cost> costsById) implements Report {}
 

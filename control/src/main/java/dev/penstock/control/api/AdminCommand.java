@@ -211,6 +211,8 @@ public sealed interface AdminCommand {
    *     consumer
    * @param startPositions for a stateless junction whose consumers skip the records too, the
    *     position at which its backlog starts on each partition
+   * @param startNumbers for a junction, by partition id, the first record that no state has got
+   *     through it, where that is known
    */
   record DiscardBacklog(
       String nodeId,
@@ -218,8 +220,19 @@ public sealed interface AdminCommand {
       Map<Long, Long> positions,
       boolean all,
       @Nullable RepairLimits limits,
-      Map<Long, Long> startPositions)
+      Map<Long, Long> startPositions,
+      Map<Long, Long> startNumbers)
       implements EmitterCommand {
+    public DiscardBacklog(
+        String nodeId,
+        long beforeRevision,
+        Map<Long, Long> positions,
+        boolean all,
+        @Nullable RepairLimits limits,
+        Map<Long, Long> startPositions) {
+      this(nodeId, beforeRevision, positions, all, limits, startPositions, Map.of());
+    }
+
     public DiscardBacklog(String nodeId, long beforeRevision, Map<Long, Long> positions) {
       this(nodeId, beforeRevision, positions, !positions.isEmpty(), null, Map.of());
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param redirectsAlias whether it gave a sink another host or scheme and redirected the backlog
  * @param repairs those under this revision, oldest first; null if they are unknown, as for a change
  *     of release 0.4.0 or an earlier one
+ * @param expiredHistory set in the oldest change, once earlier ones have left the history
  */
 public record ChangeView(
     String id,
@@ -33,7 +34,8 @@ public record ChangeView(
     long maxPauseNanos,
     boolean redirectsAlias,
     @Nullable Guard guard,
-    @Nullable List<RepairEvent> repairs) {
+    @Nullable List<RepairEvent> repairs,
+    @Nullable ExpiredHistory expiredHistory) {
   /** Creates a change that no repair has followed. */
   public ChangeView(
       String id,
@@ -65,7 +67,8 @@ public record ChangeView(
         maxPauseNanos,
         redirectsAlias,
         guard,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** The states, in the order in which a change passes them. */
@@ -106,19 +109,26 @@ public record ChangeView(
         newMaxPauseNanos,
         redirectsAlias,
         guard,
-        repairs);
+        repairs,
+        expiredHistory);
   }
 
   public ChangeView withGuard(Guard newGuard) {
-    return withOutcomes(newGuard, repairs);
+    return withOutcomes(newGuard, repairs, expiredHistory);
   }
 
   public ChangeView withRepairs(@Nullable List<RepairEvent> newRepairs) {
-    return withOutcomes(guard, newRepairs);
+    return withOutcomes(guard, newRepairs, expiredHistory);
+  }
+
+  public ChangeView withExpiredHistory(ExpiredHistory history) {
+    return withOutcomes(guard, repairs, history);
   }
 
   private ChangeView withOutcomes(
-      @Nullable Guard newGuard, @Nullable List<RepairEvent> newRepairs) {
+      @Nullable Guard newGuard,
+      @Nullable List<RepairEvent> newRepairs,
+      @Nullable ExpiredHistory newHistory) {
     return new ChangeView(
         id,
         state,
@@ -134,6 +144,7 @@ public record ChangeView(
         maxPauseNanos,
         redirectsAlias,
         newGuard,
-        newRepairs);
+        newRepairs,
+        newHistory);
   }
 }

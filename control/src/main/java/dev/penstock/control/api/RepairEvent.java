@@ -1,12 +1,20 @@
 package dev.penstock.control.api;
 
+import dev.penstock.slice.Report;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A repair that has changed what a junction or a sink got of some records. No log stores that.
+ * A repair that has changed what a junction or a sink got of some records. No retained log stores
+ * that, nor the positions of a split.
  *
  * @param nodeId the junction of a backlog, or the emitter of a replay through state
  * @param fromRevision with {@code fromNanos} and {@code beforeRevision}, bounds of those records
  * @param isExact whether a replay was exact up to this event
  * @param installsState whether a replay replaces the live state
+ * @param discardedRanges the records that a discard has dropped; null if they are unknown
+ * @param warmUpLogic that of a replay which has installed its state
+ * @param split set for the kind {@code SPLIT}, for which no other component has a meaning
  */
 public record RepairEvent(
     Kind kind,
@@ -16,7 +24,17 @@ public record RepairEvent(
     long beforeRevision,
     long epochNanos,
     boolean isExact,
-    boolean installsState) {
+    boolean installsState,
+    @Nullable List<DiscardedRange> discardedRanges,
+    List<ReplayJob.WarmUpLogic> warmUpLogic,
+    Report.@Nullable WindowsSplit split) {
+  /**
+   * The records of an ingestor's partition from {@code firstNumber} on that precede {@code
+   * beforeRevision}, or whose entry's position is at most {@code endPosition}.
+   */
+  public record DiscardedRange(
+      long partitionId, long firstNumber, long beforeRevision, long endPosition) {}
+
   /** The kinds of repairs. */
   public enum Kind {
     DISCARD,
@@ -24,7 +42,12 @@ public record RepairEvent(
     /** The replay may deliver and install from now on. */
     REPLAY_STARTED,
     /** The replay has installed its state, or delivered everything. */
-    REPLAY_APPLIED
+    REPLAY_APPLIED,
+    SPLIT
+  }
+
+  public static RepairEvent fromSplit(Report.WindowsSplit split) {
+    return new RepairEvent(Kind.SPLIT, "", 0, 0, 0, 0, false, false, null, List.of(), split);
   }
 
   public static RepairEvent fromReplay(Kind kind, ReplayJob replay, long epochNanos) {
@@ -37,6 +60,9 @@ public record RepairEvent(
         request.beforeRevision(),
         epochNanos,
         replay.hasNoGaps(),
-        request.installState());
+        request.installState(),
+        null,
+        kind == Kind.REPLAY_APPLIED && request.installState() ? replay.warmUpLogic() : List.of(),
+        null);
   }
 }

@@ -1,6 +1,7 @@
 package dev.penstock.control.api;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * A replay that the cluster runs. Times are epoch nanoseconds, and 0 until the event has happened.
@@ -27,13 +28,24 @@ public record ReplayJob(
     long generation,
     List<String> pausedNodeIds,
     List<WarmUpLogic> warmUpLogic,
-    List<String> omittedIngestorIds) {
+    List<String> omittedIngestorIds,
+    List<Split> splits) {
+  public static final String INSTALLATION_ID_PREFIX = "replay-";
+
+  /** For each partition without the barrier of {@code revision}, the first record after it. */
+  public record Split(long revision, Map<Long, Long> nextNumbers) {}
+
   /**
    * The warm-up evaluates the ingestor's records in {@code [fromRevision, beforeRevision)} under
-   * the steps of {@code logicRevision}.
+   * the steps of {@code logicRevision}, from the ingest time {@code fromNanos} on. Of several that
+   * contain a record, the first applies.
    */
   public record WarmUpLogic(
-      String ingestorId, long fromRevision, long beforeRevision, long logicRevision) {}
+      String ingestorId,
+      long fromRevision,
+      long beforeRevision,
+      long logicRevision,
+      long fromNanos) {}
 
   /** Creates a replay that has never been resumed, and whose warm-up has the current steps. */
   public ReplayJob(
@@ -61,6 +73,7 @@ public record ReplayJob(
         0,
         List.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 
@@ -84,7 +97,7 @@ public record ReplayJob(
 
   /** Returns the id of the change that resets the state before it is installed. */
   public String getInstallationId() {
-    return "replay-" + Long.toHexString(startedNanos);
+    return INSTALLATION_ID_PREFIX + Long.toHexString(startedNanos);
   }
 
   /** Returns whether the runner of {@code job} may still deliver and report. */
@@ -129,7 +142,8 @@ public record ReplayJob(
         newState == State.RUNNING && state != State.PLANNED ? generation + 1 : generation,
         pausedNodeIds,
         warmUpLogic,
-        omittedIngestorIds);
+        omittedIngestorIds,
+        splits);
   }
 
   public ReplayJob withParts(long revision, List<ReplayPart> newParts) {
@@ -147,7 +161,8 @@ public record ReplayJob(
         generation,
         pausedNodeIds,
         warmUpLogic,
-        omittedIngestorIds);
+        omittedIngestorIds,
+        splits);
   }
 
   public ReplayJob withPausedNodeIds(List<String> nodeIds) {
@@ -165,6 +180,7 @@ public record ReplayJob(
         generation,
         nodeIds,
         warmUpLogic,
-        omittedIngestorIds);
+        omittedIngestorIds,
+        splits);
   }
 }

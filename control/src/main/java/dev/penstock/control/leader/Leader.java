@@ -156,6 +156,7 @@ final class Leader {
       case Report.StateImported(long logId) -> imports.handleImport(logId);
       case Report.ImportStalled(long logId) -> imports.moveStalledLog(logId);
       case Report.GatePassed gate -> progress.handleGate(gate);
+      case Report.WindowsSplit split -> progress.handleSplit(split);
       case Report.CostsChanged changed -> costs.recordCosts(changed.costsById());
       case Report.LogEmptied(long logId, long generation) ->
           context.propose(new Command.RecordLoss(logId, generation), () -> {});

@@ -49,6 +49,7 @@ final class ProgressTracker {
 
   private final Set<FlowId> retirementCandidates = new TreeSet<>();
   private List<Report.GatePassed> gateTimes = new ArrayList<>();
+  private List<Report.WindowsSplit> splits = new ArrayList<>();
   private boolean proposing;
 
   ProgressTracker(
@@ -133,6 +134,10 @@ final class ProgressTracker {
     }
   }
 
+  void handleSplit(Report.WindowsSplit split) {
+    splits.add(split);
+  }
+
   void handleDelta(StateDelta delta) {
     windows.handleDelta(delta);
     for (long revision : delta.pendingRevisions()) {
@@ -155,10 +160,14 @@ final class ProgressTracker {
         candidates.remove();
       }
     }
-    if (retired.isEmpty() && activeNanosByRevision.isEmpty() && gateTimes.isEmpty()) {
+    if (retired.isEmpty()
+        && activeNanosByRevision.isEmpty()
+        && gateTimes.isEmpty()
+        && splits.isEmpty()) {
       return;
     }
-    Command command = new Command.RecordProgress(copyActivations(), retired, gateTimes);
+    Command command = new Command.RecordProgress(copyActivations(), retired, gateTimes, splits);
+    splits = new ArrayList<>();
     gateTimes = new ArrayList<>();
     proposing = true;
     context.propose(

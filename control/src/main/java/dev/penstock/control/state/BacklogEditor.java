@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the commands that pause an emitter or a junction, or repair its backlog. A redirect and a
@@ -85,9 +86,17 @@ final class BacklogEditor {
       return;
     }
     long revision = state.history.getRevision();
-    OptionalLong firstRevision =
+    // Without start positions, the consumers of a stateless junction still get the records.
+    List<NodeRecord> junctions =
         findTargets(state, command).stream()
             .filter(node -> node.definition().kind() == NodeKind.JUNCTION)
+            .filter(node ->
+                node.definition().ownsLog()
+                    || !(command instanceof AdminCommand.DiscardBacklog discard)
+                    || !discard.startPositions().isEmpty())
+            .toList();
+    OptionalLong firstRevision =
+        junctions.stream()
             .flatMap(node ->
                 Stream.concat(
                     getFlows(state, node).stream(),
@@ -112,8 +121,43 @@ final class BacklogEditor {
               Math.min(beforeRevision, revision + 1),
               epochNanos,
               false,
-              false));
+              false,
+              command instanceof AdminCommand.DiscardBacklog discard && junctions.size() == 1
+                  ? listDiscardedRanges(junctions.getFirst(), discard)
+                  : null,
+              List.of(),
+              null));
     }
+  }
+
+  /** Returns null unless all state behind {@code junction} lacks the same known records. */
+  private @Nullable List<RepairEvent.DiscardedRange> listDiscardedRanges(
+      NodeRecord junction, AdminCommand.DiscardBacklog discard) {
+    if (!junction.definition().ownsLog()
+        && !state.flows.findReaders(junction.getKey()).stream()
+            .map(flow -> state.getNode(flow.id().nodeKey()).definition())
+            .allMatch(
+                reader -> !reader.ownsLog() || getLimits(discard).isInScope(reader.nodeId()))) {
+      return null;
+    }
+    List<RepairEvent.DiscardedRange> ranges = new ArrayList<>();
+    for (FlowRecord flow : getFlows(state, junction)) {
+      List<FlowRecord.Segment> selected = selectSegments(flow, discard.beforeRevision());
+      long beforeRevision = selected.isEmpty() ? 0 : selected.getLast().closeRevision();
+      for (int index = 0; index < flow.partitionCount(); index++) {
+        long partitionId = flow.id().ingestorKey() + index;
+        long endPosition = discard.positions().getOrDefault(partitionId, -1L);
+        Long firstNumber = discard.startNumbers().get(partitionId);
+        if (firstNumber != null) {
+          ranges.add(
+              new RepairEvent.DiscardedRange(
+                  partitionId, firstNumber, beforeRevision, endPosition));
+        } else if (beforeRevision != 0 || endPosition >= 0) {
+          return null;
+        }
+      }
+    }
+    return ranges;
   }
 
   /** Resuming a node that is not paused restarts its tasks, which retries a suspended flow. */

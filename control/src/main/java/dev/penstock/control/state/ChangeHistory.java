@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ExpiredHistory;
 import dev.penstock.control.api.Guard;
 import dev.penstock.control.api.RepairEvent;
 import dev.penstock.graph.NodeIds;
@@ -278,26 +279,38 @@ public final class ChangeHistory {
     recorder.recordUpdate(() -> new TableUpdate.SetGuard(revision, guard));
     ChangeRecord change = Objects.requireNonNull(committed.get(revision));
     ChangeView view = change.view().withGuard(guard);
-    committed.put(revision, new ChangeRecord(change.contentHash(), view, change.endedIdPeriods()));
+    committed.put(revision, change.withView(view));
     indexGuard(view);
   }
 
   /** The repairs of a revision that has too many become unknown. */
   void addRepair(long revision, RepairEvent event) {
     recorder.recordUpdate(() -> new TableUpdate.AddRepair(revision, event));
-    committed.computeIfPresent(
-        revision,
-        (_, change) -> {
-          List<RepairEvent> repairs = change.view().repairs();
-          ChangeView view =
-              change
-                  .view()
-                  .withRepairs(
-                      repairs == null || repairs.size() >= MAX_REPAIR_COUNT
-                          ? null
-                          : Stream.concat(repairs.stream(), Stream.of(event)).toList());
-          return new ChangeRecord(change.contentHash(), view, change.endedIdPeriods());
-        });
+    ChangeRecord change = committed.get(revision);
+    if (change == null) {
+      return;
+    }
+    List<RepairEvent> repairs = change.view().repairs();
+    ChangeRecord extended =
+        change.withView(
+            change
+                .view()
+                .withRepairs(
+                    repairs == null || repairs.size() >= MAX_REPAIR_COUNT
+                        ? null
+                        : Stream.concat(repairs.stream(), Stream.of(event)).toList()));
+    committed.put(revision, extended);
+    committedSize += extended.estimateSize() - change.estimateSize();
+    removeOldestChanges();
+  }
+
+  /** Splits leave room for repairs, and so can be missing. */
+  void addSplit(Report.WindowsSplit split) {
+    ChangeRecord change = committed.get(split.revision());
+    List<RepairEvent> repairs = change == null ? null : change.view().repairs();
+    if (repairs != null && repairs.size() < MAX_REPAIR_COUNT / 2) {
+      addRepair(split.revision(), RepairEvent.fromSplit(split));
+    }
   }
 
   private void indexGuard(ChangeView change) {
@@ -313,6 +326,10 @@ public final class ChangeHistory {
     revisionsById.put(change.view().id(), change.view().revision());
     committedSize += change.estimateSize();
     indexGuard(change.view());
+    removeOldestChanges();
+  }
+
+  private void removeOldestChanges() {
     while (exceedsLimits(isOldestGuarded() ? GUARDED_LIMIT_FACTOR : 1)) {
       ChangeRecord oldest = committed.pollFirstEntry().getValue();
       committedSize -= oldest.estimateSize();
@@ -320,6 +337,11 @@ public final class ChangeHistory {
       gateTimes.remove(oldest.view().revision());
       watchedRevisions.remove(oldest.view().revision());
       expiredIds.add(oldest.view().id());
+      ExpiredHistory expired =
+          Objects.requireNonNullElse(oldest.view().expiredHistory(), ExpiredHistory.EMPTY)
+              .addChange(oldest.view());
+      ChangeRecord next = committed.firstEntry().getValue();
+      committed.put(committed.firstKey(), next.withView(next.view().withExpiredHistory(expired)));
     }
   }
 

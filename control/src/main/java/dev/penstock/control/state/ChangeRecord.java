@@ -1,8 +1,10 @@
 package dev.penstock.control.state;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.graph.PlanSummary;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ public record ChangeRecord(
     this(contentHash, view, null);
   }
 
-  /** Returns about how many bytes the change occupies. Its progress does not alter the result. */
+  /** Returns about how many bytes the change occupies. Of its progress, only the repairs count. */
   long estimateSize() {
     long size = view.message().length();
     PlanSummary plan = view.plan();
@@ -37,6 +39,13 @@ public record ChangeRecord(
         size += ELEMENT_SIZE * (1L + windows.ingestorKeys().size() + windows.emitters().size());
       }
     }
+    for (RepairEvent event : Objects.requireNonNullElse(view.repairs(), List.<RepairEvent>of())) {
+      int elementCount =
+          event.warmUpLogic().size()
+              + (event.discardedRanges() == null ? 0 : event.discardedRanges().size())
+              + (event.split() == null ? 0 : 1 + event.split().nextNumbers().size());
+      size += (long) ELEMENT_SIZE * elementCount;
+    }
     ChangeView.Refusal refusal = view.refusal();
     return refusal == null
         ? size
@@ -50,10 +59,11 @@ public record ChangeRecord(
     return text == null ? 0 : text.length();
   }
 
+  ChangeRecord withView(ChangeView newView) {
+    return new ChangeRecord(contentHash, newView, endedIdPeriods);
+  }
+
   ChangeRecord withProgress(ChangeView.State state, long activeNanos, long maxPauseNanos) {
-    return new ChangeRecord(
-        contentHash,
-        view.withProgress(state, activeNanos, List.of(), maxPauseNanos),
-        endedIdPeriods);
+    return withView(view.withProgress(state, activeNanos, List.of(), maxPauseNanos));
   }
 }

@@ -82,7 +82,8 @@ public sealed interface Command {
   record RecordProgress(
       Map<Long, Long> activeNanosByRevision,
       List<SegmentId> retiredSegments,
-      List<Report.GatePassed> gateTimes)
+      List<Report.GatePassed> gateTimes,
+      List<Report.WindowsSplit> splits)
       implements Command {}
 
   /**

@@ -151,6 +151,7 @@ public final class CommandApplier {
     progress.activeNanosByRevision().forEach(revisions::activateRevision);
     revisions.retireSegments(progress.retiredSegments());
     progress.gateTimes().forEach(state.history::addGateTime);
+    progress.splits().forEach(state.history::addSplit);
   }
 
   private void applyAdminCommand(Command.Administer administration) {

@@ -7,6 +7,7 @@ import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,15 @@ public final class FlowEvaluator implements AutoCloseable {
 
   /** The calls of the interval listener, which wait until their evaluation cannot be undone. */
   private final List<Runnable> pendingReports = new ArrayList<>();
+
+  /** The same for {@link #heldRowListener}, which also wait until the outputs are passed on. */
+  private final List<Runnable> pendingReleases = new ArrayList<>();
+
+  private @Nullable BiConsumer<FlowNode, Records> heldRowListener;
+  private final Map<Long, Junction> earlierStepsByKey = new HashMap<>();
+  private final Map<Long, Junction> laterStepsByKey = new HashMap<>();
+  private Set<Long> omittedKeys = Set.of();
+  private LongSupplier pendingNanos = () -> Long.MAX_VALUE;
 
   /**
    * Creates an evaluator.
@@ -138,6 +149,40 @@ public final class FlowEvaluator implements AutoCloseable {
     evaluateInParts(output, part -> evaluateNodes(node, part), consumer);
   }
 
+  /**
+   * Passes on the outputs that follow from rows which the listener of {@link #withHeldRowListener}
+   * has received, from any version of the node. Returns false if they lack a field that it needs.
+   */
+  public boolean evaluateHeldRows(
+      FlowNode node, Records rows, Consumer<Map<Long, Junction.Output>> consumer) {
+    Schema schema = getJunction(node).getOutputSchema();
+    if (rows.batch().schema().findMismatch(schema) != null) {
+      return false;
+    }
+    Junction laterSteps =
+        laterStepsByKey.computeIfAbsent(
+            node.nodeKey(), _ -> junctions.apply(node).selectLaterSteps());
+    evaluateInParts(
+        new Junction.Output(rows.withBatch(rows.batch().project(schema)), null, List.of()),
+        part -> evaluateNodes(node, processWithState(node, laterSteps, part.records())),
+        consumer);
+    return true;
+  }
+
+  /** Returns this evaluator's version of a node, which it must have. */
+  public FlowNode getNode(long nodeKey) {
+    return programs.stream()
+        .map(Program::getNode)
+        .filter(node -> node.nodeKey() == nodeKey)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Makes the nodes {@code nodeKeys}, and no others, skip their inputs from now on. */
+  public void setOmittedNodes(Set<Long> nodeKeys) {
+    omittedKeys = nodeKeys;
+  }
+
   /** Emits the open windows as a barrier at {@code origin} would, and passes on their outputs. */
   public void flushWindows(Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
     for (Program program : programs) {
@@ -149,7 +194,7 @@ public final class FlowEvaluator implements AutoCloseable {
   public void drainJunction(
       FlowNode node, Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
     StateStore store = stores.get(node.nodeKey());
-    Holder holder = store == null ? null : junctions.apply(node).getHolder();
+    Holder holder = store == null ? null : getJunction(node).getHolder();
     if (store != null && holder != null) {
       drainHolder(node, holder, store, origin, consumer);
     }
@@ -162,7 +207,7 @@ public final class FlowEvaluator implements AutoCloseable {
   public boolean sweepJunction(
       FlowNode node, Holder.SweepRequest request, Consumer<Map<Long, Junction.Output>> consumer) {
     StateStore store = Objects.requireNonNull(stores.get(node.nodeKey()));
-    Holder holder = Objects.requireNonNull(junctions.apply(node).getHolder());
+    Holder holder = Objects.requireNonNull(getJunction(node).getHolder());
     Holder.Emission emission =
         holder.emitDue(
             request,
@@ -206,6 +251,48 @@ public final class FlowEvaluator implements AutoCloseable {
                               pendingReports.add(() -> listener.accept(node, restored));
                             }));
     return this;
+  }
+
+  /**
+   * Passes the rows that a {@code window} or {@code sort} releases to {@code listener} instead of
+   * the later steps.
+   */
+  public FlowEvaluator withHeldRowListener(@Nullable BiConsumer<FlowNode, Records> listener) {
+    heldRowListener = listener;
+    return this;
+  }
+
+  /** Lets windows wait for an ingestor whose next record, at {@code timeNanos}, is deferred. */
+  public FlowEvaluator withPendingTime(LongSupplier timeNanos) {
+    pendingNanos = timeNanos;
+    return this;
+  }
+
+  private Junction getJunction(FlowNode node) {
+    return heldRowListener == null || !node.holdsRows()
+        ? junctions.apply(node)
+        : earlierStepsByKey.computeIfAbsent(
+            node.nodeKey(), _ -> junctions.apply(node).selectEarlierSteps());
+  }
+
+  /** Returns what remains of an output of {@link #getJunction} for the node's consumers. */
+  private Junction.Output divertHeldRows(FlowNode node, Junction.Output output) {
+    BiConsumer<FlowNode, Records> listener = heldRowListener;
+    if (listener == null || !node.holdsRows()) {
+      return output;
+    }
+    pendingReleases.add(() -> listener.accept(node, output.records()));
+    return new Junction.Output(
+        createEmptyRecords(junctions.apply(node), output.records().origin()),
+        null,
+        output.failures());
+  }
+
+  private static Records createEmptyRecords(Junction junction, Origin origin) {
+    return Records.of(
+        origin,
+        Batch.fromRows(junction.getOutputSchema(), List.of()),
+        Column.createNulls(FieldType.STRING, 0));
   }
 
   private void sendReports() {
@@ -267,19 +354,14 @@ public final class FlowEvaluator implements AutoCloseable {
       Holder.Emission emission,
       Origin origin,
       Consumer<Map<Long, Junction.Output>> consumer) {
-    Records noRecords =
-        Records.of(
-            origin,
-            Batch.fromRows(junctions.apply(node).getOutputSchema(), List.of()),
-            Column.createNulls(FieldType.STRING, 0));
+    Records noRecords = createEmptyRecords(getJunction(node), origin);
     // Scratch state has no old parts, so there is at most one run.
     Junction.Output run =
         Iterables.getOnlyElement(emission.runs(), new Junction.Output(noRecords, null, List.of()));
-    evaluateOutput(
-        node,
+    Junction.Output output =
         restoreWindowIds(
-            node, new Junction.Output(run.records(), run.routes(), emission.failures())),
-        consumer);
+            node, new Junction.Output(run.records(), run.routes(), emission.failures()));
+    evaluateOutput(node, divertHeldRows(node, output), consumer);
   }
 
   @Override
@@ -310,6 +392,10 @@ public final class FlowEvaluator implements AutoCloseable {
         continue;
       }
       consumer.accept(outputs);
+      // The listener can call this evaluator.
+      List<Runnable> releases = List.copyOf(pendingReleases);
+      pendingReleases.clear();
+      releases.forEach(Runnable::run);
       if (ranges == null || ranges.isLast()) {
         return;
       }
@@ -321,11 +407,13 @@ public final class FlowEvaluator implements AutoCloseable {
   /** Runs {@code evaluation} of {@code rowCount} rows, and undoes its writes if it throws. */
   private <T extends @Nullable Object> T runAtomically(int rowCount, Supplier<T> evaluation) {
     T result;
+    int releaseCount = pendingReleases.size();
     try {
       result = BatchLimit.runLimited(rowCount > 1 ? BatchLimit.DEFAULT : null, evaluation);
     } catch (RuntimeException e) {
       undoLogs.reversed().forEach(UndoLog::rollBack);
       pendingReports.clear();
+      pendingReleases.subList(releaseCount, pendingReleases.size()).clear();
       throw e;
     } finally {
       undoLogs.clear();
@@ -351,7 +439,7 @@ public final class FlowEvaluator implements AutoCloseable {
       ProgramEvaluation evaluation = new ProgramEvaluation(program, outputs::get, routes);
       Junction.Output input = evaluation.evaluateInput();
       evaluation.forEachOutput(routes::put);
-      if (input != null) {
+      if (input != null && !omittedKeys.contains(program.getNode().nodeKey())) {
         Junction.Output output = processRecords(program.getNode(), input);
         outputs.put(program.getNode().nodeKey(), output);
         sizeBytes += counted.add(output.records()) ? output.records().getSizeBytes() : 0;
@@ -378,14 +466,18 @@ public final class FlowEvaluator implements AutoCloseable {
     if (node.kind() != NodeKind.JUNCTION || !input.failures().isEmpty()) {
       return input;
     }
-    Junction junction = junctions.apply(node);
-    if (!isStateful(node)) {
-      return junction.process(input.records(), null);
-    }
+    return isStateful(node)
+        ? divertHeldRows(node, processWithState(node, getJunction(node), input.records()))
+        : junctions.apply(node).process(input.records(), null);
+  }
+
+  private Junction.Output processWithState(FlowNode node, Junction junction, Records input) {
     StateStore store = stores.computeIfAbsent(node.nodeKey(), _ -> StateStore.create());
-    // Records come in the order of their ingest times, so no ingestor lags.
+    // Records come in the order of their ingest times, unless they are deferred.
     long otherIngestorsNanos =
-        hasOtherIngestors.test(node) ? input.records().origin().ingestTimeNanos() : Long.MAX_VALUE;
+        hasOtherIngestors.test(node)
+            ? Math.min(input.origin().ingestTimeNanos(), pendingNanos.getAsLong())
+            : Long.MAX_VALUE;
     Junction.StateContext state =
         new Junction.StateContext(
             store,
@@ -400,7 +492,6 @@ public final class FlowEvaluator implements AutoCloseable {
             InputAvailability.NONE,
             RestoreContext.NONE,
             List.of());
-    return restoreWindowIds(
-        node, runWithUndoLog(store, () -> junction.process(input.records(), state)));
+    return restoreWindowIds(node, runWithUndoLog(store, () -> junction.process(input, state)));
   }
 }

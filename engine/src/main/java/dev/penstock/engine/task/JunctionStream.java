@@ -40,6 +40,7 @@ final class JunctionStream implements Scheduler.Pollable {
   private final JunctionServices services;
   private final StreamAlignment alignment;
   private final StreamActivation activation;
+  private final SplitReporter splits;
   private final SweepPacer pacer;
   private final Runnable wakeLanes;
   private final Runnable wakeTask;
@@ -80,6 +81,7 @@ final class JunctionStream implements Scheduler.Pollable {
     state = log.getWriter().getState();
     alignment = new StreamAlignment(context.loop(), log, lanes);
     activation = new StreamActivation(log);
+    splits = new SplitReporter(context, log, lanes);
     pacer = new SweepPacer(context.loop(), state, log.getLogId(), this::wake);
     wakeTask =
         () -> {
@@ -306,6 +308,12 @@ final class JunctionStream implements Scheduler.Pollable {
         .forEach(arrival ->
             flowRevisionsByInputKey.put(
                 FlowNode.getNodeKey(arrival.header().origin().partitionId()), revision));
+    if (endsHeldRows
+        && !wasPassed
+        && previous != null
+        && previous.getNode().getLogic().hasWindow()) {
+      splits.reportSplit(due);
+    }
     alignment.removeArrivals(revision);
     activation.addBarrier(due);
     if (isDraining) {

@@ -28,6 +28,7 @@ final class StepJunction implements Junction {
   private final List<Step> steps;
   private final List<TableCache.Handle> lookupTables;
   private final Function<HolderLogic, StepHolder> compiler;
+  private final int windowIndex;
   private final long timeoutNanos;
   private final boolean isInterpreted;
 
@@ -48,7 +49,7 @@ final class StepJunction implements Junction {
             .filter(LookupStep.class::isInstance)
             .map(step -> ((LookupStep) step).handle())
             .toList();
-    int windowIndex =
+    windowIndex =
         IntStream.range(0, steps.size())
             .filter(i -> steps.get(i) instanceof WindowStep)
             .findFirst()
@@ -156,6 +157,27 @@ final class StepJunction implements Junction {
   public Junction reportIntervals(Consumer<Intervals> listener) {
     return new StepJunction(
         IntervalReportStep.insertReports(steps, listener),
+        getRouteNames(),
+        isInterpreted,
+        outputStage.projection(),
+        compiler);
+  }
+
+  @Override
+  public Junction selectEarlierSteps() {
+    Schema schema = ((WindowStep) steps.get(windowIndex)).layout().outputSchema();
+    return new StepJunction(
+        steps.subList(0, windowIndex + 1),
+        getRouteNames().subList(0, 1),
+        isInterpreted,
+        DropStep.createProjection(schema, schema),
+        compiler);
+  }
+
+  @Override
+  public Junction selectLaterSteps() {
+    return new StepJunction(
+        steps.subList(windowIndex + 1, steps.size()),
         getRouteNames(),
         isInterpreted,
         outputStage.projection(),

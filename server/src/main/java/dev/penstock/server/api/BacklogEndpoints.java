@@ -15,6 +15,7 @@ import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.InputCursors;
 import dev.penstock.server.inspection.NodeStatus;
 import dev.penstock.server.repair.BacklogRepair;
+import dev.penstock.server.repair.DiscardStarts;
 import dev.penstock.server.repair.RepairedTasks;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.HttpProblem;
@@ -310,6 +311,7 @@ final class BacklogEndpoints {
     NodeFlows flows = nodeCalls.getRepairableFlows(call);
     AdminCommand.RepairLimits limits = checkPreconditions(call, body, flows);
     String nodeId = flows.node().nodeId();
+    Map<Long, Long> startNumbers = DiscardStarts.readStartNumbers(services, flows);
     if (!body.getFlag("all")) {
       if (body.has("end")) {
         throw body.createProblem("end", "none without all=true");
@@ -320,7 +322,8 @@ final class BacklogEndpoints {
           Map.of(),
           false,
           limits,
-          readStartPositions(body, flows));
+          readStartPositions(body, flows),
+          startNumbers);
     }
     if (body.has("beforeRevision")) {
       throw body.createProblem("beforeRevision", "none together with all=true");
@@ -331,7 +334,8 @@ final class BacklogEndpoints {
         body.has("end") ? parseEnd(body, flows) : BacklogRepair.readEndPositions(services, flows),
         true,
         limits,
-        readStartPositions(body, flows));
+        readStartPositions(body, flows),
+        startNumbers);
   }
 
   /** Returns where the backlog starts that a stateless junction's consumers must skip, if any. */

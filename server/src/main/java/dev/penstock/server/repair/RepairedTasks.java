@@ -2,6 +2,7 @@ package dev.penstock.server.repair;
 
 import static dev.penstock.server.response.Futures.awaitResult;
 
+import com.google.common.collect.Maps;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.engine.api.Claim;
@@ -10,6 +11,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.server.inspection.ClusterSample;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.InputCursors;
+import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.Futures;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
@@ -57,7 +59,7 @@ public final class RepairedTasks {
    * its earlier logic. Returns false if a log has not confirmed that within {@link #TIMEOUT}.
    */
   public boolean commitFences() {
-    return pollUntil(this::tryCommitFences);
+    return pollUntil(this::tryCommitFences, TIMEOUT);
   }
 
   private boolean tryCommitFences() {
@@ -79,6 +81,10 @@ public final class RepairedTasks {
                 .fenceCursors(log.primary(), log.logId(), List.copyOf(claims))
                 .handle((_, failure) -> failure == null)));
     return outcomes.stream().allMatch(CompletableFuture::join) && cursors.isComplete();
+  }
+
+  Set<Long> getLogOwnerKeys() {
+    return Maps.filterValues(nodesByKey, NodePlacement::ownsLog).keySet();
   }
 
   List<Inspector.LaneProgress> readHeldLanes() {
@@ -106,11 +112,12 @@ public final class RepairedTasks {
         new CursorKey(cursor.nodeKey(), partitionId, 0), instances.get(index).generation());
   }
 
-  /** Returns whether {@code condition} has become true within {@link #TIMEOUT}. */
-  private static boolean pollUntil(BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+  /** Returns whether {@code condition} has become true within {@code timeout}. */
+  static boolean pollUntil(BooleanSupplier condition, Duration timeout) {
+    BlockingRuntime runtime = BlockingRuntime.getCurrent();
+    long deadlineNanos = runtime.getMonotonicNanos() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
+      if (runtime.getMonotonicNanos() - deadlineNanos > 0) {
         return false;
       }
       Futures.awaitDelay(POLL_INTERVAL);

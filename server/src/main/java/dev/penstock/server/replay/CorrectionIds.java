@@ -3,6 +3,7 @@ package dev.penstock.server.replay;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.BytesColumn;
 import dev.penstock.core.data.Column;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +91,7 @@ final class CorrectionIds implements AutoCloseable {
   /** By a correction's own id, the id and the version that it gets instead. */
   private final StateTable replacements = store.openTable("replacements");
 
-  /** Null unless this pass verifies plain windows. */
+  /** Null unless this pass verifies plain windows, or finds their {@link MovedParts}. */
   private final @Nullable WindowParts parts;
 
   /** Whether a correction of a window that the live graph has yet to emit is a gap. */
@@ -102,6 +104,9 @@ final class CorrectionIds implements AutoCloseable {
   private final long horizonNanos;
 
   private final boolean renumbersVersions;
+
+  private final MovedParts movedParts;
+
   private final long startedNanos;
   private long nowNanos;
 
@@ -121,8 +126,9 @@ final class CorrectionIds implements AutoCloseable {
       StateHistory history,
       List<ReplayCursor.Range> ranges,
       long endRevision,
-      long startedNanos,
+      ReplayJob replay,
       VersionCounts versions,
+      MovedParts movedParts,
       StatefulReplay.Pass pass,
       Runnable memoryCheck) {
     this.versions = versions;
@@ -130,16 +136,28 @@ final class CorrectionIds implements AutoCloseable {
     boolean verifies = pass == StatefulReplay.Pass.VERIFY;
     reportsOpenWindows = verifies && !context.request.installState();
     renumbersVersions = context.deliversVersions();
+    this.movedParts = movedParts;
     this.context = context;
-    this.startedNanos = startedNanos;
+    startedNanos = replay.startedNanos();
     this.memoryCheck = memoryCheck;
     horizonNanos =
         WarmUpPlanner.computeHorizonNanos(
             context, context.listStatefulNodes(), Set.of("window", "sort", "resample")::contains);
-    parts = verifies && !renumbersVersions ? new WindowParts(context, horizonNanos) : null;
+    parts =
+        (verifies || countsVersions) && !renumbersVersions
+            ? new WindowParts(context, history, horizonNanos, verifies ? null : movedParts)
+            : null;
+    // The parts must be those of the same records in both evaluations.
+    boolean readsToHead = parts == null ? !verifies : endRevision != Long.MAX_VALUE;
     delivered =
         new DeliveredIntervals(
-            context, history, ranges, endRevision, !verifies, this::addDelivered);
+            context,
+            history,
+            ranges,
+            replay.splits(),
+            endRevision,
+            readsToHead,
+            this::addDelivered);
   }
 
   /** Call it before each entry of the corrected evaluation, with its ingest time. */
@@ -153,13 +171,15 @@ final class CorrectionIds implements AutoCloseable {
   long getMemoryBytes() {
     return store.getMemoryBytes()
         + versions.getMemoryBytes()
+        + movedParts.getMemoryBytes()
         + delivered.getMemoryBytes()
         + (parts == null ? 0 : parts.getMemoryBytes());
   }
 
   /** Runs one step of the evaluation of the remaining entries. Returns false at their end. */
   boolean readToEnd() {
-    nowNanos = Long.MAX_VALUE;
+    // The parts of a window must stay until its last delivered one.
+    nowNanos = parts == null ? Long.MAX_VALUE : nowNanos;
     return readAhead();
   }
 
@@ -199,7 +219,7 @@ final class CorrectionIds implements AutoCloseable {
       Id selected =
           version == VersionCounts.SUPERSEDED
               ? own
-              : selectId(node, appendVersion(interval, version), own);
+              : selectId(node, listCandidates(node, splitRevision, intervals, row), version, own);
       // The replacement of an interval upstream, with whose id this one starts, must not apply.
       if (!selected.equals(own) || version != ownVersion || findReplacement(own) != null) {
         ByteWriter value = new ByteWriter(32);
@@ -241,8 +261,23 @@ final class CorrectionIds implements AutoCloseable {
     }
   }
 
-  private Id selectId(FlowNode node, byte[] interval, Id own) {
-    Id selected = takeDeliveredId(node, interval, own);
+  /** Returns the delivered intervals whose id the row can take, its own first. */
+  private List<byte[]> listCandidates(
+      FlowNode node, long splitRevision, Intervals intervals, int row) {
+    return Stream.concat(
+            Stream.of(splitRevision),
+            movedParts
+                .listDeliveredSplits(encodeInterval(node, 0, intervals, row), splitRevision)
+                .stream())
+        .map(split -> encodeInterval(node, split, intervals, row))
+        .toList();
+  }
+
+  private Id selectId(FlowNode node, List<byte[]> candidates, long version, Id own) {
+    Id selected = null;
+    for (int index = 0; index < candidates.size() && selected == null; index++) {
+      selected = takeDeliveredId(node, appendVersion(candidates.get(index), version), own);
+    }
     if (selected == null) {
       return reservedIds.findAddress(own.toKey()) == StateTable.ABSENT
           ? own

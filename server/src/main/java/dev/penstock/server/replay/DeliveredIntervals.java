@@ -1,7 +1,10 @@
 package dev.penstock.server.replay;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.RepairEvent;
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.api.Inspector;
@@ -20,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes again the windows and resampled intervals that the live graph has emitted, by evaluating
@@ -27,7 +31,7 @@ import java.util.stream.Stream;
  */
 final class DeliveredIntervals implements AutoCloseable {
   private final ReplayContext context;
-  private final PartitionMerger merger = new PartitionMerger();
+  private final PartitionMerger merger;
   private final ScratchJunctions scratch;
   private final List<StateHistory.Boundary> boundaries;
   private final ArrayDeque<FormerGraphs.Version> laterVersions;
@@ -42,6 +46,7 @@ final class DeliveredIntervals implements AutoCloseable {
   /** No entry from this revision on is read. */
   private final long endRevision;
 
+  private final DiscardedRecords discards;
   private FormerGraphs.Version version;
   private long timeNanos;
 
@@ -53,15 +58,18 @@ final class DeliveredIntervals implements AutoCloseable {
       ReplayContext context,
       StateHistory history,
       List<Range> ranges,
+      List<ReplayJob.Split> splits,
       long endRevision,
       boolean readsToHead,
       ScratchJunctions.IntervalListener listener) {
+    merger = new PartitionMerger(splits);
     this.history = history;
     this.ranges = ranges;
     this.endRevision = endRevision;
     this.context = context;
     boundaries = history.getBoundaries();
     compiledVersions = context.services.createJunctionCache();
+    discards = new DiscardedRecords(context, history, (_, _) -> false);
     scratch =
         new ScratchJunctions(context, compiledVersions, history, this::getIds, _ -> {}, listener);
     merger.addRanges(context, ranges);
@@ -173,18 +181,33 @@ final class DeliveredIntervals implements AutoCloseable {
       return false;
     }
     timeNanos = Math.max(timeNanos, next.timeNanos());
-    evaluateEntry(scratch, input);
+    scratch.setPendingNanos(next.pendingNanos());
+    evaluateEntry(scratch, input, null, discards);
     return true;
   }
 
-  private void evaluateEntry(ScratchJunctions junctions, PartitionMerger.Input input) {
+  /** Evaluates the next entry under {@code former}, or else under {@link #version}. */
+  private void evaluateEntry(
+      ScratchJunctions junctions,
+      PartitionMerger.Input input,
+      @Nullable FlowGraph former,
+      DiscardedRecords skipped) {
     FlowGraph flow = version.flowsByIngestor().get(input.partition.getIngestorId());
-    for (Records records : input.reader.takeRecords()) {
-      Records projected =
-          flow == null ? null : context.projectRecords(flow.getIngestor(), records, _ -> {});
-      if (flow != null && projected != null) {
-        junctions.evaluateRecords(
-            flow, projected, Math.max(records.origin().revision(), version.revision()));
+    LogReader.Entry entry = Objects.requireNonNull(input.reader.peekEntry());
+    List<Records> batches = input.reader.takeRecords();
+    if (flow == null || (former != null && former.nodes().isEmpty())) {
+      return;
+    }
+    long suffixRevision = Math.max(entry.getOrigin().revision(), version.revision());
+    FlowNode ingestor = Objects.requireNonNullElse(former, flow).getIngestor();
+    for (Records records : batches) {
+      Records projected = context.projectRecords(ingestor, records, _ -> {});
+      if (projected != null) {
+        skipped.divideRecords(
+            entry,
+            projected,
+            (part, omittedKeys) ->
+                junctions.evaluateRecords(flow, former, part, suffixRevision, omittedKeys));
       }
     }
   }
@@ -217,15 +240,45 @@ final class DeliveredIntervals implements AutoCloseable {
         .filter(Objects::nonNull)
         .forEach(node -> scratch.releaseRows(node, next.revision(), next.timeNanos()));
     passed.forEach(scratch::switchStream);
+    long previousRevision = version.revision();
     version = next;
     scratch.replaceFlows(next.flowsByIngestor().values(), next.revision());
     if (!next.installedKeys().isEmpty() && next.revision() < endRevision) {
-      repeatInstallation();
+      repeatInstallation(previousRevision);
     }
   }
 
-  /** The installed state is that of all earlier records under the current {@link #version}. */
-  private void repeatInstallation() {
+  /** Builds the state as the replay did that has installed it at the current {@link #version}. */
+  private void repeatInstallation(long previousRevision) {
+    List<PathHistory.Repair> repairs = history.getPathHistory().getRepairs();
+    PathHistory.Repair replay =
+        Iterables.find(
+            repairs,
+            repair ->
+                repair.revision() < version.revision()
+                    && repair.revision() >= previousRevision
+                    && repair.event().kind() == RepairEvent.Kind.REPLAY_APPLIED
+                    && repair.event().installsState()
+                    && context.listNodes().stream()
+                        .anyMatch(node ->
+                            version.installedKeys().contains(node.nodeKey())
+                                && repair.upstreamIds().contains(node.nodeId())),
+            null);
+    List<FlowNode> nodes = ReplayContext.listNodes(version.flowsByIngestor().values());
+    FormerFlows formerFlows =
+        new FormerFlows(
+            context,
+            history,
+            replay == null ? List.of() : replay.event().warmUpLogic(),
+            new FormerFlowPlanner(context, nodes, compiledVersions));
+    DiscardedRecords skipped =
+        new DiscardedRecords(
+            context,
+            history,
+            (repair, node) ->
+                replay != null
+                    && repair.revision() < version.revision()
+                    && repair.isAppliedTo(node, replay.nodeId()));
     PartitionMerger earlier = new PartitionMerger();
     earlier.addRanges(context, ranges);
     ArrayDeque<StateHistory.Boundary> resets =
@@ -237,6 +290,7 @@ final class DeliveredIntervals implements AutoCloseable {
     try (ScratchJunctions rebuilt =
         new ScratchJunctions(
             context, compiledVersions, history, this::getIds, _ -> {}, (_, _, _) -> {})) {
+      rebuilt.setFormerVersions(formerFlows.junctions, null);
       rebuilt.replaceFlows(version.flowsByIngestor().values(), version.revision());
       earlier.extendRanges();
       while (true) {
@@ -244,7 +298,14 @@ final class DeliveredIntervals implements AutoCloseable {
         if (next.isChangeDue()) {
           rebuilt.passBoundary(resets.remove(), false);
         } else if (next.input() != null) {
-          evaluateEntry(rebuilt, next.input());
+          PartitionMerger.Input input = next.input();
+          Origin origin = Objects.requireNonNull(input.reader.peekEntry()).getOrigin();
+          FlowGraph former =
+              replay == null || replay.containsRecord(origin)
+                  ? null
+                  : formerFlows.findFlow(
+                      input.partition.getIngestorId(), origin.revision(), next.timeNanos());
+          evaluateEntry(rebuilt, input, former, skipped);
         } else {
           break;
         }

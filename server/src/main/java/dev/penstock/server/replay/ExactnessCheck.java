@@ -68,8 +68,12 @@ final class ExactnessCheck {
     ExactnessCheck check = new ExactnessCheck(context);
     check.findTransfers(history);
     check.findSplits(history);
-    context.flows.flows().forEach(check::checkFlow);
-    HistoryCheck.Plan plan = new HistoryCheck(context, history, startNanos).checkHistory();
+    for (FlowGraph flow : context.flows.flows()) {
+      check.checkFlow(flow);
+      flow.nodes().forEach(node -> check.checkInstallation(flow, node));
+    }
+    HistoryCheck.Plan plan =
+        new HistoryCheck(context, history, startNanos, check::checkFlow).checkHistory();
     if (context.emitsIntervals()) {
       DeliveredIntervals.checkHistory(context, ranges);
     }
@@ -115,7 +119,6 @@ final class ExactnessCheck {
       for (String type : node.getLogic().stepTypes()) {
         stored = checkStep(node, type, stored);
       }
-      checkInstallation(flow, node);
       if (node.holdsRows()) {
         holders.add(node);
       }

@@ -8,14 +8,14 @@ import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.server.replay.PathHistory.Period;
 import dev.penstock.server.replay.PathHistory.Repair;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Accounts for every period, repair and split of a replay's path, back to the start of its state.
@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryCheck {
   /** How the replay repeats the history. {@link ReplayJob} describes the components. */
-  record Plan(List<ReplayJob.WarmUpLogic> warmUpLogic, List<String> omittedIngestorIds) {
-    static final Plan EMPTY = new Plan(List.of(), List.of());
+  record Plan(
+      List<ReplayJob.WarmUpLogic> warmUpLogic,
+      List<String> omittedIngestorIds,
+      List<ReplayJob.Split> splits) {
+    static final Plan EMPTY = new Plan(List.of(), List.of(), List.of());
   }
 
   private final ReplayContext context;
@@ -40,19 +43,25 @@ final class HistoryCheck {
   /** Whether corrections take the ids of the windows or intervals that the sink has. */
   private final boolean repeatsIds;
 
-  private final List<ReplayJob.WarmUpLogic> warmUpLogic = new ArrayList<>();
+  private final WarmUpLogicPlanner warmUpLogic;
+  private final SplitPositions positions;
   private final Set<String> omittedIngestorIds = new TreeSet<>();
 
-  /** {@code startNanos} is the ingest time at which the range starts. */
-  HistoryCheck(ReplayContext context, StateHistory states, long startNanos) {
+  /**
+   * Reads the history.
+   *
+   * @param startNanos the ingest time at which the range starts
+   * @param stepCheck reports the steps of a former flow that the logs do not determine
+   */
+  HistoryCheck(
+      ReplayContext context, StateHistory states, long startNanos, Consumer<FlowGraph> stepCheck) {
     this.context = context;
     this.states = states;
     request = context.request;
-    history =
-        new PathHistory(
-            context,
-            period -> period.revision() <= states.getOldestRevision() && startsBeforeRange(period));
+    history = states.getPathHistory();
     reach = new WarmUpReach(context, states, startNanos);
+    warmUpLogic = new WarmUpLogicPlanner(context, states, reach, stepCheck);
+    positions = new SplitPositions(context);
     periods = history.getPeriods();
     current = periods.getLast();
     statefulNodes = context.listStatefulNodes();
@@ -65,8 +74,8 @@ final class HistoryCheck {
       checkUnknownHistory(unknown);
     }
     for (Period period : periods) {
-      if (startsBeforeRange(period)) {
-        checkWarmUp(period);
+      if (period.startsBefore(request)) {
+        warmUpLogic.addPeriod(period);
       }
       if (context.emitsIntervals()
           && endsAfterStart(period.endRevision(), period.endNanos())
@@ -79,13 +88,14 @@ final class HistoryCheck {
       switch (repair.event().kind()) {
         case DISCARD, REPROCESS -> checkBacklogRepair(repair);
         case REPLAY_STARTED -> checkReplayedIds(repair);
-        case REPLAY_APPLIED -> {}
+        case REPLAY_APPLIED, SPLIT -> {}
       }
     }
     if (!context.raisesVersions()) {
       checkSplits();
     }
-    return new Plan(warmUpLogic, List.copyOf(omittedIngestorIds));
+    return new Plan(
+        warmUpLogic.getSpans(), List.copyOf(omittedIngestorIds), positions.listSplits());
   }
 
   private void checkUnknownHistory(PathHistory.UnknownHistory unknown) {
@@ -103,120 +113,6 @@ final class HistoryCheck {
           "The state of %s is older than its known history: %s"
               .formatted(nodes.getFirst().nodeId(), unknown.cause()));
     }
-  }
-
-  /** The warm-up must do to the state what the live graph, or a later replay, did in the period. */
-  private void checkWarmUp(Period period) {
-    Set<String> ingestorIds = period.path().listIngestorIds();
-    ingestorIds.addAll(current.path().listIngestorIds());
-    for (String ingestorId : ingestorIds) {
-      List<FlowNode> presentNodes = selectNodes(node -> period.path().isStateful(node.nodeId()));
-      List<FlowNode> differingNodes =
-          presentNodes.stream()
-              .filter(node ->
-                  !hasSameLogic(findLogic(period, node, ingestorId), current, node, ingestorId))
-              .toList();
-      if (!reach.reachesRange(differingNodes, period.endRevision(), period.endNanos())) {
-        continue;
-      }
-      FlowGraph flow = findFlow(ingestorId);
-      if (flow == null) {
-        if (period.revision() >= states.getOldestRevision()) {
-          context.reportGap(
-              "A change has removed, renamed or disconnected the ingestor %s, whose records of revision %d are in the state of %s, and the warm-up does not read them"
-                  .formatted(ingestorId, period.revision(), differingNodes.getFirst().nodeId()));
-        }
-      } else if (reach.hasWarmUpRecords(
-          flow, findBarrier(period, ingestorId), period.endRevision())) {
-        selectLogic(period, presentNodes, differingNodes.getFirst(), ingestorId);
-      }
-    }
-  }
-
-  private void selectLogic(
-      Period period, List<FlowNode> nodes, FlowNode differing, String ingestorId) {
-    Period logic = findLogic(period, differing, ingestorId);
-    // Such an ingestor has records of this period whose outputs the replay delivers.
-    boolean lacksFirstBarrier =
-        request.fromNanos() == 0
-            && !states.getFirstBarrierIds().contains(ingestorId)
-            && context.sharesState(Objects.requireNonNull(findFlow(ingestorId)))
-            && period.endRevision() > request.fromRevision();
-    // The ids of resampled intervals after an installation are known only for uniform steps.
-    boolean resamples = repeatsIds && nodes.stream().anyMatch(node -> node.hasStep("resample"));
-    if (logic == null
-        || logic.revision() == 0
-        || lacksFirstBarrier
-        || resamples
-        || !nodes.stream()
-            .allMatch(
-                node -> hasSameLogic(findLogic(period, node, ingestorId), logic, node, ingestorId))
-        || FormerFlows.planFlow(context, logic.path(), ingestorId) == null) {
-      context.reportGap(
-          "The state of %s has records of revision %d that passed other steps than the current ones, which the warm-up cannot repeat. Start at that revision to give them the current steps"
-              .formatted(differing.nodeId(), period.revision()));
-    } else {
-      warmUpLogic.add(
-          new ReplayJob.WarmUpLogic(
-              ingestorId, period.revision(), period.endRevision(), logic.revision()));
-    }
-  }
-
-  /**
-   * Returns the period whose steps count for the records of {@code period}: that of the latest
-   * replay of them through {@code node}, or their own. Null if only a part got other steps.
-   */
-  private @Nullable Period findLogic(Period period, FlowNode node, String ingestorId) {
-    List<Period> partialLogic = new ArrayList<>();
-    Period logic = period;
-    for (Repair replay : history.getRepairs()) {
-      RepairEvent event = replay.event();
-      if (isAppliedTo(replay, node)
-          && replay.revision() >= period.endRevision()
-          && event.fromRevision() < period.endRevision()
-          && event.fromNanos() < period.endNanos()
-          && event.beforeRevision() > period.revision()) {
-        Period replayed = Objects.requireNonNull(history.findPeriod(replay.revision()));
-        if (event.fromRevision() <= period.revision()
-            && event.fromNanos() <= period.timeNanos()
-            && event.beforeRevision() >= period.endRevision()) {
-          logic = replayed;
-          break;
-        }
-        partialLogic.add(replayed);
-      }
-    }
-    for (Period partial : partialLogic) {
-      if (!hasSameLogic(partial, logic, node, ingestorId)) {
-        return null;
-      }
-    }
-    return logic;
-  }
-
-  /** A replay to another emitter has altered neither this sink nor, uninstalled, the state. */
-  private boolean isAppliedTo(Repair repair, FlowNode node) {
-    return repair.event().kind() == RepairEvent.Kind.REPLAY_APPLIED
-        && (repair.event().installsState() || repair.nodeId().equals(request.nodeId()))
-        && repair.upstreamIds().contains(node.nodeId());
-  }
-
-  private static boolean hasSameLogic(
-      @Nullable Period first, Period second, FlowNode node, String ingestorId) {
-    return first != null
-        && Objects.equals(
-            first.path().hashStateLogic(node.nodeId(), ingestorId),
-            second.path().hashStateLogic(node.nodeId(), ingestorId));
-  }
-
-  /** Returns a lower bound of the revisions that the ingestor's records have in {@code period}. */
-  private long findBarrier(Period period, String ingestorId) {
-    return periods.stream()
-        .filter(earlier ->
-            earlier.revision() <= period.revision() && earlier.ingestorIds().contains(ingestorId))
-        .mapToLong(Period::revision)
-        .max()
-        .orElse(0);
   }
 
   /** Only the current windows and resamples can give a correction the id that the sink has. */
@@ -251,6 +147,7 @@ final class HistoryCheck {
         boolean hasState = ownerIds.contains(node.nodeId());
         if (predecessor == null
             && (hasState
+                || hasReplacedState(period, stateName)
                 || ownerIds.stream().anyMatch(nodeId -> !current.path().isStateful(nodeId)))) {
           predecessor = period;
         }
@@ -269,12 +166,24 @@ final class HistoryCheck {
     }
   }
 
+  /** Returns whether the period has state of the same step type that the current path lacks. */
+  private boolean hasReplacedState(Period period, String stateName) {
+    return period.path().nodes().entrySet().stream()
+        .anyMatch(node -> {
+          JsonNode definition = current.path().nodes().get(node.getKey());
+          return StateRenames.listKeyedState(node.getValue()).keySet().stream()
+              .anyMatch(name ->
+                  StateRenames.getStepType(name).equals(StateRenames.getStepType(stateName))
+                      && (definition == null || !StateHistory.declaresState(definition, name)));
+        });
+  }
+
   private boolean hasEarlierRecords() {
     return context.flows.flows().stream()
         .anyMatch(flow -> reach.hasRecords(flow, _ -> true, request::hasStarted));
   }
 
-  /** No log stores which records a junction has skipped, or evaluated under later steps. */
+  /** No log stores which records a junction has evaluated under later steps. */
   private void checkBacklogRepair(Repair repair) {
     RepairEvent event = repair.event();
     List<Repair> laterRepairs =
@@ -293,10 +202,10 @@ final class HistoryCheck {
             .filter(node ->
                 laterRepairs.stream()
                     .noneMatch(later ->
-                        isAppliedTo(later, node)
+                        later.isAppliedTo(node, request.nodeId())
                             && later.event().fromRevision() <= event.fromRevision()
                             && later.event().fromNanos() == 0
-                            && later.event().beforeRevision() >= event.beforeRevision()))
+                            && later.getEndRevision() >= event.beforeRevision()))
             .toList();
     String action =
         "The backlog of %s was %s under revision %d"
@@ -309,12 +218,30 @@ final class HistoryCheck {
         && endsAfterStart(event.beforeRevision(), event.epochNanos())
         && event.fromRevision() <= request.beforeRevision()) {
       context.reportGap(action + ", so the ids of the delivered windows or intervals are unknown");
-    } else if (affectsWarmUp(
-        unreplayedNodes, event.fromRevision(), event.beforeRevision(), event.epochNanos())) {
+    } else if (!isRepeatable(repair, laterRepairs, nodes)
+        && affectsWarmUp(
+            unreplayedNodes, event.fromRevision(), event.beforeRevision(), event.epochNanos())) {
       context.reportGap(
           "%s, and the warm-up would undo that in the state of %s. Start at revision %d to give those records the current steps"
               .formatted(action, unreplayedNodes.getFirst().nodeId(), event.fromRevision()));
     }
+  }
+
+  /** Returns whether {@link DiscardedRecords} knows which records {@code nodes} lack. */
+  private boolean isRepeatable(Repair discard, List<Repair> laterRepairs, List<FlowNode> nodes) {
+    return discard.event().discardedRanges() != null
+        && context.listNodes().stream()
+            .filter(junction -> junction.nodeId().equals(discard.nodeId()))
+            .anyMatch(junction ->
+                laterRepairs.stream()
+                    .filter(later ->
+                        later.event().fromRevision() < discard.event().beforeRevision()
+                            && later.event().fromNanos() < discard.event().epochNanos())
+                    .allMatch(later ->
+                        nodes.stream()
+                            .allMatch(node ->
+                                later.isAppliedTo(node, request.nodeId())
+                                    == later.isAppliedTo(junction, request.nodeId()))));
   }
 
   /** A window that the live graph has not emitted has the id of a replay's first record for it. */
@@ -330,7 +257,10 @@ final class HistoryCheck {
             && selectNodes(FlowEvaluator::emitsIntervals).stream()
                 .allMatch(node ->
                     current.path().listIngestorIds().stream()
-                        .allMatch(ingestorId -> hasSameLogic(logic, current, node, ingestorId)));
+                        .allMatch(ingestorId ->
+                            Objects.equals(
+                                logic.path().hashStepsToState(node.nodeId(), ingestorId),
+                                current.path().hashStepsToState(node.nodeId(), ingestorId))));
     boolean hasDelivered =
         replay.nodeId().equals(request.nodeId())
             && endsAfterStart(replay.revision(), event.epochNanos())
@@ -351,7 +281,10 @@ final class HistoryCheck {
     }
   }
 
-  /** Only a barrier stores between which records of an ingestor a split fell. */
+  /**
+   * Only a barrier, or the report of the junction, tells between which records of an ingestor a
+   * split fell.
+   */
   private void checkSplits() {
     Set<Long> releasedKeys = new HashSet<>();
     for (StateHistory.Boundary split : states.getBoundaries()) {
@@ -366,6 +299,7 @@ final class HistoryCheck {
       if (split.revision() >= request.beforeRevision()) {
         releasedKeys.add(window.nodeKey());
       }
+      checkSortDrains(split, before);
       for (FlowGraph flow : context.flows.flows()) {
         String ingestorId = flow.getIngestor().nodeId();
         if (!split.ingestorIds().contains(ingestorId)
@@ -374,15 +308,35 @@ final class HistoryCheck {
                 selectNodes(node -> isUpstream(current, window.nodeId(), node)),
                 split.revision() + 1,
                 split.timeNanos())
-            && reach.hasRecords(flow, _ -> true, _ -> false)) {
+            && reach.hasRecords(flow, _ -> true, _ -> false)
+            && !positions.addPositions(split, flow)) {
           if (isOutsideRange(flow)) {
             omittedIngestorIds.add(ingestorId);
             continue;
           }
           context.reportGap(
-              "Revision %d split the windows of %s without a barrier in %s, so no log stores which part has which of its records"
+              "Revision %d split the windows of %s without a barrier in %s, and the history lacks which part has which of its records"
                   .formatted(split.revision(), window.nodeId(), ingestorId));
         }
+      }
+    }
+  }
+
+  /** A record that a sort holds across a split forms a part whose id depends on timing. */
+  private void checkSortDrains(StateHistory.Boundary split, Period before) {
+    FlowNode window = split.node();
+    for (FlowNode sort : selectNodes(node -> node.getLogic().hasSort())) {
+      if (isUpstream(before, sort.nodeId(), window)
+          && before.path().hasStep(sort.nodeId(), "sort")
+          && states.getBoundaries().stream()
+              .noneMatch(drain ->
+                  drain.revision() == split.revision()
+                      && drain.node().nodeKey() == sort.nodeKey()
+                      && ScratchJunctions.releasesRows(drain.stream()))
+          && reach.reachesRange(List.of(window), split.revision() + 1, split.timeNanos())) {
+        context.reportGap(
+            "Revision %d split the windows of %s without draining %s, so no log stores which parts its held records formed"
+                .formatted(split.revision(), window.nodeId(), sort.nodeId()));
       }
     }
   }
@@ -411,10 +365,6 @@ final class HistoryCheck {
     return period.path().selectUpstream(List.of(consumer.nodeId())).nodes().containsKey(nodeId);
   }
 
-  private boolean startsBeforeRange(Period period) {
-    return period.revision() < request.fromRevision() || period.timeNanos() < request.fromNanos();
-  }
-
   private boolean containsStart(Period period) {
     return endsAfterStart(period.endRevision(), period.endNanos())
         && (period.revision() <= request.fromRevision()
@@ -427,12 +377,5 @@ final class HistoryCheck {
 
   private List<FlowNode> selectNodes(Predicate<FlowNode> predicate) {
     return statefulNodes.stream().filter(predicate).toList();
-  }
-
-  private @Nullable FlowGraph findFlow(String ingestorId) {
-    return context.flows.flows().stream()
-        .filter(flow -> flow.getIngestor().nodeId().equals(ingestorId))
-        .findFirst()
-        .orElse(null);
   }
 }

@@ -1,13 +1,16 @@
 package dev.penstock.server.replay;
 
+import dev.penstock.control.api.ReplayJob;
 import dev.penstock.core.data.Origin;
 import dev.penstock.server.inspection.LogReader;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,10 @@ final class PartitionMerger {
     /** The inputs of the previous layout that are not finished. */
     private final ArrayDeque<Input> parents = new ArrayDeque<>();
 
-    private Input(RangeReader reader) {
+    private final ReplayContext context;
+
+    private Input(ReplayContext context, RangeReader reader) {
+      this.context = context;
       this.reader = reader;
       partition = reader.getPartition();
     }
@@ -57,15 +63,34 @@ final class PartitionMerger {
    * @param input that with the earliest entry before the change, or null
    * @param timeNanos the ingest time of that entry, or {@link Long#MAX_VALUE}
    * @param isChangeDue whether the change precedes that entry
+   * @param pendingNanos the ingest time of the earliest entry that a split with positions defers
    */
-  record Next(@Nullable Input input, long timeNanos, boolean isChangeDue) {}
+  record Next(@Nullable Input input, long timeNanos, boolean isChangeDue, long pendingNanos) {}
 
   private final Map<Long, Input> inputs = new LinkedHashMap<>();
+
+  /** By partition id and the revision of a split without its barrier, the first record after it. */
+  private final Map<Long, TreeMap<Long, Long>> splitNumbers = new HashMap<>();
+
+  /** Creates a merger for which no change has a position in a partition without its barrier. */
+  PartitionMerger() {}
+
+  PartitionMerger(List<ReplayJob.Split> splits) {
+    for (ReplayJob.Split split : splits) {
+      split
+          .nextNumbers()
+          .forEach((partitionId, number) ->
+              splitNumbers
+                  .computeIfAbsent(partitionId, _ -> new TreeMap<>())
+                  .put(split.revision(), number));
+    }
+  }
 
   /** Adds partitions of {@code context.flows}, parents before their children. */
   void addRanges(ReplayContext context, List<ReplayCursor.Range> ranges) {
     for (ReplayCursor.Range range : ranges) {
-      Input input = new Input(new RangeReader(context, range, READ_BUFFER_BYTES / ranges.size()));
+      Input input =
+          new Input(context, new RangeReader(context, range, READ_BUFFER_BYTES / ranges.size()));
       inputs.values().stream()
           .filter(other ->
               other.partition.layoutIndex() < input.partition.layoutIndex()
@@ -99,21 +124,44 @@ final class PartitionMerger {
     return false;
   }
 
+  private static boolean followsSplit(Input input, LogReader.Entry entry, long nextNumber) {
+    boolean follows = entry.getOrigin().firstRecordNumber() >= nextNumber;
+    if (!follows
+        && entry.getRecordCount() > 0
+        && entry.header().mark().nextRecordNumber() > nextNumber) {
+      input.context.reportGap(
+          "A change split windows inside a large request to %s, which the replay cannot repeat"
+              .formatted(input.partition.getIngestorId()));
+    }
+    return follows;
+  }
+
   /** Ignores the entries from {@code endRevision} on. */
   Next findNext(@Nullable Alignment change, long endRevision) {
     long limitRevision = change == null ? endRevision : Math.min(endRevision, change.revision());
     boolean isAligned = true;
     Input earliest = null;
     long earliestNanos = Long.MAX_VALUE;
+    long pendingNanos = Long.MAX_VALUE;
     for (Input input : inputs.values()) {
       LogReader.Entry entry = input.reader.peekEntry();
-      if (entry == null
-          || entry.getOrigin().revision() >= limitRevision
-          || input.waitsForParent()) {
+      if (entry == null || input.waitsForParent()) {
+        continue;
+      }
+      TreeMap<Long, Long> numbers = splitNumbers.get(input.partition.getId());
+      Map.Entry<Long, Long> split =
+          change == null || numbers == null ? null : numbers.ceilingEntry(change.revision());
+      boolean hasPosition = change != null && split != null && split.getKey() == change.revision();
+      if (entry.getOrigin().revision() >= (hasPosition ? endRevision : limitRevision)
+          || (split != null && followsSplit(input, entry, split.getValue()))) {
+        if (!splitNumbers.isEmpty()) {
+          pendingNanos = Math.min(pendingNanos, entry.getOrigin().ingestTimeNanos());
+        }
         continue;
       }
       isAligned &=
-          change == null || !change.ingestorIds().contains(input.partition.getIngestorId());
+          change == null
+              || !(hasPosition || change.ingestorIds().contains(input.partition.getIngestorId()));
       if (entry.getOrigin().ingestTimeNanos() < earliestNanos) {
         earliest = input;
         earliestNanos = entry.getOrigin().ingestTimeNanos();
@@ -122,6 +170,7 @@ final class PartitionMerger {
     return new Next(
         earliest,
         earliestNanos,
-        change != null && isAligned && change.timeNanos() <= earliestNanos);
+        change != null && isAligned && change.timeNanos() <= earliestNanos,
+        pendingNanos);
   }
 }

@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 record PathDefinitions(Map<String, JsonNode> nodes) {
   private static final Set<String> STATEFUL_TYPES =
       Set.of("state", "deduplicate", "resample", "window", "sort", "silence");
+  private static final Set<String> HOLDING_TYPES = Set.of("window", "sort", "silence");
 
   /** Returns the definitions of those of {@code nodeIds} that exist, and of all nodes upstream. */
   PathDefinitions selectUpstream(Collection<String> nodeIds) {
@@ -70,19 +71,40 @@ record PathDefinitions(Map<String, JsonNode> nodes) {
    * it.
    */
   @Nullable String hashStateLogic(String nodeId, String ingestorId) {
+    List<JsonNode> steps = listSteps(nodeId);
+    if (!isStateful(nodeId)
+        || HOLDING_TYPES.stream().anyMatch(steps.get(countStepsToState(nodeId) - 1)::has)) {
+      return hashStepsToState(nodeId, ingestorId);
+    }
+    // A record on which a later step or a route fails changes no state.
+    JsonNode routes = Objects.requireNonNull(nodes.get(nodeId)).path("routes");
+    return hashSteps(nodeId, steps.size(), ingestorId, new HashMap<>())
+        .map(hash -> extendHash(hash, routes))
+        .orElse(null);
+  }
+
+  /** As {@link #hashStateLogic}, up to the last stateful step. */
+  @Nullable String hashStepsToState(String nodeId, String ingestorId) {
     return isStateful(nodeId)
         ? hashSteps(nodeId, countStepsToState(nodeId), ingestorId, new HashMap<>()).orElse(null)
         : null;
   }
 
+  /** As {@link #hashStateLogic}, for what arrives at {@code nodeId}. */
+  @Nullable String hashInputLogic(String nodeId, String ingestorId) {
+    return nodes.containsKey(nodeId)
+        ? hashSteps(nodeId, 0, ingestorId, new HashMap<>()).orElse(null)
+        : null;
+  }
+
   /** As {@link #hashStateLogic}, for what the emitter {@code nodeId} delivers. */
   @Nullable String hashOutputLogic(String nodeId, String ingestorId) {
-    JsonNode definition = nodes.get(nodeId);
-    return definition == null
+    String hash = hashInputLogic(nodeId, ingestorId);
+    return hash == null
         ? null
-        : hashSteps(nodeId, 0, ingestorId, new HashMap<>())
-            .map(hash -> extendHash(hash, definition.asObject().deepCopy().without("inputs")))
-            .orElse(null);
+        : extendHash(
+            hash,
+            Objects.requireNonNull(nodes.get(nodeId)).asObject().deepCopy().without("inputs"));
   }
 
   private Optional<String> hashSteps(

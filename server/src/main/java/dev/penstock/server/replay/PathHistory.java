@@ -3,7 +3,10 @@ package dev.penstock.server.replay;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ExpiredHistory;
 import dev.penstock.control.api.RepairEvent;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Origin;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphNode;
@@ -29,8 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The definitions that a replay's emitter, its stateful junctions and everything upstream have had,
- * and the repairs. It reads the changes backwards, and names each node by its current id. Blocks;
- * used once.
+ * and the repairs. It reads the changes backwards, and gives each node and state its current name.
+ * Blocks; used once.
  */
 final class PathHistory {
   private static final int PAGE_SIZE = 100;
@@ -46,14 +49,40 @@ final class PathHistory {
       long endRevision,
       long endNanos,
       Set<String> ingestorIds,
-      PathDefinitions path) {}
+      PathDefinitions path) {
+    boolean startsBefore(ReplayRequest range) {
+      return revision < range.fromRevision() || timeNanos < range.fromNanos();
+    }
+  }
 
   /**
    * A repair under {@code revision}.
    *
    * @param upstreamIds for a replay, the nodes that it has evaluated
    */
-  record Repair(long revision, String nodeId, Set<String> upstreamIds, RepairEvent event) {}
+  record Repair(long revision, String nodeId, Set<String> upstreamIds, RepairEvent event) {
+    /**
+     * Returns whether it is a replay whose steps count at {@code node} for {@code emitterId}. One
+     * to another emitter has altered neither this sink nor, uninstalled, the state.
+     */
+    boolean isAppliedTo(FlowNode node, String emitterId) {
+      return event.kind() == RepairEvent.Kind.REPLAY_APPLIED
+          && (event.installsState() || nodeId.equals(emitterId))
+          && upstreamIds.contains(node.nodeId());
+    }
+
+    /** An installed state has all records from the start of the range on. */
+    long getEndRevision() {
+      return event.installsState() ? Long.MAX_VALUE : event.beforeRevision();
+    }
+
+    /** Returns whether the replay has evaluated the records at {@code origin} under its steps. */
+    boolean containsRecord(Origin origin) {
+      return origin.revision() >= event.fromRevision()
+          && origin.ingestTimeNanos() >= event.fromNanos()
+          && origin.revision() < getEndRevision();
+    }
+  }
 
   /** The changes or repairs before {@code endRevision} and {@code endNanos} are unknown. */
   record UnknownHistory(long endRevision, long endNanos, String cause) {}
@@ -71,12 +100,21 @@ final class PathHistory {
   /** The deleted emitters that had the sink of the replay's emitter. */
   private final Set<String> formerEmitterIds = new HashSet<>();
 
+  private final StateRenames stateRenames = new StateRenames();
   private final List<Period> periods = new ArrayList<>();
   private final List<Repair> repairs = new ArrayList<>();
   private @Nullable UnknownHistory unknown;
 
-  /** Reads up to the first change that affects the path and satisfies {@code isOldEnough}. */
-  PathHistory(ReplayContext context, Predicate<Period> isOldEnough) {
+  /**
+   * Reads up to the first change that affects the path and satisfies {@code isOldEnough}.
+   *
+   * @param expiredStart null, or the start of the state, since which no expired change has affected
+   *     it
+   */
+  PathHistory(
+      ReplayContext context,
+      ExpiredHistory.@Nullable StateStart expiredStart,
+      Predicate<Period> isOldEnough) {
     long revision = context.request.revision();
     emitterId = context.request.nodeId();
     context.listStatefulNodes().stream().map(FlowNode::nodeId).forEach(targetIds::add);
@@ -93,7 +131,14 @@ final class PathHistory {
         page.addAll(context.readHistory(revision, PAGE_SIZE));
       }
       ChangeView change = page.poll();
-      if (change == null) {
+      if (change == null && expiredStart != null) {
+        addPeriod(
+            expiredStart.revision(),
+            expiredStart.timeNanos(),
+            Set.copyOf(expiredStart.ingestorIds()),
+            path);
+        return;
+      } else if (change == null) {
         recordUnknown(revision, laterNanos, "the history no longer holds revision " + revision);
         addPeriod(0, 0, Set.of(), path);
         return;
@@ -167,6 +212,9 @@ final class PathHistory {
       return;
     }
     for (RepairEvent event : events.reversed()) {
+      if (event.kind() == RepairEvent.Kind.SPLIT) {
+        continue;
+      }
       Set<String> upstreamIds = readUpstream(List.of(event.nodeId())).nodes().keySet();
       repairs.add(new Repair(change.revision(), getCurrentId(event.nodeId()), upstreamIds, event));
     }
@@ -203,6 +251,7 @@ final class PathHistory {
           }
         });
     currentIds.putAll(formerIds);
+    var _ = stateRenames.undoChange(revision, plan);
     plan.diff().forEach(diff -> definitions.compute(diff.node(), (_, _) -> diff.beforeJson()));
   }
 
@@ -245,7 +294,7 @@ final class PathHistory {
   }
 
   private ObjectNode parseDefinition(String nodeId) {
-    return GraphJson.MAPPER.readTree(Objects.requireNonNull(definitions.get(nodeId))).asObject();
+    return stateRenames.parseDefinition(nodeId, Objects.requireNonNull(definitions.get(nodeId)));
   }
 
   private String getCurrentId(String nodeId) {

@@ -235,13 +235,14 @@ public final class ReplayContext {
   }
 
   ReplayIds getIds(FlowGraph flow) {
-    return idsByIngestor.computeIfAbsent(
-        flow.getIngestor().nodeKey(),
-        _ ->
-            readIds(
-                flow,
-                request.fromRevision(),
-                new StatedSuffixes(request.idSuffix(), request.inputSuffixes())));
+    return idsByIngestor.computeIfAbsent(flow.getIngestor().nodeKey(), _ -> readIds(flow));
+  }
+
+  ReplayIds readIds(FlowGraph flow) {
+    return readIds(
+        flow,
+        request.fromRevision(),
+        new StatedSuffixes(request.idSuffix(), request.inputSuffixes()));
   }
 
   ReplayIds readIds(FlowGraph flow, long fromRevision, StatedSuffixes stated) {

@@ -79,7 +79,8 @@ public final class ReplayPlanner {
         0,
         List.of(),
         plan.warmUpLogic(),
-        plan.omittedIngestorIds());
+        plan.omittedIngestorIds(),
+        plan.splits());
   }
 
   /**

@@ -61,6 +61,7 @@ final class ReplayRunner {
   private final Redelivery redelivery;
   private final long maxStateBytes;
   private final VersionCounts versions = new VersionCounts();
+  private final MovedParts movedParts = new MovedParts();
   private volatile ReplayPart reported;
   private volatile long reportNanos = runtime.getMonotonicNanos();
 
@@ -234,7 +235,8 @@ final class ReplayRunner {
   }
 
   private void replayWithState(ReplayContext context) {
-    if (context.deliversVersions() && !context.raisesVersions()) {
+    if ((context.deliversVersions() || context.movesRowsBetweenWindows())
+        && !context.raisesVersions()) {
       runSilentPass(context, Pass.COUNT_VERSIONS);
     }
     try (StatefulReplay steps = createSteps(context, Pass.DELIVER)) {
@@ -249,7 +251,8 @@ final class ReplayRunner {
   }
 
   private StatefulReplay createSteps(ReplayContext context, Pass pass) {
-    return new StatefulReplay(context, redelivery, reported, replay, maxStateBytes, versions, pass);
+    return new StatefulReplay(
+        context, redelivery, reported, replay, maxStateBytes, versions, movedParts, pass);
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.penstock.operator.Holder;
 import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateStore;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -50,10 +52,16 @@ final class ScratchJunctions implements AutoCloseable {
   /** By the key of a junction that holds rows, the evaluator that has last had records for it. */
   private final Map<Long, FlowEvaluator> latestEvaluators = new HashMap<>();
 
+  /** The same, including the evaluators of former flows, which must release what they hold. */
+  private final Map<Long, FlowEvaluator> holdingEvaluators = new HashMap<>();
+
   /** By node key, the revision that has last split the junction's windows. */
   private final Map<Long, Long> splitRevisions = new HashMap<>();
 
   private Set<Long> mergingKeys;
+  private long pendingNanos = Long.MAX_VALUE;
+  private Function<FlowNode, Junction> formerJunctions;
+  private @Nullable BiConsumer<FlowNode, Records> heldRowListener;
 
   /** Receives the outputs of windows and resamples. */
   interface IntervalListener {
@@ -72,6 +80,7 @@ final class ScratchJunctions implements AutoCloseable {
     this.context = context;
     this.junctions = junctions;
     this.ids = ids;
+    formerJunctions = junctions;
     lineage = new LayoutLineage(context.flows);
     this.consumer = consumer;
     this.listener = listener;
@@ -119,31 +128,136 @@ final class ScratchJunctions implements AutoCloseable {
         nodeKey, Objects.requireNonNullElseGet(other.stores.put(nodeKey, own), StateStore::create));
   }
 
+  /** Sets {@link PartitionMerger.Next#pendingNanos} for the next records. */
+  void setPendingNanos(long timeNanos) {
+    pendingNanos = timeNanos;
+  }
+
   long getMemoryBytes() {
     return stores.values().stream().mapToLong(StateStore::getMemoryBytes).sum();
   }
 
-  /** Gives the outputs the id suffixes of {@code suffixRevision}. */
-  void evaluateRecords(FlowGraph flow, Records records, long suffixRevision) {
-    selectEvaluator(flow, FlowNode.getNodeKey(records.origin().partitionId()), suffixRevision)
-        .evaluateInput(flow.getIngestor(), records, consumer);
+  /**
+   * Prepares for former flows, before the first record.
+   *
+   * @param listener null, or must pass the released rows to {@link #evaluateHeldRows}
+   */
+  void setFormerVersions(
+      Function<FlowNode, Junction> compiled, @Nullable BiConsumer<FlowNode, Records> listener) {
+    formerJunctions = compiled;
+    heldRowListener = listener;
   }
 
-  /** Adds {@code records} to the state of {@code flow} as its former version {@code former} did. */
-  void evaluateFormerRecords(
-      FlowGraph flow, FlowGraph former, Records records, long suffixRevision) {
-    // A boundary releases the held rows through the current flow.
-    selectEvaluator(flow, FlowNode.getNodeKey(records.origin().partitionId()), suffixRevision);
-    evaluatorsByFormerFlow
-        .computeIfAbsent(
-            former, _ -> createEvaluator(context.services.createJunctionCache(), former.nodes()))
-        .evaluateInput(former.getIngestor(), records, consumer);
+  /**
+   * Evaluates records of {@code flow}, under its version {@code former} unless that is null.
+   *
+   * @param suffixRevision the one whose id suffixes the outputs get
+   * @param omittedKeys the junctions that skip the records
+   */
+  void evaluateRecords(
+      FlowGraph flow,
+      @Nullable FlowGraph former,
+      Records records,
+      long suffixRevision,
+      Set<Long> omittedKeys) {
+    long ingestorKey = FlowNode.getNodeKey(records.origin().partitionId());
+    FlowEvaluator evaluator = selectEvaluator(flow, ingestorKey, suffixRevision);
+    if (former != null) {
+      evaluator = getFormerEvaluator(former);
+    }
+    FlowGraph version = Objects.requireNonNullElse(former, flow);
+    for (FlowNode node : version.nodes()) {
+      if (node.holdsRows()) {
+        holdingEvaluators.put(node.nodeKey(), evaluator);
+      }
+    }
+    for (FlowNode holder : listHoldersFrom(version, omittedKeys)) {
+      Holder.recordGap(getStore(holder), records.origin().ingestTimeNanos());
+      getStore(holder).drainDelta();
+    }
+    evaluator.setOmittedNodes(omittedKeys);
+    evaluator.evaluateInput(version.getIngestor(), records, consumer);
+    evaluator.setOmittedNodes(Set.of());
+  }
+
+  /**
+   * Passes rows that a junction has released through the later steps of {@code former}, or else the
+   * current ones. Returns false if they lack a field that those need.
+   *
+   * @param laterHolders the junctions among those that hold rows
+   */
+  boolean evaluateHeldRows(
+      long nodeKey, @Nullable FlowGraph former, List<FlowNode> laterHolders, Records rows) {
+    FlowEvaluator evaluator =
+        former == null
+            ? Objects.requireNonNull(latestEvaluators.get(nodeKey))
+            : getFormerEvaluator(former);
+    laterHolders.forEach(holder -> holdingEvaluators.put(holder.nodeKey(), evaluator));
+    return evaluator.evaluateHeldRows(evaluator.getNode(nodeKey), rows, consumer);
+  }
+
+  /**
+   * Does to the state of {@code former}, or else of {@code flow}, what the end of a segment does.
+   */
+  void finalizeExpiry(
+      FlowGraph flow, @Nullable FlowGraph former, long openRevision, long timeNanos) {
+    for (FlowNode node : Objects.requireNonNullElse(former, flow).nodes()) {
+      if (FlowEvaluator.isStateful(node)) {
+        StateStore store = getStore(node);
+        (former == null ? junctions : formerJunctions)
+            .apply(node)
+            .finalizeExpiry(
+                new Junction.StateContext(store, node.stateId(), 0), openRevision, timeNanos);
+        store.drainDelta();
+      }
+    }
+  }
+
+  /**
+   * Returns the junctions that hold rows among {@code nodeKeys} and behind them, upstream first.
+   */
+  static List<FlowNode> listHoldersFrom(FlowGraph flow, Set<Long> nodeKeys) {
+    Set<String> signatures = new HashSet<>();
+    List<FlowNode> holders = new ArrayList<>();
+    for (FlowNode node : nodeKeys.isEmpty() ? List.<FlowNode>of() : flow.nodes()) {
+      if (nodeKeys.contains(node.nodeKey())
+          || node.inputs().stream().anyMatch(input -> signatures.contains(input.signature()))) {
+        signatures.add(node.signature());
+        if (node.holdsRows()) {
+          holders.add(node);
+        }
+      }
+    }
+    return holders;
+  }
+
+  /** Drops the state that only former versions of {@code node} have. */
+  void dropFormerState(FlowNode node) {
+    getStore(node).retainTables(junctions.apply(node).getStateTableNames(node.stateId()));
+    getStore(node).drainDelta();
+  }
+
+  private FlowEvaluator getFormerEvaluator(FlowGraph former) {
+    return evaluatorsByFormerFlow.computeIfAbsent(
+        former,
+        _ ->
+            createEvaluator(
+                formerJunctions,
+                // Only a held row can be delivered, and so needs its id.
+                former.nodes().stream().anyMatch(FlowNode::holdsRows)
+                    ? context
+                        .readIds(former)
+                        .findSuffixes(
+                            former.getIngestor().nodeKey(), context.request.fromRevision())
+                    : former.nodes()));
   }
 
   private FlowEvaluator createEvaluator(
       Function<FlowNode, Junction> compiled, List<FlowNode> nodes) {
     return new FlowEvaluator(compiled, nodes, stores, node -> mergingKeys.contains(node.nodeKey()))
         .withStreams(streams, lineage)
+        .withHeldRowListener(heldRowListener)
+        .withPendingTime(() -> pendingNanos)
         .withIntervalListener((node, intervals) ->
             listener.addIntervals(
                 node, splitRevisions.getOrDefault(node.nodeKey(), 0L), intervals));
@@ -153,10 +267,14 @@ final class ScratchJunctions implements AutoCloseable {
   void replaceFlows(Collection<FlowGraph> flows, long revision) {
     evaluatorsByIngestorAndRevision.clear();
     latestEvaluators.clear();
+    holdingEvaluators.clear();
     mergingKeys = findMergingKeys(flows);
     Map<Long, Set<String>> tableNames = new HashMap<>();
     for (FlowGraph flow : flows) {
-      selectEvaluator(flow, flow.getIngestor().nodeKey(), revision);
+      FlowEvaluator evaluator = selectEvaluator(flow, flow.getIngestor().nodeKey(), revision);
+      flow.nodes().stream()
+          .filter(FlowNode::holdsRows)
+          .forEach(node -> holdingEvaluators.put(node.nodeKey(), evaluator));
       flow.nodes().stream()
           .filter(FlowEvaluator::isStateful)
           .forEach(node ->
@@ -229,7 +347,8 @@ final class ScratchJunctions implements AutoCloseable {
     StateStore store = getStore(node);
     if (!boundary.startedNames().isEmpty()) {
       store.retainTables(
-          junctions.apply(node).getStateTableNames(node.stateId()).stream()
+          store.getTableUsages().stream()
+              .map(StateStore.TableUsage::tableName)
               .filter(table ->
                   boundary.startedNames().stream()
                       .noneMatch(name -> table.startsWith(name + "/", table.indexOf('/') + 1)))
@@ -239,9 +358,10 @@ final class ScratchJunctions implements AutoCloseable {
 
   /** Emits the windows and records that {@code node} holds. */
   void releaseRows(FlowNode node, long revision, long timeNanos) {
-    FlowEvaluator evaluator = latestEvaluators.get(node.nodeKey());
+    FlowEvaluator evaluator = holdingEvaluators.get(node.nodeKey());
     if (evaluator != null) {
-      evaluator.drainJunction(node, new Origin(0, 0, revision, timeNanos), consumer);
+      evaluator.drainJunction(
+          evaluator.getNode(node.nodeKey()), new Origin(0, 0, revision, timeNanos), consumer);
     }
   }
 
@@ -263,12 +383,12 @@ final class ScratchJunctions implements AutoCloseable {
 
   /** Emits what {@code node} would have emitted by {@code nowNanos} without further records. */
   void emitIdleRows(FlowNode node, long nowNanos) {
-    FlowEvaluator evaluator = latestEvaluators.get(node.nodeKey());
+    FlowEvaluator evaluator = holdingEvaluators.get(node.nodeKey());
     for (long examinedCount = 0;
         evaluator != null && examinedCount <= getStore(node).getKeyCount() + SWEEP_KEY_COUNT; ) {
       boolean hasEmitted =
           evaluator.sweepJunction(
-              node,
+              evaluator.getNode(node.nodeKey()),
               new Holder.SweepRequest(new Origin(0, 0, 0, nowNanos), SWEEP_KEY_COUNT, false),
               consumer);
       examinedCount = hasEmitted ? 0 : examinedCount + SWEEP_KEY_COUNT;

@@ -49,6 +49,7 @@ final class StaleIntervals implements AutoCloseable {
             context,
             history,
             ranges,
+            List.of(),
             endRevision,
             false,
             (node, _, rows) -> addDelivered(node, rows));

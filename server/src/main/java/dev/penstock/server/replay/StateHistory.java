@@ -1,26 +1,34 @@
 package dev.penstock.server.replay;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.ExpiredHistory;
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.engine.program.ScratchStream;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.StreamChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * What the changes have done to the state on a replay's paths, back to where that state starts.
@@ -49,7 +57,12 @@ final class StateHistory {
       boolean changesInput,
       boolean changesPartitions,
       ScratchStream laterStream)
-      implements PartitionMerger.Alignment {}
+      implements PartitionMerger.Alignment {
+    /** Returns whether no record of the range precedes it. */
+    boolean precedesRange(ReplayRequest range) {
+      return revision <= range.fromRevision() || timeNanos <= range.fromNanos();
+    }
+  }
 
   private final ReplayContext context;
   private final ReplayRequest request;
@@ -73,6 +86,15 @@ final class StateHistory {
 
   private Set<String> firstBarrierIds = Set.of();
   private long oldestRevision;
+  private final StateRenames stateRenames = new StateRenames();
+
+  /** By node key, the stateful junctions downstream. */
+  private final SetMultimap<Long, Long> downstreamKeys = HashMultimap.create();
+
+  private @Nullable ExpiredHistory expiredHistory;
+  private ExpiredHistory.@Nullable StateStart expiredStart;
+  private boolean hasDiscards;
+  private @Nullable PathHistory pathHistory;
 
   /** Reads the changes up to the replay's revision. */
   StateHistory(ReplayContext context) {
@@ -88,6 +110,7 @@ final class StateHistory {
         .forEach(node ->
             olderNames.putAll(
                 node.nodeKey(), context.junctions.apply(node).getStateLayouts().keySet()));
+    context.flows.flows().forEach(this::addDownstreamKeys);
     for (long revision = context.request.revision(); revision > 0 && !olderNames.isEmpty(); ) {
       List<ChangeView> page = context.readHistory(revision, PAGE_SIZE);
       page.forEach(this::readChange);
@@ -96,6 +119,7 @@ final class StateHistory {
     absentNames.forEach(olderNames::remove);
     if (!olderNames.isEmpty()) {
       oldestRevision = 0;
+      readExpiredHistory(Objects.requireNonNullElse(expiredHistory, ExpiredHistory.EMPTY));
     }
     if (request.fromRevision() > 0) {
       context
@@ -103,6 +127,80 @@ final class StateHistory {
           .forEach(
               change -> firstBarrierIds = listIngestorIds(Objects.requireNonNull(change.plan())));
     }
+  }
+
+  /**
+   * Ends {@link #olderNames} if no expired change or repair has affected them since their start.
+   */
+  private void readExpiredHistory(ExpiredHistory expired) {
+    List<Boundary> starts = new ArrayList<>();
+    ExpiredHistory.StateStart first = null;
+    for (Map.Entry<String, FlowNode> entry : new TreeMap<>(nodesById).entrySet()) {
+      FlowNode node = entry.getValue();
+      ExpiredHistory.StateStart start = expired.startsByNodeId().get(entry.getKey());
+      if (!olderNames.containsKey(node.nodeKey())) {
+        continue;
+      } else if (start == null) {
+        return;
+      }
+      first = first == null || start.revision() < first.revision() ? start : first;
+      starts.add(
+          new Boundary(
+              start.revision(),
+              start.timeNanos(),
+              node,
+              Set.copyOf(start.ingestorIds()),
+              Set.copyOf(olderNames.get(node.nodeKey())),
+              null,
+              true,
+              false,
+              Objects.requireNonNull(streams.get(node.nodeKey()))));
+    }
+    starts.sort(Comparator.comparingLong(Boundary::revision));
+    long firstRevision = starts.getFirst().revision();
+    // The ids of intervals are derived from the changes, which cannot show a later start.
+    if ((context.emitsIntervals() && starts.getLast().revision() != firstRevision)
+        || nodesById.keySet().stream()
+            .anyMatch(nodeId ->
+                expired.repairRevisionsByNodeId().getOrDefault(nodeId, 0L) >= firstRevision)) {
+      return;
+    }
+    for (Boundary start : starts.reversed()) {
+      start.ingestorIds().forEach(id -> firstRevisionsByIngestor.put(id, start.revision()));
+    }
+    boundaries.addAll(0, starts);
+    olderNames.clear();
+    oldestRevision = firstRevision;
+    expiredStart = first;
+  }
+
+  private void addDownstreamKeys(FlowGraph flow) {
+    SetMultimap<String, Long> keysBySignature = HashMultimap.create();
+    for (FlowNode node : flow.nodes().reversed()) {
+      Set<Long> keys = new HashSet<>(keysBySignature.get(node.signature()));
+      downstreamKeys.putAll(node.nodeKey(), keys);
+      if (FlowEvaluator.isStateful(node)) {
+        keys.add(node.nodeKey());
+      }
+      node.inputs().forEach(input -> keysBySignature.putAll(input.signature(), keys));
+    }
+  }
+
+  /** Returns the history of the path back to the start of its state, which is read once. */
+  PathHistory getPathHistory() {
+    if (pathHistory == null) {
+      pathHistory =
+          new PathHistory(
+              context,
+              expiredStart,
+              period -> period.revision() <= oldestRevision && period.startsBefore(request));
+    }
+    return pathHistory;
+  }
+
+  /** Returns whether the backlog of any junction has been discarded since the state started. */
+  boolean hasDiscards() {
+    return hasDiscards;
   }
 
   Map<Long, ScratchStream> getFirstStreams() {
@@ -162,28 +260,53 @@ final class StateHistory {
     if (!olderNames.isEmpty()) {
       oldestRevision = change.revision();
     }
+    expiredHistory = change.expiredHistory();
+    hasDiscards |=
+        Objects.requireNonNullElse(change.repairs(), List.<RepairEvent>of()).stream()
+            .anyMatch(event -> event.kind() == RepairEvent.Kind.DISCARD);
+    SetMultimap<String, String> renamedByNodeId = stateRenames.undoChange(change.revision(), plan);
+    Set<Long> neededKeys = new HashSet<>(olderNames.keySet());
+    Map<FlowNode, JsonNode> formerDefinitions = new HashMap<>();
+    SetMultimap<Long, String> resetNames = HashMultimap.create();
     List<Boundary> added = new ArrayList<>();
     Map<String, FlowNode> nodesByFormerId = new HashMap<>();
     nodesById.forEach((nodeId, node) -> {
       String formerId = plan.renames().getOrDefault(nodeId, nodeId);
       nodesByFormerId.put(formerId, node);
-      if (!olderNames.containsKey(node.nodeKey())) {
+      if (!FlowEvaluator.isStateful(node)
+          || !(neededKeys.contains(node.nodeKey()) || feedsState(node, neededKeys))) {
         return;
       }
+      PlanSummary.NodeDiff diff =
+          Iterables.find(plan.diff(), candidate -> candidate.node().equals(formerId), null);
+      JsonNode before =
+          diff == null || diff.beforeJson() == null
+              ? MissingNode.getInstance()
+              : stateRenames.parseDefinition(formerId, diff.beforeJson());
+      formerDefinitions.put(node, before);
+      boolean isReplaced =
+          diff != null && diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId);
+      Predicate<String> isAdded =
+          name -> diff != null && (isReplaced || !declaresState(before, name));
+      boolean isReset =
+          !StateInstaller.isInstallation(change) && resetsState(plan, nodeId, formerId);
       PlanSummary.Gate gate = gates.get(nodeId);
       Set<String> startedNames =
           olderNames.get(node.nodeKey()).stream()
               .filter(_ -> !StateInstaller.isInstallation(change))
               .filter(name -> !absentNames.containsEntry(node.nodeKey(), name))
-              .filter(name -> startsState(plan, nodeId, formerId, name))
+              .filter(isAdded.or(name -> isReset || renamedByNodeId.containsEntry(nodeId, name)))
               .collect(Collectors.toSet());
+      startedNames.stream()
+          .filter(isAdded.negate())
+          .forEach(name -> resetNames.put(node.nodeKey(), name));
       // The outputs before a reset in the range need the state from before it. A step that
       // ignores resets also needs the state from before the range's first revision.
       boolean isInRange =
           change.revision() >= request.fromRevision() + (context.ignoresResets(node) ? 0 : 1)
               && Math.max(change.committedNanos(), change.activeNanos()) > request.fromNanos();
       startedNames.stream()
-          .filter(name -> !isInRange || addsState(plan, nodeId, formerId, name))
+          .filter(name -> !isInRange || isAdded.test(name))
           .forEach(name -> {
             if (followsStart && followsPredecessors()) {
               absentNames.put(node.nodeKey(), name);
@@ -191,11 +314,10 @@ final class StateHistory {
               olderNames.remove(node.nodeKey(), name);
             }
           });
-      plan.diff().stream()
-          .filter(diff -> diff.node().equals(formerId) && diff.beforeJson() != null)
-          .map(diff -> GraphJson.MAPPER.readTree(diff.beforeJson()))
-          .forEach(definition ->
-              absentNames.get(node.nodeKey()).removeIf(name -> declaresState(definition, name)));
+      absentNames.get(node.nodeKey()).removeIf(name -> declaresState(before, name));
+      if (isReset) {
+        startedNames.addAll(context.junctions.apply(node).getStateLayouts().keySet());
+      }
       if (gate != null) {
         gate.ingestors()
             .forEach(ingestorId -> firstRevisionsByIngestor.put(ingestorId, change.revision()));
@@ -236,6 +358,7 @@ final class StateHistory {
                 new ScratchStream(change.revision(), later.nodeKey(), later.logCount())));
       }
     });
+    addEarlierNames(formerDefinitions, resetNames);
     added.sort(
         Comparator.comparingInt(boundary ->
             boundary.stream == null ? Integer.MAX_VALUE : plan.streams().indexOf(boundary.stream)));
@@ -243,23 +366,37 @@ final class StateHistory {
     nodesById = nodesByFormerId;
   }
 
-  private static boolean startsState(
-      PlanSummary plan, String nodeId, String formerId, String stateName) {
-    return plan.discards().stream()
-            .anyMatch(discard ->
-                (discard.node().equals(nodeId) || discard.node().equals(formerId))
-                    && discard.reason() == PlanSummary.Discard.Reason.RESET)
-        || addsState(plan, nodeId, formerId, stateName);
+  /**
+   * Adds the state from before a change on which older state depends: that downstream, and the
+   * junction's other state.
+   *
+   * @param definitions for a junction that the change has not edited, a missing node
+   * @param resetNames by node key, the state that the change has emptied
+   */
+  private void addEarlierNames(
+      Map<FlowNode, JsonNode> definitions, SetMultimap<Long, String> resetNames) {
+    Set<Long> neededKeys = new HashSet<>(olderNames.keySet());
+    definitions.forEach((node, definition) -> {
+      if (neededKeys.contains(node.nodeKey()) || feedsState(node, neededKeys)) {
+        Set<String> names = olderNames.get(node.nodeKey());
+        names.addAll(resetNames.get(node.nodeKey()));
+        names.addAll(StateRenames.listKeyedState(definition).keySet());
+        context.junctions.apply(node).getStateLayouts().keySet().stream()
+            .filter(name -> declaresState(definition, name))
+            .forEach(names::add);
+      }
+    });
   }
 
-  private static boolean addsState(
-      PlanSummary plan, String nodeId, String formerId, String stateName) {
-    return plan.diff().stream()
-        .anyMatch(diff ->
-            diff.node().equals(formerId)
-                && ((diff.action() == PlanSummary.Action.REPLACE && nodeId.equals(formerId))
-                    || diff.beforeJson() == null
-                    || !declaresState(GraphJson.MAPPER.readTree(diff.beforeJson()), stateName)));
+  private boolean feedsState(FlowNode node, Set<Long> nodeKeys) {
+    return !Collections.disjoint(downstreamKeys.get(node.nodeKey()), nodeKeys);
+  }
+
+  private static boolean resetsState(PlanSummary plan, String nodeId, String formerId) {
+    return plan.discards().stream()
+        .anyMatch(discard ->
+            (discard.node().equals(nodeId) || discard.node().equals(formerId))
+                && discard.reason() == PlanSummary.Discard.Reason.RESET);
   }
 
   /** {@code stateName} is a step's type, and for some types a dot and a name. */

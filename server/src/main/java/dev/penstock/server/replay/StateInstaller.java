@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  * barriers into the new tables. Each step can be repeated. Blocks.
  */
 final class StateInstaller {
-  private static final String CHANGE_ID_PREFIX = "replay-";
+
   private static final String MESSAGE_PREFIX = "Install the state that replay ";
   private static final int PAGE_BYTES = 512 << 10;
 
@@ -84,7 +84,7 @@ final class StateInstaller {
    * history.
    */
   static boolean isInstallation(ChangeView change) {
-    return change.id().startsWith(CHANGE_ID_PREFIX)
+    return change.id().startsWith(ReplayJob.INSTALLATION_ID_PREFIX)
         && Strings.nullToEmpty(change.message()).startsWith(MESSAGE_PREFIX);
   }
 
@@ -141,6 +141,7 @@ final class StateInstaller {
   /** Copies the state into the tables that {@code revision} has started. */
   void copyState(ScratchJunctions scratch, long revision) {
     for (FlowNode node : junctions) {
+      scratch.dropFormerState(node);
       NodeFlows flows = callControl(() -> control.getNodeFlows(node.nodeId()));
       // Without that segment, an earlier attempt has finished, and the junction has passed a later
       // change.

@@ -37,7 +37,7 @@ final class StatefulReplay implements AutoCloseable {
   enum Pass {
     /** Precedes every effect, and reports the gaps that depend on the records. */
     VERIFY,
-    /** Fills the {@link VersionCounts} for a later pass. */
+    /** Fills the {@link VersionCounts} or {@link MovedParts} for a later pass. */
     COUNT_VERSIONS,
     BUILD_STATE,
     DELIVER
@@ -50,15 +50,15 @@ final class StatefulReplay implements AutoCloseable {
   private final DeliveryPacer pacer;
   private final ScratchJunctions scratch;
   private final @Nullable IdleKeyCheck idleKeys;
-  private final @Nullable SortedRowCheck sortedRows;
+
   private final SharedKeyCheck sharedKeys;
   private final List<String> omittedIngestorIds;
-  private final FormerFlows formerFlows;
+  private final WarmUpEvaluator warmUp;
   private final List<FlowNode> nodes;
   private final FlowNode emitter;
   private final List<FlowNode> holders;
   private final long holdingNanos;
-  private final PartitionMerger merger = new PartitionMerger();
+  private final PartitionMerger merger;
   private final long maxStateBytes;
   private final Pass pass;
   private final long startedNanos;
@@ -101,9 +101,6 @@ final class StatefulReplay implements AutoCloseable {
   private long endRevision = Long.MAX_VALUE;
   private long latestNanos;
 
-  /** The latest revision of an entry or boundary before the range. */
-  private long passedRevision;
-
   private @Nullable Input lastInput;
   private boolean hasFinishedHolders;
 
@@ -118,6 +115,7 @@ final class StatefulReplay implements AutoCloseable {
       ReplayJob replay,
       long maxStateBytes,
       VersionCounts versions,
+      MovedParts movedParts,
       Pass pass) {
     this.pass = pass;
     startedNanos = replay.startedNanos();
@@ -127,10 +125,10 @@ final class StatefulReplay implements AutoCloseable {
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
     idleKeys = pass == Pass.VERIFY ? new IdleKeyCheck(context) : null;
-    sortedRows = pass == Pass.VERIFY ? new SortedRowCheck(context) : null;
+
     omittedIngestorIds = replay.omittedIngestorIds();
     sharedKeys = new SharedKeyCheck(context, pass == Pass.VERIFY ? omittedIngestorIds : List.of());
-    formerFlows = new FormerFlows(context, replay.warmUpLogic());
+
     StateHistory history = new StateHistory(context);
     dependentIngestorIds =
         context.flows.flows().stream()
@@ -147,6 +145,16 @@ final class StatefulReplay implements AutoCloseable {
             context::getIds,
             this::addOutputs,
             this::addIntervals);
+    warmUp =
+        new WarmUpEvaluator(
+            context,
+            scratch,
+            new FormerFlows(context, history, replay.warmUpLogic(), new FormerFlowPlanner(context)),
+            new DiscardedRecords(
+                context,
+                history,
+                (repair, node) -> repair.isAppliedTo(node, context.request.nodeId())),
+            () -> hasReachedRange);
     mergesPartitions = scratch.mergesPartitions();
     nodes = context.listNodes();
     emitter = context.flows.flows().getFirst().nodes().getLast();
@@ -159,6 +167,7 @@ final class StatefulReplay implements AutoCloseable {
     holdingNanos = WarmUpPlanner.computeHorizonNanos(context, holders);
     boundaries = new ArrayDeque<>(history.getBoundaries());
     List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
+    merger = new PartitionMerger(replay.splits());
     merger.addRanges(context, ranges);
     plannedCount = ranges.stream().mapToLong(ReplayCursor.Range::recordCount).sum();
     skippedStepCount = pass == Pass.DELIVER ? part.deliveredCount() : Long.MAX_VALUE;
@@ -172,8 +181,9 @@ final class StatefulReplay implements AutoCloseable {
                 history,
                 ranges,
                 endRevision,
-                startedNanos,
+                replay,
                 versions,
+                movedParts,
                 pass,
                 this::checkMemory)
             : null;
@@ -202,8 +212,8 @@ final class StatefulReplay implements AutoCloseable {
       return;
     }
     stepCount++;
-    hasReachedRange = true;
     advanceTime(startedNanos);
+    hasReachedRange = true;
     for (FlowNode node : holders) {
       // The reset of an installation emits the open windows of the former state.
       if (raisedVersions != null || (pass == Pass.VERIFY && request.installState())) {
@@ -347,6 +357,7 @@ final class StatefulReplay implements AutoCloseable {
     if (staleIntervals != null) {
       staleIntervals.advanceTime(timeNanos);
     }
+    warmUp.advanceTime(timeNanos);
   }
 
   private void addIntervals(FlowNode node, long splitRevision, Intervals intervals) {
@@ -366,6 +377,7 @@ final class StatefulReplay implements AutoCloseable {
       return false;
     }
     PartitionMerger.Next next = merger.findNext(boundaries.peek(), endRevision);
+    scratch.setPendingNanos(next.pendingNanos());
     Input earliest = next.input();
     long earliestNanos = next.timeNanos();
     if (next.isChangeDue()) {
@@ -376,8 +388,8 @@ final class StatefulReplay implements AutoCloseable {
         && !hasRequestedEntries
         && earliestNanos > LongMath.saturatedAdd(lastRequestedNanos, holdingNanos)) {
       stepCount++;
-      hasReachedRange = true;
       advanceTime(earliestNanos);
+      hasReachedRange = true;
       for (FlowNode node : holders) {
         scratch.emitIdleRows(node, earliestNanos);
       }
@@ -394,10 +406,11 @@ final class StatefulReplay implements AutoCloseable {
 
   private void passBoundary(StateHistory.Boundary boundary) {
     stepCount++;
+    advanceTime(boundary.timeNanos());
     // The rows that a change releases have the revision before it.
     boolean isInTimeRange = boundary.timeNanos() >= request.fromNanos();
     hasReachedRange |= isInTimeRange && boundary.revision() > request.fromRevision();
-    advanceTime(boundary.timeNanos());
+    warmUp.passBoundary(boundary);
     scratch.passBoundary(
         boundary,
         merger.getInputs().stream()
@@ -422,16 +435,10 @@ final class StatefulReplay implements AutoCloseable {
         boundaries.isEmpty() || boundaries.element().revision() > boundary.revision();
     hasReachedRange |=
         isLastOfChange && isInTimeRange && boundary.revision() == request.fromRevision();
-    passRevision(boundary.revision());
+
     if (isLastOfChange && !unreleasedKeys.isEmpty()) {
       // A junction that still holds requested records can pass them to the others.
       holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
-    }
-  }
-
-  private void passRevision(long revision) {
-    if (!hasReachedRange) {
-      passedRevision = Math.max(passedRevision, revision);
     }
   }
 
@@ -440,17 +447,13 @@ final class StatefulReplay implements AutoCloseable {
     Origin origin = entry.getOrigin();
     advanceTime(origin.ingestTimeNanos());
     hasReachedRange |= request.hasStarted(origin);
-    passRevision(origin.revision());
+
     String ingestorId = input.partition.getIngestorId();
     boolean hasStarted =
         request.hasStarted(origin)
             || (hasReachedRange && dependentIngestorIds.contains(ingestorId));
     boolean isRequested = hasStarted && !request.hasEnded(origin);
-    FlowGraph former =
-        hasStarted ? null : formerFlows.findFlow(ingestorId, origin.revision(), passedRevision);
-    if (sortedRows != null) {
-      sortedRows.addEntry(origin, input.partition.flow(), former);
-    }
+    FlowGraph former = warmUp.passEntry(input.partition.flow(), entry, hasStarted);
     if (isRequested) {
       input.startNumber = Math.min(input.startNumber, origin.firstRecordNumber());
       lastRequestedNanos = Math.max(lastRequestedNanos, origin.ingestTimeNanos());
@@ -489,12 +492,7 @@ final class StatefulReplay implements AutoCloseable {
         idleKeys.addRecords(ingestor.nodeKey(), projected, latestNanos);
       }
       sharedKeys.addRecords(ingestorId, projected);
-      long suffixRevision = Math.max(origin.revision(), request.fromRevision());
-      if (former == null) {
-        scratch.evaluateRecords(input.partition.flow(), projected, suffixRevision);
-      } else {
-        scratch.evaluateFormerRecords(input.partition.flow(), former, projected, suffixRevision);
-      }
+      warmUp.evaluateRecords(input.partition.flow(), former, entry, projected, hasStarted);
     }
   }
 
@@ -503,9 +501,7 @@ final class StatefulReplay implements AutoCloseable {
       outputs.forEach(
           (nodeKey, output) -> idleKeys.addRecords(nodeKey, output.records(), latestNanos));
     }
-    if (sortedRows != null && hasReachedRange) {
-      sortedRows.checkOutputs(outputs);
-    }
+
     if (!hasReachedRange || stepCount <= skippedStepCount) {
       return;
     }

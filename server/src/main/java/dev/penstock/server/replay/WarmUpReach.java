@@ -51,9 +51,7 @@ final class WarmUpReach {
     return history.getBoundaries().stream()
         .filter(boundary -> boundary.node().nodeKey() == node.nodeKey())
         .filter(boundary -> boundary.revision() >= revision && !context.ignoresResets(node))
-        .filter(boundary ->
-            boundary.revision() <= request.fromRevision()
-                || boundary.timeNanos() <= request.fromNanos())
+        .filter(boundary -> boundary.precedesRange(request))
         .filter(boundary ->
             boundary
                     .startedNames()

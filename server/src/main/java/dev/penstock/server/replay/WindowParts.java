@@ -10,8 +10,13 @@ import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the parts into which splits and idle timeouts have divided the live graph's windows with
@@ -39,8 +44,26 @@ final class WindowParts implements AutoCloseable {
   /** Is 0 if each open window has as many records in the live graph as in the replay. */
   private long openChecksum;
 
-  /** At most {@code horizonNanos} of ingest time lie between the emissions of one window. */
-  WindowParts(ReplayContext context, long horizonNanos) {
+  /** By node key, the last split up to the start of the range. Earlier parts are not delivered. */
+  private final Map<Long, Long> firstSplits = new HashMap<>();
+
+  private final @Nullable MovedParts movedParts;
+
+  /**
+   * At most {@code horizonNanos} of ingest time lie between the emissions of one window.
+   *
+   * @param movedParts null, or receives the moves among the parts that are no longer open
+   */
+  WindowParts(
+      ReplayContext context,
+      StateHistory history,
+      long horizonNanos,
+      @Nullable MovedParts movedParts) {
+    this.movedParts = movedParts;
+    history.getBoundaries().stream()
+        .filter(boundary -> ScratchJunctions.releasesRows(boundary.stream()))
+        .filter(boundary -> boundary.precedesRange(context.request))
+        .forEach(split -> firstSplits.put(split.node().nodeKey(), split.revision()));
     this.context = context;
     this.horizonNanos = horizonNanos;
     movesRows = context.movesRowsBetweenWindows();
@@ -54,16 +77,24 @@ final class WindowParts implements AutoCloseable {
       boolean isDelivered,
       boolean isOpen,
       long nowNanos) {
+    if (isOpen && movedParts != null) {
+      return;
+    }
+    long firstSplit = firstSplits.getOrDefault(node.nodeKey(), 0L);
     Batch batch = windows.records().batch();
     for (int row = 0; row < batch.rowCount(); row++) {
       byte[] window =
           CorrectionIds.encodeInterval(node, 0, windows.getStartNanos(row), windows, row);
       int address = partCounts.findAddress(window);
       Map<Long, Counts> counts = readCounts(address);
-      surplusCount -= computeSurplus(counts);
+      surplusCount -= computeSurplus(counts, firstSplit);
       counts.merge(
           splitRevision, isDelivered ? new Counts(1, 0) : new Counts(0, 1), Counts::addCounts);
-      surplusCount += computeSurplus(counts);
+      surplusCount += computeSurplus(counts, firstSplit);
+      if (movedParts != null) {
+        movedParts.setParts(
+            window, listUnmatched(counts, firstSplit, 1), listUnmatched(counts, firstSplit, -1));
+      }
       ByteWriter value = new ByteWriter(16);
       counts.forEach((revision, count) -> {
         value.writeVarint(revision);
@@ -104,13 +135,32 @@ final class WindowParts implements AutoCloseable {
   }
 
   /** Unless rows move, a split's part without a correction has only records of the bad change. */
-  private long computeSurplus(Map<Long, Counts> counts) {
-    boolean countsAllSplits =
-        movesRows && counts.values().stream().anyMatch(count -> count.correctedCount > 0);
+  private long computeSurplus(Map<Long, Counts> counts, long firstSplit) {
+    if (movesRows && counts.values().stream().anyMatch(count -> count.correctedCount > 0)) {
+      return Math.max(
+          0,
+          listUnmatched(counts, firstSplit, 1).size()
+              - listUnmatched(counts, firstSplit, -1).size());
+    }
     return counts.values().stream()
-        .filter(count -> countsAllSplits || count.correctedCount > 0)
+        .filter(count -> count.correctedCount > 0)
         .mapToLong(count -> Math.max(0, count.deliveredCount - count.correctedCount))
         .sum();
+  }
+
+  /**
+   * Returns the split of each part from {@code firstSplit} on that has no counterpart there: the
+   * delivered ones if {@code sign} is 1, and the corrected ones if it is -1.
+   */
+  private static List<Long> listUnmatched(Map<Long, Counts> counts, long firstSplit, int sign) {
+    List<Long> splits = new ArrayList<>();
+    counts.forEach((split, count) -> {
+      long excessCount = sign * (count.deliveredCount - count.correctedCount);
+      if (split >= firstSplit && excessCount > 0) {
+        splits.addAll(Collections.nCopies((int) excessCount, split));
+      }
+    });
+    return splits;
   }
 
   private Map<Long, Counts> readCounts(int address) {

@@ -747,6 +747,8 @@ class RebuiltStateTest extends ReplayFixture {
       delimiter = '|',
       value = {
         "corrected | source | {window: {time: time, size: 1h, correctFor: 1d}} | later live correction",
+        "silent | source | {silence: {after: 1h}} | a timing or a boundary",
+        "session | source | {window: {time: time, gap: 1h}} | a timing or a boundary",
         "merged | source, other | {deduplicate: {fields: [value], within: 1h}} | order that no log stores"
       })
   void refusesWhatItCannotRepeatExactly(String name, String inputs, String step, String cause)

@@ -52,10 +52,14 @@ abstract class ReplayFixture extends RepairFixture {
 
   /** Returns the revision of a change that resets the junction of the pipeline {@code name}. */
   final String resetStep(String name, String steps) throws IOException {
+    return resetStep(name, name, steps);
+  }
+
+  final String resetStep(String changeId, String name, String steps) throws IOException {
     ObjectNode change =
         parseJson(
-            "{'id':'%s','allowReorder':true,'operations':[{'op':'put','node':'%1$s.step','resetState':true}]}"
-                .formatted(name));
+            "{'id':'%s','allowReorder':true,'operations':[{'op':'put','node':'%s.step','resetState':true}]}"
+                .formatted(changeId, name));
     change
         .withObject("/operations/0")
         .set(

@@ -1,6 +1,5 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +14,8 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -29,6 +30,12 @@ class ReplayHistoryTest extends ReplayFixture {
   private static final String WINDOW =
       TIME
           + "{window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {total: {sum: value}}}}";
+  private static final String PRICED_WINDOW =
+      "middle: {kind: junction, inputs: [clean], steps: ["
+          + TIME
+          + "{window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {value: {sum: value}}}}]}\n"
+          + "      priced: {kind: junction, inputs: [middle], steps: [%s]}";
+  private static final String SORT = TIME + "{sort: {time: time, lateness: 50s, idleTimeout: 1h}}";
   private static final String PASS = "{filter: value >= 0}";
   private static final String DROP = "{filter: value < 0}";
 
@@ -42,6 +49,8 @@ class ReplayHistoryTest extends ReplayFixture {
     String cleanInputs = "source";
     String stepInputs = "clean";
     String stepName = "step";
+    String stepProperties = "";
+    String emitterInput = "step";
     String steps;
     String furtherNodes = "";
     String key = "k";
@@ -61,8 +70,8 @@ class ReplayHistoryTest extends ReplayFixture {
                 source: {kind: ingestor, key: key, schema: {key: string, value: int}}
                 other: {kind: ingestor, key: key, schema: {key: string, value: int}}
                 clean: {kind: junction, inputs: [%s], steps: [%s]}
-                %s: {kind: junction, inputs: [%s], steps: [%s]}
-                out: {kind: emitter, inputs: [%4$s], sink: {type: http, url: "%s"}}
+                %s: {%skind: junction, inputs: [%s], steps: [%s]}
+                out: {kind: emitter, inputs: [%s], sink: {type: http, url: "%s"}}
                 %s
           """
               .formatted(
@@ -70,8 +79,10 @@ class ReplayHistoryTest extends ReplayFixture {
                   cleanInputs,
                   cleanSteps,
                   stepName,
+                  stepProperties,
                   stepInputs,
                   steps,
+                  emitterInput.equals("step") ? stepName : emitterInput,
                   sink.getUrl(name),
                   furtherNodes));
     }
@@ -92,11 +103,11 @@ class ReplayHistoryTest extends ReplayFixture {
       }
     }
 
-    void discardValue(long value) throws IOException {
-      pipeline.runJson("pause", name + ".step", "--yes");
+    void discardValue(String junction, long value) throws IOException {
+      pipeline.runJson("pause", name + "." + junction, "--yes");
       sendValues("source", value);
-      pipeline.runJson("backlog", "discard", name + ".step", "--all", "--yes");
-      pipeline.runJson("resume", name + ".step", "--yes");
+      pipeline.runJson("backlog", "discard", name + "." + junction, "--all", "--yes");
+      pipeline.runJson("resume", name + "." + junction, "--yes");
     }
 
     void waitForTotals(Long... totals) {
@@ -111,14 +122,6 @@ class ReplayHistoryTest extends ReplayFixture {
 
     void replayExactly(String revision, String... options) {
       assertThat(replayFrom(pipeline, name, revision, options).path("exact").asBoolean()).isTrue();
-    }
-
-    /**
-     * Marks a replay that is refused because of an open bug, and should result in {@code totals}.
-     */
-    void expectFailedReplay(String bugId, String revision, List<Long> totals, String... options) {
-      expectFailure(bugId, () -> replayExactly(revision, options));
-      waitForTotals(totals.toArray(Long[]::new));
     }
 
     void assertUntouched(String revision, String cause, String... options) throws IOException {
@@ -244,7 +247,7 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
-  void refusesToRepriceARecordThatASortHeldAtTheStart() throws IOException {
+  void keepsThePriceOfARecordThatASortHeldAtTheStart() throws IOException {
     Graph graph = new Graph("held", TOTAL);
     graph.cleanInputs = "sorted";
     graph.furtherNodes =
@@ -259,9 +262,27 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.sendValues("source", 200, 300);
     graph.waitForTotals(10L, 20_010L, 24_010L);
 
-    graph.assertUntouched(badRevision, "held records from before the range");
+    graph.replayExactly(badRevision);
+    graph.assertTotals(10L, 2010L, 6010L);
+  }
 
-    graph.expectFailedReplay("replay5-2", badRevision, List.of(10L, 2010L, 6010L));
+  /** The record 30 follows the record 20 of the range, so its total was wrong too. */
+  @Test
+  void correctsTheTotalOfASortedRecordFromBeforeTheRange() throws IOException {
+    String steps = SORT + ", " + TOTAL + ", {set: {total: total * %d}}";
+    Graph graph = new Graph("overtaken", steps.formatted(10));
+    graph.applySteps(PASS);
+    graph.sendValues("source", 30);
+    graph.steps = steps.formatted(1000);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 20);
+    graph.steps = steps.formatted(100);
+    graph.applySteps(PASS);
+    graph.sendValues("source", 200);
+    graph.waitForTotals(300L);
+
+    graph.replayExactly(badRevision);
+    graph.assertTotals(2000L, 500L);
   }
 
   @Test
@@ -278,22 +299,143 @@ class ReplayHistoryTest extends ReplayFixture {
 
     graph.replayExactly(badRevision);
 
-    expectFailure("replay5-4", () -> graph.assertTotals(1L, 2L));
+    graph.assertTotals(1L, 2L);
+  }
+
+  @Test
+  void keepsStateExpiredAfterExpireAfterWasRaised() throws Exception {
+    String steps = TOTAL.replace("value}", "value, expireAfter: %s}");
+    Graph graph = new Graph("revived", steps.formatted("1s"));
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1000);
+    Thread.sleep(1100);
+    graph.steps = steps.formatted("1h");
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(PASS);
+
+    graph.replayExactly(badRevision, "--install-state");
+    graph.sendValues("source", 1);
+    graph.waitForTotals(1000L, 1L, 2L);
+  }
+
+  @Test
+  void repeatsEachResetOfAJunctionBeforeAnOlderState() throws IOException {
+    Graph graph = new Graph("upstreamResets", "{deduplicate: {fields: [value], within: 1h}}");
+    graph.emitterInput = "totals";
+    graph.furtherNodes = "totals: {kind: junction, inputs: [step], steps: [" + TOTAL + "]}";
+    graph.stepInputs = "source";
+    graph.applySteps(PASS);
+    for (String changeId : List.of("firstReset", "secondReset")) {
+      graph.sendValues("source", 1000);
+      resetStep(changeId, graph.name, graph.steps);
+    }
+    String steps = graph.steps;
+    graph.steps = DROP + ", " + steps;
+    String badRevision = graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    graph.steps = steps;
+    graph.applySteps(PASS);
+
+    graph.replayExactly(badRevision);
+    graph.assertTotals(1000L, 2000L, 2001L);
+  }
+
+  @Test
+  void repeatsAVariableThatWasRemovedBeforeTheRange() throws IOException {
+    Graph graph =
+        new Graph(
+            "removed",
+            "{state: {count: {initial: 0, update: state.count + 1}}}, {set: {value: value * state.count}}, "
+                + TOTAL);
+    graph.stepProperties = "resetState: true, ";
+    graph.applySteps(PASS);
+    graph.sendValues("source", 10, 100);
+    graph.steps = TOTAL;
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(PASS);
+
+    graph.replayExactly(badRevision, "--install-state");
+    graph.sendValues("source", 1);
+    graph.waitForTotals(10L, 210L, 211L, 212L);
+  }
+
+  @Test
+  void repeatsAnEarlierReplayThatStartedAtATime() throws IOException {
+    Graph graph = new Graph("timedFix", TOTAL);
+    graph.applySteps(multiplyValue(10));
+    graph.sendValues("source", 1000);
+    String startTime = Instant.now().toString();
+    graph.sendValues("source", 1);
+    graph.applySteps(multiplyValue(20));
+    graph.pipeline.runJson(
+        "replay",
+        "timedFix.out",
+        "--from-time",
+        startTime,
+        "--rebuild-state",
+        "--install-state",
+        "--yes");
+    graph.waitForTotals(10_000L, 10_020L);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(multiplyValue(20));
+
+    graph.replayExactly(badRevision, "--install-state");
+    graph.waitForTotals(10_000L, 10_020L, 10_040L);
+  }
+
+  @Test
+  void repeatsAnEarlierFilterBeforeAResampleInTwoRepairs() throws IOException {
+    Graph graph =
+        new Graph(
+            "resampledTwice",
+            TIME + "{resample: {time: time, every: 10s, counter: value, as: total}}");
+    graph.applySteps("{filter: value != 25}");
+    graph.sendValues("source", 0, 10, 25);
+    graph.applySteps(PASS);
+    for (long value : List.of(20L, 40L)) {
+      String badRevision = graph.applySteps(DROP);
+      graph.sendValues("source", value);
+      graph.applySteps(PASS);
+      graph.sendValues("source", value + 10);
+      graph.replayExactly(badRevision, "--install-state");
+    }
+    graph.waitForTotals(10L, 10L, 10L, 10L, 10L);
+  }
+
+  /** The window leaves without a record, so no entry tells which price it got. */
+  @Test
+  void keepsThePriceOfAnIdleWindow() throws Exception {
+    Graph graph = new Graph("idle", TOTAL);
+    String nodes = PRICED_WINDOW.replace("1h", "1s");
+    graph.stepInputs = "priced";
+    graph.furtherNodes = nodes.formatted(multiplyValue(10));
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    graph.waitForTotals(10L);
+    Thread.sleep(2100);
+    graph.furtherNodes = nodes.formatted(multiplyValue(20));
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 100);
+    graph.applySteps(PASS);
+
+    graph.replayExactly(badRevision);
+    graph.assertTotals(10L, 2010L);
   }
 
   @Test
   void keepsThePriceOfAWindowThatASplitReleasedInTheWarmUp() throws IOException {
     Graph graph = new Graph("released", TOTAL);
-    String nodes =
-        "middle: {kind: junction, inputs: [clean], steps: ["
-            + TIME
-            + "{window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {value: {sum: value}}}}]}\n"
-            + "      priced: {kind: junction, inputs: [middle], steps: [%s]}";
     graph.stepInputs = "priced";
-    graph.furtherNodes = nodes.formatted(multiplyValue(10));
+    graph.furtherNodes = PRICED_WINDOW.formatted(multiplyValue(10));
     graph.applySteps("{filter: value > 0}");
     graph.sendValues("source", 1);
-    graph.furtherNodes = nodes.formatted(multiplyValue(20));
+    graph.furtherNodes = PRICED_WINDOW.formatted(multiplyValue(20));
     graph.applySteps(PASS);
     String badRevision = graph.applySteps(DROP);
     graph.sendValues("source", 100);
@@ -302,7 +444,7 @@ class ReplayHistoryTest extends ReplayFixture {
 
     graph.replayExactly(badRevision);
 
-    expectFailure("replay5-3", () -> graph.assertTotals(10L, 2010L));
+    graph.assertTotals(10L, 2010L);
   }
 
   @Test
@@ -323,7 +465,23 @@ class ReplayHistoryTest extends ReplayFixture {
 
     graph.replayExactly(badRevision, "--before-revision", revertRevision);
 
-    expectFailure("replay5-6", () -> graph.assertTotals(1000L, 1001L));
+    graph.assertTotals(1000L, 1001L);
+  }
+
+  @Test
+  void refusesARangeWhoseStateAnotherVariableHasReplaced() throws IOException {
+    Graph graph = new Graph("succeeded", TOTAL);
+    graph.stepProperties = "resetState: true, ";
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1000);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.steps =
+        "{state: {sum: {initial: 5, update: state.sum + value}}}, {set: {total: state.sum}}";
+    graph.applySteps(PASS);
+    graph.waitForTotals(1000L);
+
+    graph.assertUntouched(badRevision, "cannot rebuild");
   }
 
   @Test
@@ -383,7 +541,7 @@ class ReplayHistoryTest extends ReplayFixture {
 
   @Test
   void releasesTheRowsOfASortBeforeItsReset() throws IOException {
-    String sort = TIME + "{sort: {time: time, lateness: 50s, idleTimeout: 1h}}";
+
     Graph drained = new Graph("drained", TOTAL);
     String revision =
         drained.pipeline.applyText(
@@ -396,9 +554,9 @@ class ReplayHistoryTest extends ReplayFixture {
                   totals: {kind: junction, inputs: [step], steps: [%s]}
                   out: {kind: emitter, inputs: [totals], sink: {type: http, url: "%s"}}
             """
-                .formatted(sort, TOTAL, sink.getUrl("drained")));
+                .formatted(SORT, TOTAL, sink.getUrl("drained")));
     drained.sendValues("source", 1, 100);
-    resetStep("drained", sort);
+    resetStep("drained", SORT);
     drained.sendValues("source", 200, 300);
     drained.waitForTotals(1L, 101L, 301L);
 
@@ -415,40 +573,58 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
-  void refusesToUndoADiscardBeforeTheRangeAndRestoresOneInIt() throws IOException {
+  void restoresADiscardInTheRangeAlsoForLaterReplays() throws IOException {
     Graph graph = new Graph("discarded", TOTAL);
     String firstRevision = graph.applySteps(PASS);
-    graph.discardValue(999);
+    graph.discardValue("step", 999);
     graph.sendValues("source", 1);
     String badRevision = graph.applySteps(DROP);
     graph.sendValues("source", 1);
     graph.applySteps(PASS);
     graph.waitForTotals(1L);
 
-    graph.assertUntouched(badRevision, "was discarded", "--install-state");
-
     graph.replayExactly(firstRevision, "--install-state");
     graph.replayExactly(badRevision);
     graph.waitForTotals(999L, 1000L, 1001L);
   }
 
-  @Test
-  void skipsADiscardBeforeTheRange() throws IOException {
-    Graph graph = new Graph("earlierDiscard", TOTAL);
+  @ParameterizedTest
+  @ValueSource(strings = {"step", "clean"})
+  void skipsADiscardBeforeTheRange(String junction) throws IOException {
+    Graph graph = new Graph(junction + "Discard", TOTAL);
     graph.applySteps(PASS);
-    graph.discardValue(999);
+    graph.sendValues("source", 10);
+    graph.waitForTotals(10L);
+    graph.discardValue(junction, 999);
+    graph.sendValues("source", 100);
     String badRevision = graph.applySteps(DROP);
     graph.sendValues("source", 1);
     graph.applySteps(PASS);
 
-    graph.expectFailedReplay("repair-7", badRevision, List.of(1L), "--install-state");
+    graph.replayExactly(badRevision, "--install-state");
+    graph.sendValues("source", 1);
+    graph.waitForTotals(10L, 110L, 111L, 112L);
+  }
+
+  @Test
+  void refusesToUndoTheDiscardOfARunningJunction() throws IOException {
+    Graph graph = new Graph("runningDiscard", TOTAL);
+    graph.applySteps(PASS);
+    graph.sendValues("source", 10);
+    graph.waitForTotals(10L);
+    graph.pipeline.runJson("backlog", "discard", "runningDiscard.step", "--all", "--yes");
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 1);
+    graph.applySteps(PASS);
+
+    graph.assertUntouched(badRevision, "was discarded", "--install-state");
   }
 
   @Test
   void refusesWindowsAfterADiscardUntilTheyHaveBeenSplit() throws IOException {
     Graph graph = new Graph("skipped", WINDOW);
     String firstRevision = graph.applySteps(PASS);
-    graph.discardValue(1);
+    graph.discardValue("step", 1);
     graph.sendValues("source", 10, 100);
     graph.waitForTotals(10L);
     graph.assertUntouched(firstRevision, "was discarded");
@@ -475,19 +651,29 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertUntouched(badRevision, "earlier replay");
   }
 
+  /**
+   * The second ingestor's record is accepted before the split, and reaches the junction after it.
+   */
   @Test
-  void refusesASplitWithoutTheBarrierOfAnIngestor() throws IOException {
+  void repeatsASplitWithoutTheBarrierOfAnIngestor() throws IOException {
     Graph graph = new Graph("unaligned", WINDOW);
-    graph.stepInputs = "clean, other";
+    graph.stepInputs = "clean, lagging";
+    graph.furtherNodes =
+        "lagging: {kind: junction, inputs: [other], steps: [{deduplicate: {fields: [value], within: 1h}}]}";
     graph.applySteps(PASS);
-    String badRevision = graph.applySteps(DROP);
-    graph.sendValues("source", 1);
+    String badRevision = graph.applySteps("{filter: value != 1}");
+    graph.sendValues("source", 1, 2);
+    graph.pipeline.runJson("pause", "unaligned.lagging", "--yes");
+    graph.sendValues("other", 40);
     graph.applySteps(PASS);
-    graph.replayExactly(badRevision);
-    graph.waitForTotals(1L);
-    graph.sendValues("other", 2);
+    graph.waitForTotals(2L);
+    graph.pipeline.runJson("resume", "unaligned.lagging", "--yes");
+    graph.sendValues("other", 100);
+    graph.sendValues("source", 100);
+    graph.waitForTotals(2L, 40L);
 
-    graph.assertUntouched(badRevision, "without a barrier in unaligned.other");
+    graph.replayExactly(badRevision);
+    graph.assertTotals(3L, 40L);
   }
 
   @Test
@@ -500,11 +686,12 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.applySteps(PASS);
     graph.sendValues("other", 2);
 
-    graph.expectFailedReplay("repair-19", badRevision, List.of(1L));
+    graph.replayExactly(badRevision);
+    graph.assertTotals(1L);
   }
 
   @Test
-  void omitsTheWindowsOfAnIngestorWithoutABarrierAndWithItsOwnKeys() throws IOException {
+  void keepsTheWindowsOfAnIngestorWithoutABarrierAndWithItsOwnKeys() throws IOException {
     Graph graph = new Graph("separate", WINDOW);
     graph.stepInputs = "clean, other";
     graph.applySteps(PASS);
@@ -515,7 +702,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.applySteps(PASS);
     graph.waitForTotals(2L, 20L);
 
-    assertThat(replayFrom(graph.pipeline, "separate", badRevision).path("outputs").asInt()).isOne();
+    graph.replayExactly(badRevision);
 
     graph.waitForTotals(3L, 20L);
   }
@@ -561,7 +748,7 @@ class ReplayHistoryTest extends ReplayFixture {
 
   /** The live graph emits the intervals after the revert's split, and the replay before it. */
   @Test
-  void refusesIntervalsThatTheBadChangeMovedAcrossASplit() throws IOException {
+  void correctsIntervalsThatTheBadChangeMovedAcrossASplit() throws IOException {
     Graph graph =
         createChain(
             "resampled",
@@ -573,8 +760,13 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.sendValues("source", 110);
     graph.waitForTotals(100L);
 
-    graph.assertUntouched(badRevision, "more parts", "--install-state");
-    graph.expectFailedReplay("repair-13", badRevision, List.of(100L), "--install-state");
+    graph.replayExactly(badRevision, "--install-state");
+    graph.replayExactly(badRevision, "--install-state");
+    assertThat(getLatestById("resampled").values())
+        .filteredOn(
+            window -> window.path("windowStart").asString().startsWith("1970-01-01T00:00:00"))
+        .extracting(window -> window.path("total").asLong())
+        .containsExactly(100L);
   }
 
   @Test
@@ -597,6 +789,19 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.sendValues("source", 100);
     graph.replayExactly(badRevision);
     graph.waitForTotals(10L, 20L, 30L, 40L);
+  }
+
+  @Test
+  void correctsAWindowBehindASort() throws IOException {
+    Graph graph = createChain("sortedWindow", SORT.replace(TIME, ""));
+    graph.sendValues("source", 10);
+    String badRevision = graph.applySteps("{filter: value != 20}");
+    graph.sendValues("source", 20, 30);
+    graph.applySteps(PASS);
+    graph.waitForTotals(10L, 30L);
+
+    graph.replayExactly(badRevision);
+    graph.assertTotals(10L, 50L);
   }
 
   /** Returns an applied graph in which a junction with {@code step} precedes a window. */
@@ -657,13 +862,18 @@ class ReplayHistoryTest extends ReplayFixture {
   /** Runs last, because it evicts the history. */
   @Test
   @Order(Integer.MAX_VALUE)
-  void refusesAStateThatIsOlderThanTheHistory() throws IOException {
+  void rebuildsAStateThatIsOlderThanTheHistoryUnlessAnEditHasExpired() throws IOException {
     Graph totals = new Graph("expired", TOTAL);
     Graph windows = new Graph("expiredWindows", WINDOW);
-    for (Graph graph : List.of(totals, windows)) {
+    Graph reset = new Graph("expiredReset", TOTAL);
+    reset.stepInputs = "source";
+    for (Graph graph : List.of(totals, windows, reset)) {
       graph.applySteps(PASS);
       graph.sendValues("source", 1000);
     }
+    resetStep("expiredReset", TOTAL);
+    reset.sendValues("source", 10);
+    totals.applySteps("{filter: value > 0}");
     for (int index = 0; index < 350; index++) {
       api.post(
           "/v1/changes",
@@ -683,6 +893,13 @@ class ReplayHistoryTest extends ReplayFixture {
     windows.replayExactly(windowRevision);
     windows.waitForTotals(1000L, 1001L);
 
-    totals.expectFailedReplay("repair-8", badRevision, List.of(1000L, 1001L), "--install-state");
+    reset.steps = DROP + ", " + TOTAL;
+    badRevision = reset.applySteps(PASS);
+    reset.sendValues("source", 1);
+    reset.steps = TOTAL;
+    reset.applySteps(PASS);
+    reset.replayExactly(badRevision, "--install-state");
+    reset.sendValues("source", 1);
+    reset.waitForTotals(1000L, 10L, 11L, 12L);
   }
 }

@@ -55,7 +55,7 @@ final class ClusterSimulationTest {
 
   @Test
   void repairsBadChangesExactlyThroughFaults() throws InterruptedException {
-    checkSeeds(ReplayRun::runSeed, 16);
+    checkSeeds(ReplayRun::runSeed, 24);
   }
 
   @Test

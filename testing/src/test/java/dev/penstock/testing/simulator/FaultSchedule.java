@@ -23,6 +23,9 @@ final class FaultSchedule {
   /** False if a check needs the order of ingest times on different servers. */
   boolean stepsClocks = true;
 
+  /** False if a check needs all retained records, which a full disk evicts. */
+  boolean fillsDisks = true;
+
   private long firstClockStepNanos = Long.MAX_VALUE;
 
   private final SimulatedCluster cluster;
@@ -206,11 +209,14 @@ final class FaultSchedule {
       case 21, 22 -> slowServer(name);
       case 23 -> cutPowerOfZone();
       case 14 -> drainServer(cluster.pickDataServer());
-      default ->
+      default -> {
+        if (fillsDisks) {
           inject(
               "fill disk " + name,
               () -> server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes()),
               () -> server.getDisk().setCapacityBytes(Long.MAX_VALUE / 2));
+        }
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -71,7 +72,11 @@ final class ReplayGraph {
         new Stage(
             "{'window': {'time': 'intervalStart', 'size': '2h', 'idleTimeout': 'IDLE', 'correctFor': '30d', 'aggregates': {'wh': {'sum': 'change'}}}}",
             "windowStart",
-            List.of("wh")));
+            List.of("wh"))),
+    // The steps of these three are those of an EditedTotal.
+    EDITED_TOTAL(true, new Stage("", "index", List.of("total"))),
+    SORTED_TOTAL(false, new Stage("", "index", List.of("total"))),
+    TOTAL_OF_WINDOWS(false, new Stage("", "windowStart", List.of("total")));
 
     final boolean installsState;
 
@@ -87,12 +92,22 @@ final class ReplayGraph {
      * Returns whether a window lacks {@code correctFor}, so that no edit of partitions is exact.
      */
     boolean hasPlainWindow() {
-      return this == KEPT_WINDOW || this == SPLIT_WINDOW || this == WINDOW_OF_TOTALS;
+      return this == KEPT_WINDOW
+          || this == SPLIT_WINDOW
+          || this == WINDOW_OF_TOTALS
+          || this == TOTAL_OF_WINDOWS;
     }
 
     /** Returns whether a replay can be inexact until later records have released the range. */
     boolean holdsRange() {
-      return hasPlainWindow() || this == SORT;
+      return hasPlainWindow() || this == SORT || this == SORTED_TOTAL;
+    }
+
+    /**
+     * Returns whether the live state stays wrong, so that only a replay after the load is final.
+     */
+    boolean keepsWrongState() {
+      return this == SORTED_TOTAL || this == TOTAL_OF_WINDOWS;
     }
   }
 
@@ -100,6 +115,9 @@ final class ReplayGraph {
 
   /** Whether {@link #createNodes} omits the last stage, so that a replay must fill its sink. */
   final boolean addsLastStageLater;
+
+  /** Null unless the run edits the stateful junctions. */
+  final @Nullable EditedTotal editedTotal;
 
   private final RandomGenerator random;
   private final int[] partitionCounts;
@@ -119,17 +137,28 @@ final class ReplayGraph {
 
   private LongPredicate badFilter = _ -> true;
 
-  ReplayGraph(RandomGenerator random) {
+  ReplayGraph(RandomGenerator random, boolean hasFaults) {
     this.random = random;
     job = Job.values()[random.nextInt(Job.values().length)];
-    boolean permitsMerge = job != Job.DEDUPLICATE && job != Job.RESAMPLE;
+    boolean permitsMerge =
+        job != Job.DEDUPLICATE && job != Job.RESAMPLE && job != Job.TOTAL_OF_WINDOWS;
+    editedTotal =
+        switch (job) {
+          case EDITED_TOTAL -> new EditedTotal(random, EditedTotal.Holder.NONE);
+          case SORTED_TOTAL -> new EditedTotal(random, EditedTotal.Holder.SORT);
+          case TOTAL_OF_WINDOWS -> new EditedTotal(random, EditedTotal.Holder.WINDOW);
+          default -> null;
+        };
     partitionCounts = new int[permitsMerge ? random.nextInt(1, 3) : 1];
     hasKeyedRelay = job == Job.BILLING && random.nextInt(3) == 0;
     addsLastStageLater = job == Job.BILLING && random.nextInt(4) == 0;
     idleTimeout = random.nextBoolean() ? "300ms" : "7d";
-    // An installation gives the second ingestor records in the range, so a split is then refused.
+    // An installation gives the second ingestor records in the range, so a replay needs the
+    // positions of the splits, whose report a fault can lose.
     bypassesChanges =
-        partitionCounts.length > 1 && job != Job.WINDOW_OF_TOTALS && random.nextBoolean();
+        partitionCounts.length > 1
+            && (job != Job.WINDOW_OF_TOTALS || !hasFaults)
+            && random.nextBoolean();
   }
 
   private static Stage createTotal() {
@@ -172,7 +201,17 @@ final class ReplayGraph {
   }
 
   List<Operation> createStage(int index) {
-    return List.of(putStage(index), RepartitionGraph.putEmitter("stage" + index, index));
+    List<Operation> nodes =
+        new ArrayList<>(
+            editedTotal == null
+                ? List.of(putStage(index))
+                : editedTotal.createNodes(getFirstInputs()));
+    nodes.add(RepartitionGraph.putEmitter("stage" + index, index));
+    return nodes;
+  }
+
+  private String getFirstInputs() {
+    return bypassesChanges ? "clean', 'other" : "clean";
   }
 
   /** Drops some or all records, or alters their values. */
@@ -189,7 +228,7 @@ final class ReplayGraph {
 
   /** Reverts the bad change, or gives its records and all later ones a new factor. */
   Operation createFix(long badRevision) {
-    if (job != Job.RESAMPLE && random.nextInt(3) == 0) {
+    if (random.nextInt(3) == 0) {
       factors.put(badRevision, factors.lastEntry().getValue() + 1);
     }
     return putClean("index > 0", factors.lastEntry().getValue());
@@ -237,11 +276,17 @@ final class ReplayGraph {
    */
   Map<String, List<Map<String, Object>>> computeOutputs(
       int stageIndex, List<RepartitionSource> sources) {
+    Map<String, List<Map<String, Object>>> outputsById = new LinkedHashMap<>();
+    if (editedTotal != null) {
+      sources.forEach(source ->
+          outputsById.putAll(
+              editedTotal.computeOutputs(source, row -> computeValue(sources, source, row))));
+      return outputsById;
+    }
     List<ReferenceSteps> chain = new ArrayList<>();
     // A sort changes no record.
     IntStream.rangeClosed(0, job == Job.SORT ? -1 : stageIndex)
         .forEach(index -> chain.add(createReference(putStage(index))));
-    Map<String, List<Map<String, Object>>> outputsById = new LinkedHashMap<>();
     for (RepartitionSource source : sources) {
       Map<Object, Long> lastNumbers = new HashMap<>();
       source
@@ -253,10 +298,6 @@ final class ReplayGraph {
         if (job == Job.SORT && lastNumbers.getOrDefault(row.key(), 0L) == row.number()) {
           return;
         }
-        int factor =
-            bypassesChanges && source == sources.getLast()
-                ? 1
-                : factors.floorEntry(source.revisionsByRow.get(row)).getValue();
         List<Map<String, Object>> records =
             List.of(
                 Map.of(
@@ -267,7 +308,7 @@ final class ReplayGraph {
                     "time",
                     row.timeNanos(),
                     "value",
-                    row.number() * row.number() * factor));
+                    computeValue(sources, source, row)));
         for (ReferenceSteps steps : chain) {
           records =
               records.stream()
@@ -278,6 +319,14 @@ final class ReplayGraph {
       });
     }
     return outputsById;
+  }
+
+  private long computeValue(List<RepartitionSource> sources, RepartitionSource source, Row row) {
+    int factor =
+        bypassesChanges && source == sources.getLast()
+            ? 1
+            : factors.floorEntry(source.revisionsByRow.get(row)).getValue();
+    return row.number() * row.number() * factor;
   }
 
   private static ReferenceSteps createReference(Operation junction) {
@@ -306,9 +355,7 @@ final class ReplayGraph {
         "p.stage" + index,
         "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]"
             .formatted(
-                index == 0
-                    ? (bypassesChanges ? "clean', 'other" : "clean")
-                    : hasKeyedRelay ? "relay" : "stage" + (index - 1),
+                index == 0 ? getFirstInputs() : hasKeyedRelay ? "relay" : "stage" + (index - 1),
                 job.stages.get(index).steps().replace("IDLE", idleTimeout)));
   }
 

@@ -34,7 +34,8 @@ import java.util.stream.IntStream;
 /**
  * One seed of bad changes, their reverts or forward fixes, and replays, under load and faults. A
  * replay may be refused only for held rows, or for records that a full disk has evicted.
- * Afterwards, the sinks must satisfy {@link ReplayChecker}.
+ * Afterwards, the sinks must satisfy {@link ReplayChecker}. After an eviction, the seed runs again
+ * without full disks, so each seed checks its final values.
  */
 final class ReplayRun {
   private static final Schema SCHEMA =
@@ -68,6 +69,7 @@ final class ReplayRun {
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
   private final FaultSchedule faults;
+  private final boolean hasFaults;
   private final ReplayGraph graph;
   private final List<RepartitionSource> sources = new ArrayList<>();
   private final Map<String, Long> rowCountsByKey = new LinkedHashMap<>();
@@ -75,19 +77,32 @@ final class ReplayRun {
   private int runningSourceCount;
   private int changeCount;
   private int replayCount;
+  private long badRevision;
   private boolean isStopped;
+  private boolean isRepaired = true;
 
   private ReplayRun(long seed) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     cluster = SimulatedCluster.createForRandomRun(simulation, random.nextInt(3, 6));
     faults = new FaultSchedule(cluster);
-    graph = new ReplayGraph(random);
+    hasFaults = random.nextInt(4) > 0;
+    graph = new ReplayGraph(random, hasFaults);
   }
 
   /** Runs a seed, and throws an error that describes the run on any violation. */
   static ClusterRun.Summary runSeed(long seed) {
     ReplayRun run = new ReplayRun(seed);
+    ClusterRun.Summary summary = runChecked(run);
+    if (run.isRepaired) {
+      return summary;
+    }
+    ReplayRun repetition = new ReplayRun(seed);
+    repetition.faults.fillsDisks = false;
+    return runChecked(repetition);
+  }
+
+  private static ClusterRun.Summary runChecked(ReplayRun run) {
     try {
       return run.runPhases();
     } catch (RuntimeException | AssertionError e) {
@@ -114,24 +129,23 @@ final class ReplayRun {
     }
     runningSourceCount = sources.size();
     IntStream.range(0, sources.size()).forEach(this::sendBatch);
-    if (random.nextInt(4) > 0) {
+    if (hasFaults) {
       faults.start();
     }
-    boolean isRepaired = true;
-    try {
-      runRepairs();
-    } catch (EvictionException _) {
-      isRepaired = false;
-      cluster.deadDestinations.clear();
-    }
+    runUnlessEvicted(this::runRepairs);
     runLoad();
     isStopped = true;
     faults.heal();
     simulation.runUntil(() -> runningSourceCount == 0, TIMEOUT);
     alignClocks();
     sendFinalRows();
+    if (isRepaired && graph.job.keepsWrongState()) {
+      runUnlessEvicted(() ->
+          RunChecker.requireEqual(
+              "The last replay is exact", true, runReplay(0, badRevision, Long.MAX_VALUE)));
+    }
     for (int stageIndex = 0; stageIndex < graph.job.stages.size(); stageIndex++) {
-      checkSink(stageIndex, isRepaired);
+      checkSink(stageIndex);
     }
     return new ClusterRun.Summary(
         simulation.getTraceHash(),
@@ -139,6 +153,15 @@ final class ReplayRun {
         cluster.history.outputs.size(),
         changeCount,
         faults.getLog().size());
+  }
+
+  private void runUnlessEvicted(Runnable replays) {
+    try {
+      replays.run();
+    } catch (EvictionException _) {
+      isRepaired = false;
+      cluster.deadDestinations.clear();
+    }
   }
 
   private void runRepairs() {
@@ -149,14 +172,27 @@ final class ReplayRun {
       RunChecker.requireEqual(
           "The first replay is exact", true, runReplay(stageIndex, 1, Long.MAX_VALUE));
     }
-    for (int round = random.nextInt(1, 3); round > 0; round--) {
+    for (int round = graph.job.keepsWrongState() ? 1 : random.nextInt(1, 3); round > 0; round--) {
+      editStatefulJunctions();
       repairBadChange();
+    }
+  }
+
+  /** Makes correct edits, whose records a later warm-up must give the steps that they had. */
+  private void editStatefulJunctions() {
+    EditedTotal total = graph.editedTotal;
+    for (int count = total == null ? 0 : random.nextInt(1, 4);
+        total != null && count > 0;
+        count--) {
+      runLoad();
+      total.editSteps(count > 1);
+      total.addRevision(applyChange(graph.createStage(0)));
     }
   }
 
   private void repairBadChange() {
     runLoad();
-    long badRevision = applyChange(List.of(graph.createBadChange()));
+    badRevision = applyChange(List.of(graph.createBadChange()));
     graph.addCleanRevision(badRevision, true);
     // The emitters then have a backlog with wrong values when the replay starts.
     List<Integer> destinations = IntStream.range(0, graph.job.stages.size()).boxed().toList();
@@ -168,6 +204,10 @@ final class ReplayRun {
     long revertRevision = applyChange(List.of(graph.createFix(badRevision)));
     graph.addCleanRevision(revertRevision, false);
     runLoad();
+    if (graph.editedTotal != null && random.nextInt(3) == 0 && graph.editedTotal.renameTotal()) {
+      graph.editedTotal.addRevision(applyChange(graph.createStage(0)));
+      runLoad();
+    }
     if (graph.job == ReplayGraph.Job.KEPT_WINDOW && random.nextBoolean()) {
       sendClosingRows();
     }
@@ -408,7 +448,7 @@ final class ReplayRun {
   }
 
   /** Unless the sink {@code isRepaired}, only the replayed outputs must be right. */
-  private void checkSink(int stageIndex, boolean isRepaired) {
+  private void checkSink(int stageIndex) {
     ReplayChecker checker =
         new ReplayChecker(cluster.history, graph, stageIndex, sources, isRepaired);
     // A redelivery of a wrong value could follow the right one.

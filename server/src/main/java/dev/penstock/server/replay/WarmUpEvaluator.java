@@ -1,0 +1,306 @@
+package dev.penstock.server.replay;
+
+import com.google.common.collect.Iterables;
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.GraphJson;
+import dev.penstock.operator.Junction;
+import dev.penstock.server.inspection.LogReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Passes each row through the version of the path that it belongs to. A record belongs to the
+ * version of its entry, also after a sort has held it, and a window to that of its emission. State
+ * that has expired under one version stays expired. Confined to one thread.
+ */
+final class WarmUpEvaluator {
+  /** The live graph emits an idle window within this many heartbeat intervals. */
+  private static final int IDLE_HEARTBEAT_COUNT = 2;
+
+  /** {@code flow} is the current one, or {@code former} its version for some rows. */
+  private record Version(FlowGraph flow, @Nullable FlowGraph former) {
+    FlowGraph getFlow() {
+      return former == null ? flow : former;
+    }
+
+    @Nullable FlowNode findNode(long nodeKey) {
+      return Iterables.find(getFlow().nodes(), node -> node.nodeKey() == nodeKey, null);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isSame(@Nullable Version other) {
+      return other != null && getFlow() == other.getFlow();
+    }
+  }
+
+  private final ReplayContext context;
+  private final ReplayRequest request;
+  private final ScratchJunctions scratch;
+  private final FormerFlows formerFlows;
+  private final DiscardedRecords discards;
+  private final BooleanSupplier hasReachedRange;
+  private final List<FlowNode> windows;
+
+  /** The ingest times ahead at which the versions change. */
+  private final TreeSet<Long> switchTimes;
+
+  /** By partition id and first record number, the versions of the entries. */
+  private final Map<Long, TreeMap<Long, Version>> versionsByPartition = new HashMap<>();
+
+  /** By the key of a junction that holds rows, the logic hash under which they are stored. */
+  private final Map<Long, Long> storedHashes = new HashMap<>();
+
+  /** The latest revision of an entry or boundary before the range. */
+  private long passedRevision;
+
+  private long nowNanos;
+
+  /** Call it before {@code scratch} has evaluated a record. */
+  WarmUpEvaluator(
+      ReplayContext context,
+      ScratchJunctions scratch,
+      FormerFlows formerFlows,
+      DiscardedRecords discards,
+      BooleanSupplier hasReachedRange) {
+    this.context = context;
+    this.scratch = scratch;
+    this.formerFlows = formerFlows;
+    this.discards = discards;
+    this.hasReachedRange = hasReachedRange;
+    request = context.request;
+    windows = context.listNodes().stream().filter(node -> node.getLogic().hasWindow()).toList();
+    switchTimes = new TreeSet<>(formerFlows.getStartTimes());
+    if (!formerFlows.isEmpty()) {
+      scratch.setFormerVersions(formerFlows.junctions, this::evaluateHeldRows);
+      if (request.fromNanos() > 0) {
+        switchTimes.add(request.fromNanos());
+      }
+    }
+  }
+
+  /** Call it with the time of each entry and boundary, before that can start the range. */
+  void advanceTime(long timeNanos) {
+    while (!switchTimes.isEmpty()
+        && switchTimes.first() <= timeNanos
+        && !hasReachedRange.getAsBoolean()) {
+      nowNanos = switchTimes.removeFirst() - 1;
+      windows.forEach(window -> scratch.emitIdleRows(window, nowNanos));
+      for (FlowGraph flow : context.flows.flows()) {
+        Version version = findVersion(flow, passedRevision);
+        scratch.finalizeExpiry(version.flow, version.former, 0, nowNanos);
+      }
+    }
+    nowNanos = Math.max(nowNanos, timeNanos);
+  }
+
+  /** Call it before {@link ScratchJunctions#passBoundary}. */
+  void passBoundary(StateHistory.Boundary boundary) {
+    if (hasReachedRange.getAsBoolean()) {
+      return;
+    }
+    if (boundary.node().getLogic().hasWindow()
+        && boundary.stream() != null
+        && !ScratchJunctions.releasesRows(boundary.stream())) {
+      emitIdleWindows(boundary);
+    }
+    passedRevision = Math.max(passedRevision, boundary.revision());
+  }
+
+  /** Emits the windows that had left before the change gave the kept ones another version. */
+  private void emitIdleWindows(StateHistory.Boundary boundary) {
+    FlowNode window = boundary.node();
+    boolean startsRange =
+        boundary.revision() >= request.fromRevision()
+            && boundary.timeNanos() >= request.fromNanos();
+    FlowGraph flow = findFlow(window.nodeKey(), boundary.revision() - 1).flow;
+    Version before = findVersion(flow, boundary.revision() - 1);
+    Version after = startsRange ? new Version(flow, null) : findVersion(flow, boundary.revision());
+    if (before.isSame(after)) {
+      return;
+    }
+    long delayNanos =
+        IDLE_HEARTBEAT_COUNT
+            * Junction.getHeartbeatIntervalNanos(context.junctions.apply(window).getTimeoutNanos());
+    scratch.emitIdleRows(window, boundary.timeNanos() - delayNanos);
+    // At the start of the range, the others count as emitted in it, and are corrected.
+    if (!startsRange && !listStepsToState(window, before).equals(listStepsToState(window, after))) {
+      long windowCount = countHeldRows(window);
+      scratch.emitIdleRows(window, boundary.timeNanos());
+      if (countHeldRows(window) < windowCount) {
+        context.reportGap(
+            "A window of %s became idle just before revision %d edited the steps between it and a state, and no log stores which of those it passed. Start at that revision to give it the current steps"
+                .formatted(window.nodeId(), boundary.revision()));
+      }
+    }
+  }
+
+  /** Returns the steps, routes and keys from {@code window} up to the last junction with state. */
+  private static List<JsonNode> listStepsToState(FlowNode window, Version version) {
+    return version.getFlow().nodes().reversed().stream()
+        .dropWhile(node -> !node.getLogic().hasLaterState())
+        .toList()
+        .reversed()
+        .stream()
+        .dropWhile(node -> node.nodeKey() != window.nodeKey())
+        .map(node -> GraphJson.MAPPER.readTree(node.logicJson()))
+        .flatMap(logic ->
+            Stream.concat(
+                logic.path("steps").valueStream(),
+                Stream.of(logic.path("routes"), logic.path("key"))))
+        .filter(step -> !step.isMissingNode())
+        .dropWhile(step -> !step.has("window") && !step.has("silence"))
+        .toList();
+  }
+
+  /**
+   * Returns the former flow that evaluates an entry of {@code flow}, or null for the current one.
+   *
+   * @param hasStarted whether the entry is in or after the range
+   */
+  @Nullable FlowGraph passEntry(FlowGraph flow, LogReader.Entry entry, boolean hasStarted) {
+    if (formerFlows.isEmpty()) {
+      return null;
+    }
+    Origin origin = entry.getOrigin();
+    if (!hasReachedRange.getAsBoolean()) {
+      passedRevision = Math.max(passedRevision, origin.revision());
+    }
+    String ingestorId = flow.getIngestor().nodeId();
+    FlowGraph former =
+        hasStarted
+            ? null
+            : formerFlows.findFlow(
+                ingestorId,
+                formerFlows.resolveRevision(ingestorId, origin.revision(), passedRevision),
+                origin.ingestTimeNanos());
+    Version version = new Version(flow, former);
+    if (entry.getRecordCount() > 0) {
+      TreeMap<Long, Version> versions =
+          versionsByPartition.computeIfAbsent(origin.partitionId(), _ -> new TreeMap<>());
+      if (versions.isEmpty() || !version.isSame(versions.lastEntry().getValue())) {
+        versions.put(origin.firstRecordNumber(), version);
+      }
+      version.getFlow().nodes().stream()
+          .filter(FlowNode::holdsRows)
+          .forEach(holder -> checkEncoding(holder, version));
+    } else if (!hasStarted && EntryFormat.readBarrier(entry.payload()) != null) {
+      scratch.finalizeExpiry(flow, former, origin.revision(), origin.ingestTimeNanos());
+    }
+    return former;
+  }
+
+  /** Evaluates records of {@code entry}. {@code former} is the result of {@link #passEntry}. */
+  void evaluateRecords(
+      FlowGraph flow,
+      @Nullable FlowGraph former,
+      LogReader.Entry entry,
+      Records records,
+      boolean hasStarted) {
+    long suffixRevision = Math.max(entry.getOrigin().revision(), request.fromRevision());
+    (hasStarted ? DiscardedRecords.NONE : discards)
+        .divideRecords(
+            entry,
+            records,
+            (part, omittedKeys) ->
+                scratch.evaluateRecords(flow, former, part, suffixRevision, omittedKeys));
+  }
+
+  private void checkEncoding(FlowNode holder, Version version) {
+    long hash =
+        Objects.requireNonNull(
+                (version.former == null ? context.junctions : formerFlows.junctions)
+                    .apply(holder)
+                    .getWindowFormat())
+            .logicHash();
+    Long storedHash = storedHashes.put(holder.nodeKey(), hash);
+    if (storedHash != null && storedHash != hash && countHeldRows(holder) > 0) {
+      reportOtherFields(holder);
+    }
+  }
+
+  private void reportOtherFields(FlowNode holder) {
+    context.reportGap(
+        "%s held rows from before the range with other fields, or for another window, than its later steps have, which the replay cannot repeat. Start at their revision to give them the current steps"
+            .formatted(holder.nodeId()));
+  }
+
+  private long countHeldRows(FlowNode holder) {
+    return ScratchJunctions.countHeldRows(
+        scratch.getStore(holder).getTableUsages(), Long.MAX_VALUE);
+  }
+
+  /** Passes each run of {@code rows}, which {@code holder} has released, through its version. */
+  private void evaluateHeldRows(FlowNode holder, Records rows) {
+    for (int start = 0, end; start < rows.getRowCount(); start = end) {
+      Version version = findRowVersion(holder, rows, start);
+      end = start + 1;
+      while (end < rows.getRowCount() && version.isSame(findRowVersion(holder, rows, end))) {
+        end++;
+      }
+      Records run = rows.selectRows(IntStream.range(start, end).toArray(), end - start);
+      List<FlowNode> laterHolders =
+          ScratchJunctions.listHoldersFrom(version.getFlow(), Set.of(holder.nodeKey())).stream()
+              .skip(1)
+              .toList();
+      laterHolders.forEach(later -> checkEncoding(later, version));
+      if (!scratch.evaluateHeldRows(holder.nodeKey(), version.former, laterHolders, run)) {
+        reportOtherFields(holder);
+      }
+    }
+  }
+
+  private Version findRowVersion(FlowNode holder, Records rows, int row) {
+    if (holder.getLogic().hasWindow()) {
+      return findFlow(
+          holder.nodeKey(),
+          hasReachedRange.getAsBoolean() ? Long.MAX_VALUE : rows.getRevision(row));
+    }
+    if (rows.getSuffix(row).indexOf(Records.WINDOW_SEPARATOR) < 0) {
+      return Objects.requireNonNull(versionsByPartition.get(rows.getPartitionId(row)))
+          .floorEntry(rows.getRecordNumber(row))
+          .getValue();
+    }
+    if (request.fromNanos() > 0 || !formerFlows.getStartTimes().isEmpty()) {
+      context.reportGap(
+          "%s sorts windows, whose steps cannot be selected by a start time of this or an earlier replay. Start at an earlier revision"
+              .formatted(holder.nodeId()));
+    }
+    return findFlow(holder.nodeKey(), rows.getRevision(row));
+  }
+
+  /** Returns the version of any flow through the node. All have the same nodes behind it. */
+  private Version findFlow(long nodeKey, long revision) {
+    Version fallback = null;
+    for (FlowGraph flow : context.flows.flows()) {
+      Version version = findVersion(flow, revision);
+      if (version.findNode(nodeKey) != null) {
+        return version;
+      }
+      Version current = new Version(flow, null);
+      fallback = current.findNode(nodeKey) == null ? fallback : current;
+    }
+    return Objects.requireNonNull(fallback);
+  }
+
+  private Version findVersion(FlowGraph flow, long revision) {
+    boolean hasStarted = revision >= request.fromRevision() && nowNanos >= request.fromNanos();
+    return new Version(
+        flow,
+        hasStarted ? null : formerFlows.findFlow(flow.getIngestor().nodeId(), revision, nowNanos));
+  }
+}
