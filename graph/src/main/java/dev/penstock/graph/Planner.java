@@ -192,6 +192,11 @@ public final class Planner {
       if (!delta.equals(resolved)) {
         transition = graph.apply(delta);
       }
+      List<GraphNode> sharingEmitters = SharedRows.updateEmitters(transition.graph(), delta);
+      if (!sharingEmitters.isEmpty()) {
+        delta = delta.withUpserts(sharingEmitters);
+        transition = graph.apply(delta);
+      }
       List<GraphNode> redirected =
           edits.redirectsBacklog() ? delta.redirectOldEmitters(graph) : List.of();
       Graph redirectedGraph =
@@ -280,6 +285,7 @@ public final class Planner {
     if (sink.isObject()) {
       sink.asObject().remove(SinkConnection.Headers.FORMER_PROPERTY);
       sink.asObject().remove(SinkConnection.FORMER_FIELDS_PROPERTY);
+      sink.asObject().remove(SinkConnection.UNSHARED_FIELDS_PROPERTY);
     }
     JsonNode definition =
         GraphJson.MAPPER.readTree(emitter.logicJson()).asObject().set("sink", sink);

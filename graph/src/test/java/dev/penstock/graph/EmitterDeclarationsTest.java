@@ -127,6 +127,25 @@ class EmitterDeclarationsTest {
   }
 
   @Test
+  void marksTheFieldsThatAnotherEmitterOfAnUpsertedTableLacks() {
+    graph.commit(putIngestor(",'a':'int'"), putPostgres(",'upsertKey':['meter']"));
+    String other =
+        "{'kind':'emitter','inputs':['%s'],'sink':{'type':'postgres','url':'a','upsertKey':['meter']}}";
+    graph.commit(put("p.same", other.formatted("in")));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).doesNotContain("unsharedFields");
+
+    graph.commit(
+        put("p.narrow", "{'kind':'junction','inputs':['in'],'steps':[{'drop':['a']}]}"),
+        put("p.other", other.formatted("narrow")));
+    assertThat(graph.getNode("p.out").sink().sinkJson())
+        .contains("\"unsharedFields\":{\"a\":true}");
+    assertThat(graph.getNode("p.other").sink().sinkJson()).doesNotContain("unsharedFields");
+
+    graph.commit(putPostgres(",'upsertKey':['meter'],'timeout':'5s'"));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).contains("unsharedFields");
+  }
+
+  @Test
   void retainsTheFieldThatARevertRemovesUntilItIsDecided() {
     graph.commit(putIngestor(",'a':'int'"), putPostgres(""));
     graph.setRestoration("p.in", new Restoration(0, true));

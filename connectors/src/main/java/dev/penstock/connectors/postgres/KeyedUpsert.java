@@ -1,6 +1,8 @@
 package dev.penstock.connectors.postgres;
 
+import dev.penstock.connectors.PropertyReader;
 import dev.penstock.connectors.delivery.Chunk;
+import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import java.sql.Connection;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The statements of a sink with {@code upsertKey}. {@link UpsertOrder} decides what they replace.
@@ -29,7 +32,7 @@ final class KeyedUpsert {
    * Moves the staged rows of {@code chunk}, and returns the error of each that must not be stored.
    */
   static Map<String, String> upsertRows(
-      Connection connection, PostgresSettings settings, TargetTable table, Chunk chunk)
+      Connection connection, PropertyReader sink, TargetTable table, Chunk chunk)
       throws SQLException {
     Map<String, String> errorsById = findLateRows(chunk);
     if (!errorsById.isEmpty()) {
@@ -37,17 +40,26 @@ final class KeyedUpsert {
     }
     Schema written = table.listWrittenFields(chunk.getSchema());
     List<String> resetNames =
-        settings.resetColumns().stream()
+        PostgresSettings.read(sink).resetColumns().stream()
             .filter(name -> written.indexOf(name) < 0 && table.columns().containsKey(name))
             .toList();
-    String assignments =
-        TargetTable.joinColumns(table.listUpdatedNames(written), "? = excluded.?", ", ")
-            + TargetTable.joinColumns(resetNames, ", ? = DEFAULT", "");
-    UpsertOrder order = UpsertOrder.create(table, chunk);
+    JsonNode unsharedFields = sink.readValue(SinkConnection.UNSHARED_FIELDS_PROPERTY);
+    UpsertOrder order = UpsertOrder.create(table, chunk, !unsharedFields.isEmpty());
     String condition =
         chunk.isReplay()
             ? order.formatNewerReplay()
             : "NOT (%s)".formatted(order.formatStaleDelivery());
+    // An older record still sets the columns that the writer of the newer one may lack.
+    boolean comparesColumns = order.hasUnsharedFields() && !chunk.isReplay();
+    String assignments =
+        table.listUpdatedNames(written).stream()
+                .map(name ->
+                    (comparesColumns && !unsharedFields.has(name)
+                            ? "%1$s = CASE WHEN %2$s THEN excluded.%1$s ELSE t.%1$s END"
+                            : "%1$s = excluded.%1$s")
+                        .formatted(PostgresSettings.quoteIdentifier(name), condition))
+                .collect(Collectors.joining(", "))
+            + TargetTable.joinColumns(resetNames, ", ? = DEFAULT", "");
     for (String filter : listRowFilters(connection, table, order, chunk)) {
       if (chunk.isReplay()) {
         errorsById.putAll(findUnorderedRows(connection, table, chunk.getSchema(), order, filter));
@@ -55,7 +67,10 @@ final class KeyedUpsert {
       PostgresWriter.executeSql(
           connection,
           table.formatInsert(
-              written, filter, "UPDATE SET %s WHERE %s".formatted(assignments, condition)));
+              written,
+              filter,
+              "UPDATE SET %s WHERE %s"
+                  .formatted(assignments, comparesColumns ? "true" : condition)));
       if (table.hasTriggers()
           && (chunk.isReplay() || chunk.isCorrection())
           && chunk.acceptsFailures()) {
@@ -107,7 +122,7 @@ final class KeyedUpsert {
       while (row.next()) {
         errorsById.put(
             row.getString(1),
-            "The row of this upsertKey is from another partition or path, or has passed a sort, a window or a keyed relay, so it may be newer or older than the replayed record, and is unchanged");
+            "The row of this upsertKey is from another partition, path or emitter, or has passed a sort, a window or a keyed relay, so it may be newer or older than the replayed record, and is unchanged");
       }
     }
     return errorsById;

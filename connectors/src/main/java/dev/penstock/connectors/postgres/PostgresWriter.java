@@ -274,7 +274,8 @@ final class PostgresWriter implements SessionSink.Writer {
       if (direct == null) {
         copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
         if (!settings.upsertKey().isEmpty()) {
-          errorsById = KeyedUpsert.upsertRows(connection, settings, current.table, chunk);
+          errorsById =
+              KeyedUpsert.upsertRows(connection, session.getProperties(), current.table, chunk);
         } else if (chunk.isCorrection()) {
           errorsById = correctRows(current, chunk);
         } else {
@@ -397,7 +398,7 @@ final class PostgresWriter implements SessionSink.Writer {
       executeSql(connection, "SET idle_in_transaction_session_timeout = '10s'");
     }
     executeSql(connection, SESSION_SETUP);
-    TargetTable table = TargetTable.read(connection, settings);
+    TargetTable table = TargetTable.read(connection, settings).forRecords(schema);
     tableReadNanos = System.nanoTime();
     if (known != null && known.table.equals(table)) {
       return known;

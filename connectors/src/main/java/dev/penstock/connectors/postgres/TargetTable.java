@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +26,23 @@ import org.jspecify.annotations.Nullable;
  * @param name the quoted name
  * @param uniqueKeys the columns of each unique index that {@code ON CONFLICT} can use
  * @param upsertKey the columns that identify a row; empty if {@code _id} does
+ * @param declaredKey the sink's {@code upsertKey}, which also has fields that the records may lack
  */
 record TargetTable(
     String name,
     Map<String, TableColumn> columns,
     List<List<String>> uniqueKeys,
     TableTraits traits,
-    List<String> upsertKey) {
+    List<String> upsertKey,
+    List<String> declaredKey) {
   static final String STAGING_TABLE = "pg_temp.\"penstock staging\"";
 
   /** Keeps the order of the staged rows, since COPY puts small rows in earlier pages. */
   static final String ROW_NUMBER_COLUMN = "\"penstock row\"";
+
+  /** A literal as {@code pg_get_expr} writes it, other than NULL. */
+  private static final Pattern CONSTANT_EXPRESSION =
+      Pattern.compile("[0-9.]+|true|false|'(?:[^']|'')*+'::[a-z ]+");
 
   private static final String COLUMN_QUERY =
       """
@@ -106,7 +113,24 @@ record TargetTable(
       }
     }
     return new TargetTable(
-        name, columns, uniqueKeys, TableTraits.read(connection, name), settings.upsertKey());
+        name,
+        columns,
+        uniqueKeys,
+        TableTraits.read(connection, name),
+        settings.upsertKey(),
+        settings.upsertKey());
+  }
+
+  /**
+   * Returns the table for records of {@code schema}. Those from before an edit of {@code upsertKey}
+   * can lack some of its fields, and their other fields then identify a row.
+   */
+  TargetTable forRecords(Schema schema) {
+    List<String> presentKey =
+        upsertKey.stream().filter(field -> schema.indexOf(field) >= 0).toList();
+    return presentKey.isEmpty()
+        ? this
+        : new TargetTable(name, columns, uniqueKeys, traits, presentKey, upsertKey);
   }
 
   boolean hasTriggers() {
@@ -409,6 +433,14 @@ record TargetTable(
     return findConflictKey(listWrittenFields(schema)).size() > 1;
   }
 
+  /** Returns whether a column without a field has one value in every inserted row. */
+  private boolean hasConstantDefault(Schema written, String columnName) {
+    TableColumn column = columns.get(columnName);
+    return written.indexOf(columnName) < 0
+        && column != null
+        && CONSTANT_EXPRESSION.matcher(column.defaultExpression).matches();
+  }
+
   /** A partitioned table's index also has the partition key. Nulls would never conflict. */
   private List<String> findConflictKey(Schema written) {
     Predicate<String> isRequired =
@@ -421,6 +453,13 @@ record TargetTable(
                 : Set.copyOf(key).equals(Set.copyOf(upsertKey)))
         .filter(key -> key.stream().allMatch(isRequired))
         .findFirst()
+        .or(() ->
+            uniqueKeys.stream()
+                .filter(key -> Set.copyOf(key).equals(Set.copyOf(declaredKey)))
+                .filter(key ->
+                    key.stream()
+                        .allMatch(isRequired.or(column -> hasConstantDefault(written, column))))
+                .findFirst())
         .orElse(List.of());
   }
 }

@@ -17,8 +17,10 @@ import dev.penstock.core.data.Schema;
  * @param hasVersions whether the records are versions of one interval
  * @param hasOrderedIds whether no {@code window}, {@code sort} or keyed relay has changed the order
  *     of their ids
+ * @param hasUnsharedFields whether a row can be from an emitter that lacks some of the fields
  */
-record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisions) {
+record UpsertOrder(
+    boolean hasVersions, boolean hasOrderedIds, boolean hasRevisions, boolean hasUnsharedFields) {
   private static final Field VERSION_FIELD = new Field("version", FieldType.INT, false);
 
   private static final String HAS_SAME_PARTITION =
@@ -46,7 +48,7 @@ record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisi
    */
   private static final long MAX_RESTORED_DISTANCE = 1L << 32;
 
-  static UpsertOrder create(TargetTable table, Chunk chunk) {
+  static UpsertOrder create(TargetTable table, Chunk chunk, boolean hasUnsharedFields) {
     Schema schema = chunk.getSchema();
     return new UpsertOrder(
         schema.fields().contains(VERSION_FIELD)
@@ -54,7 +56,8 @@ record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisi
                 .anyMatch(
                     name -> schema.getField(schema.indexOf(name)).type() == FieldType.TIMESTAMP),
         chunk.selectRecords().stream().allMatch(records -> records.provenance() == null),
-        table.columns().containsKey("_revision"));
+        table.columns().containsKey("_revision"),
+        hasUnsharedFields);
   }
 
   /** Returns the condition under which a record that arrives after its row is older. */
@@ -91,7 +94,8 @@ record UpsertOrder(boolean hasVersions, boolean hasOrderedIds, boolean hasRevisi
   String formatUnorderedReplay() {
     String isOlder =
         hasVersions ? HAS_SAME_PARTITION : hasOrderedIds ? formatIdComparison("<") : "false";
-    return "NOT (%s) AND %s IS NOT TRUE".formatted(formatNewerReplay(), isOlder);
+    return "NOT (%s) AND %s IS NOT TRUE"
+        .formatted(formatNewerReplay(), hasUnsharedFields ? "false" : isOlder);
   }
 
   /** A record with the id of its row corrects it, whatever its version is. */

@@ -21,6 +21,12 @@ public interface SinkConnection {
   String FORMER_FIELDS_PROPERTY = "formerFields";
 
   /**
+   * The property of a stored sink with {@code upsertKey} whose keys are fields that another emitter
+   * of its table lacks. A row's {@code _id} does not tell how new their columns are.
+   */
+  String UNSHARED_FIELDS_PROPERTY = "unsharedFields";
+
+  /**
    * Delivers {@code delivery}, retrying until it is acknowledged or the connection is closed. A
    * record never reaches the sink before an earlier record of its partition and key. Consecutive
    * deliveries may share a request if their schema, format and headers are equal.

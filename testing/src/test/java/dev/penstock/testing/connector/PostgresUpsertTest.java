@@ -35,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A PostgreSQL sink with {@code upsertKey}, against a real server. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -118,6 +119,45 @@ class PostgresUpsertTest {
     assertThat(deliverRecords(sink, createRecords(8, "", 11, 1), true))
         .hasSize(expectedFailureCount);
     assertThat(readRows(table)).isEqualTo(expectedRows);
+    sink.close();
+  }
+
+  @Test
+  void setsTheUnsharedColumnsOfARowFromALaterRecord() throws Exception {
+    openSink("shared", "meter").close();
+    server.execute("INSERT INTO shared (_id, meter, version) VALUES ('1-9', 'a', 9)");
+    ObjectNode definition = defineEmitter("shared", "meter").get("sink").asObject();
+    definition.putObject(SinkConnection.UNSHARED_FIELDS_PROPERTY).put("wh", true);
+    SinkConnection sink = registry.openSink("out", definition);
+
+    assertThat(deliverRecords(sink, createRecords(3, "", 10, 3), false)).isEmpty();
+    assertThat(readRows("shared WHERE version = 9")).isEqualTo("1-9 10");
+
+    assertThat(deliverRecords(sink, createRecords(3, "", 11, 3), true)).hasSize(1);
+    assertThat(deliverRecords(sink, createRecords(12, "", 20, 12), false)).isEmpty();
+    assertThat(readRows("shared WHERE version = 12")).isEqualTo("1-12 20");
+    sink.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          both_keys | ADD channel bigint, ADD UNIQUE (meter, channel)
+          migrated  | ADD channel bigint NOT NULL DEFAULT 1, ADD UNIQUE (meter, channel), DROP CONSTRAINT migrated_pkey
+          """)
+  void upsertsRecordsFromBeforeAFieldWasAddedToTheKey(String table, String migration)
+      throws Exception {
+    openSink(table, "meter").close();
+    server.execute("ALTER TABLE %s %s".formatted(table, migration));
+    SinkConnection sink =
+        registry.openSink("out", defineEmitter(table, "meter", "channel").get("sink"));
+
+    deliverRecords(sink, createRecords(0, "", 10, 1), false);
+    deliverRecords(sink, createRecords(1, "", 20, 1, 30, 1), false);
+
+    assertThat(readRows(table)).isEqualTo("1-2 30");
     sink.close();
   }
 
