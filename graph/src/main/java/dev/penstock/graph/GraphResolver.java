@@ -134,7 +134,13 @@ final class GraphResolver {
     }
     boolean hasAllInputs =
         definition.hasValidInputs() && inputs.size() == definition.inputs().size();
-    GraphNode node = nodeResolver.resolveNode(definition, text, hasAllInputs ? inputs : null, old);
+    GraphNode node =
+        nodeResolver.resolveNode(
+            definition,
+            text,
+            hasAllInputs ? inputs : null,
+            old,
+            id -> Objects.requireNonNull(upserts.getOrDefault(id, graph.findNode(id))));
     if (node == null) {
       unresolvedIds.add(nodeId);
     } else if (!node.equals(old)) {

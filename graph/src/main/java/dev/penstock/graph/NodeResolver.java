@@ -6,11 +6,15 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.FormatException;
+import dev.penstock.core.format.IngestorOptions;
 import dev.penstock.operator.InvalidDefinitionException;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.expression.ExpressionVersion;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -70,12 +75,14 @@ final class NodeResolver {
    *
    * @param inputs null if a problem elsewhere makes an input unknown
    * @param old the version whose identity the node may keep
+   * @param getUpstream returns the resolved version of a node upstream
    */
   @Nullable GraphNode resolveNode(
       NodeDefinition definition,
       String definitionJson,
       @Nullable List<GraphNode> inputs,
-      @Nullable GraphNode old) {
+      @Nullable GraphNode old,
+      Function<String, GraphNode> getUpstream) {
     Schema inputSchema =
         definition.kind() == NodeKind.INGESTOR
             ? definition.schema()
@@ -96,6 +103,9 @@ final class NodeResolver {
     Output output = resolveOutput(definition, inputSchema, old);
     if (problems.size() == problemCount && isConnectorEdited(definition, definitionJson, old)) {
       addProblems(definition, connectors.validateEdit(definition.json(), inputSchema));
+    }
+    if (definition.kind() == NodeKind.INGESTOR) {
+      checkEditedOptions(definition, old);
     }
     if (output == null
         || (definition.kind() == NodeKind.EMITTER && problems.size() > problemCount)) {
@@ -146,6 +156,7 @@ final class NodeResolver {
                 resolveExpressionVersion(definition, inputSchema, old),
                 output.stateLayouts(),
                 keyFields,
+                kept == null ? null : findKeyChange(kept, keyFields, inputs, getUpstream),
                 kept),
         definition.kind() == NodeKind.EMITTER ? resolveSink(definition, inputSchema, kept) : null,
         resolveExpressionVersion(definition, inputSchema, old),
@@ -185,10 +196,29 @@ final class NodeResolver {
     int junctionVersion =
         old != null
                 && old.kind() == NodeKind.JUNCTION
-                && old.expressionVersion() != ExpressionVersion.CURRENT
+                && !ExpressionVersion.failsNullMembership(old.expressionVersion())
             ? ExpressionVersion.UPGRADED
             : defaultVersion;
     return Math.min(maxExpressionVersion, isJunction ? junctionVersion : EmitterVersion.CURRENT);
+  }
+
+  private boolean isLogicEdited(NodeDefinition definition, @Nullable GraphNode old) {
+    return !restorations.containsKey(definition.nodeId())
+        && (old == null || !old.logicJson().equals(definition.logicJson()));
+  }
+
+  /** Checks what earlier releases accepted, unless the ingestor keeps or restores its options. */
+  private void checkEditedOptions(NodeDefinition definition, @Nullable GraphNode old) {
+    JsonNode options = definition.json().path("options");
+    if (!restorations.containsKey(definition.nodeId())
+        && (old == null
+            || !GraphJson.MAPPER.readTree(old.definitionJson()).path("options").equals(options))) {
+      try {
+        IngestorOptions.checkLists(options);
+      } catch (FormatException e) {
+        addProblem(definition, "options", String.valueOf(e.getMessage()));
+      }
+    }
   }
 
   /** Returns whether a node with a connector gets a definition that it has never had. */
@@ -297,8 +327,11 @@ final class NodeResolver {
       String logicJson =
           ExpressionVersion.addToLogic(
               definition.logicJson(), resolveExpressionVersion(definition, inputSchema, old));
+      JsonNode logic = GraphJson.MAPPER.readTree(logicJson);
       Junction junction =
-          compiler.compileForPlan(GraphJson.MAPPER.readTree(logicJson), inputSchema);
+          isLogicEdited(definition, old)
+              ? compiler.compileForPlan(logic, inputSchema)
+              : compiler.compile(logic, inputSchema);
       return new Output(
           junction.getOutputSchema(),
           List.copyOf(junction.getRouteNames()),
@@ -327,6 +360,37 @@ final class NodeResolver {
     }
   }
 
+  /** Describes how all records, or those of one ingestor, get other keys; null if they do not. */
+  private @Nullable String findKeyChange(
+      GraphNode old,
+      List<Field> keys,
+      List<GraphNode> inputs,
+      Function<String, GraphNode> getUpstream) {
+    if (!keys.isEmpty() && Collections.disjoint(old.keyFields(), keys)) {
+      return "The key changes from %s to %s"
+          .formatted(formatKeys(old.keyFields()), formatKeys(keys));
+    }
+    // A sort alone keeps no value of a key, and continues in a new stream.
+    if ((keys.size() <= 1 && old.keyFields().size() <= 1)
+        || (old.getLogic().hasSort() && old.state() != null && old.state().layouts().size() == 1)) {
+      return null;
+    }
+    Map<String, Set<Field>> oldKeys = RelayKeys.mapKeysByIngestor(graph, old);
+    for (var entry : new TreeMap<>(RelayKeys.traceKeys(inputs, getUpstream)).entrySet()) {
+      Set<Field> before = oldKeys.getOrDefault(entry.getKey(), entry.getValue());
+      if (Collections.disjoint(before, entry.getValue())) {
+        return "The key of the records of '%s' changes from %s to %s"
+            .formatted(entry.getKey(), formatKeys(before), formatKeys(entry.getValue()));
+      }
+    }
+    return null;
+  }
+
+  private static String formatKeys(Collection<Field> keys) {
+    return StateResolver.formatFields(
+        keys.stream().sorted(Comparator.comparing(Field::name)).toList());
+  }
+
   private static List<Field> collectKeyFields(NodeDefinition definition, List<GraphNode> inputs) {
     Set<Field> keys = new TreeSet<>(Comparator.comparing(Field::name).thenComparing(Field::type));
     if (definition.key() != null) {
@@ -348,6 +412,9 @@ final class NodeResolver {
     sink =
         RemovedColumns.addUndecidedFields(
             sink, schema, old == null ? graph.findNode(definition.nodeId()) : old);
+    if (old != null && keepsSuffixes) {
+      sink = SharedRows.retainFields(sink, old);
+    }
     return new GraphNode.Sink(
         sink.toString(),
         destination,

@@ -1,16 +1,17 @@
 package dev.penstock.graph;
 
-import com.google.common.collect.Streams;
+import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the {@code key} of a relay, and follows it downstream. */
@@ -53,22 +54,32 @@ final class RelayKeys {
 
   /** Returns the keys with which each ingestor's records leave {@code node}, by ingestor id. */
   static Map<String, Set<Field>> mapKeysByIngestor(Graph graph, GraphNode node) {
-    Map<String, Set<Field>> keysByIngestor = new HashMap<>();
-    for (Flow flow : graph.getFlows(node.nodeId()).values()) {
-      keysByIngestor.put(
-          flow.getIngestorId(),
-          Streams.stream(
-                  Traverser.<Flow>forGraph(next -> assignsKey(next) ? List.of() : next.getInputs())
-                      .breadthFirst(flow))
-              .filter(RelayKeys::assignsKey)
-              .map(source -> graph.getNodeByKey(source.getNode().nodeKey()).keyFields().getFirst())
-              .collect(Collectors.toSet()));
-    }
-    return keysByIngestor;
+    return traceKeys(List.of(node), graph::getNode);
   }
 
-  private static boolean assignsKey(Flow flow) {
-    return flow.getNode().kind() == NodeKind.INGESTOR
-        || flow.getNode().getLogic().relayKey() != null;
+  /**
+   * Returns the keys with which each ingestor's records leave {@code inputs}, by ingestor id,
+   * before their flows are derived.
+   */
+  static Map<String, Set<Field>> traceKeys(
+      List<GraphNode> inputs, Function<String, GraphNode> getNode) {
+    Map<String, Set<Field>> keysByIngestor = new HashMap<>();
+    SuccessorsFunction<String> listInputIds =
+        id -> getNode.apply(id).inputs().stream().map(edge -> edge.nodeId()).toList();
+    Traverser<String> untilRelay =
+        Traverser.forGraph(
+            id -> getNode.apply(id).isKeyedRelay() ? List.of() : listInputIds.successors(id));
+    for (String sourceId :
+        untilRelay.breadthFirst(inputs.stream().map(GraphNode::nodeId).toList())) {
+      GraphNode source = getNode.apply(sourceId);
+      if (source.isKeyedRelay() || source.kind() == NodeKind.INGESTOR) {
+        for (String id : Traverser.forGraph(listInputIds).breadthFirst(sourceId)) {
+          if (getNode.apply(id).kind() == NodeKind.INGESTOR) {
+            keysByIngestor.computeIfAbsent(id, _ -> new HashSet<>()).addAll(source.keyFields());
+          }
+        }
+      }
+    }
+    return keysByIngestor;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Tells each emitter with {@code upsertKey} which of its columns another one does not write. */
@@ -56,7 +57,18 @@ final class SharedRows {
     return updated;
   }
 
-  static boolean hasUpsertKey(GraphNode node) {
+  /** Returns {@code sink} with the fields that {@code old} has, so that it can equal its sink. */
+  static JsonNode retainFields(JsonNode sink, GraphNode old) {
+    JsonNode fields =
+        GraphJson.MAPPER
+            .readTree(Objects.requireNonNull(old.sink()).sinkJson())
+            .get(UNSHARED_FIELDS_PROPERTY);
+    return fields == null || !sink.has("upsertKey")
+        ? sink
+        : sink.asObject().deepCopy().set(UNSHARED_FIELDS_PROPERTY, fields);
+  }
+
+  private static boolean hasUpsertKey(GraphNode node) {
     return node.sink() != null
         && GraphJson.MAPPER.readTree(node.sink().sinkJson()).has("upsertKey");
   }

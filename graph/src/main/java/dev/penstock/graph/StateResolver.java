@@ -9,7 +9,6 @@ import dev.penstock.operator.expression.ExpressionVersion;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -58,6 +57,7 @@ final class StateResolver {
   /**
    * Returns the state of a junction that has the parts {@code layouts}.
    *
+   * @param keyChange how records get other keys than in {@code old}, or null
    * @param old the version whose identity the junction keeps
    */
   GraphNode.State resolveState(
@@ -66,14 +66,14 @@ final class StateResolver {
       int expressionVersion,
       Map<String, String> layouts,
       List<Field> keyFields,
+      @Nullable String keyChange,
       @Nullable GraphNode old) {
     String nodeId = definition.nodeId();
     checkWindowKeys(nodeId, layouts, keyFields);
     Map<String, Long> priorLogicHashes = removals.resolvePriorLogicHashes(nodeId, layouts.keySet());
     GraphNode.State oldState = old == null ? null : old.state();
     if (old != null && oldState != null && !edits.forcesStateReset(nodeId)) {
-      List<NodeProblem> conflicts =
-          findConflicts(nodeId, oldState.layouts(), layouts, old.keyFields(), keyFields);
+      List<NodeProblem> conflicts = findConflicts(nodeId, oldState.layouts(), layouts, keyChange);
       if (!allowsReset(definition)) {
         problems.addAll(conflicts);
         checkRenamedParts(nodeId, oldState.layouts(), layouts);
@@ -180,8 +180,7 @@ final class StateResolver {
       String nodeId,
       Map<String, String> oldLayouts,
       Map<String, String> layouts,
-      List<Field> oldKeys,
-      List<Field> keys) {
+      @Nullable String keyChange) {
     String advice = ", so the state cannot be kept; " + RESET_ADVICE;
     List<NodeProblem> conflicts = new ArrayList<>();
     layouts.forEach((name, layout) -> {
@@ -194,13 +193,8 @@ final class StateResolver {
                 "State '%s' changes from %s to %s%s".formatted(name, oldLayout, layout, advice)));
       }
     });
-    if (!keys.isEmpty() && Collections.disjoint(oldKeys, keys)) {
-      conflicts.add(
-          new NodeProblem(
-              nodeId,
-              "inputs",
-              "The key changes from %s to %s%s"
-                  .formatted(formatFields(oldKeys), formatFields(keys), advice)));
+    if (keyChange != null) {
+      conflicts.add(new NodeProblem(nodeId, "inputs", keyChange + advice));
     }
     return conflicts;
   }
@@ -381,7 +375,7 @@ final class StateResolver {
         | 1;
   }
 
-  private static String formatFields(List<Field> fields) {
+  static String formatFields(List<Field> fields) {
     return fields.stream()
         .map(field -> field.name() + " (" + field.getTypeName() + ")")
         .collect(Collectors.joining(", "));

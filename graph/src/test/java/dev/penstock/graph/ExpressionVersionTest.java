@@ -54,6 +54,17 @@ class ExpressionVersionTest {
   }
 
   @Test
+  void givesAJunctionOfTheFormerVersionTheCurrentOneWithAnEdit() {
+    graph.setMaxExpressionVersion(ExpressionVersion.NULL_AWARE);
+    graph.commit(put("p.in", METERS), putJunction("p.old", "'steps':[]", "in"));
+    graph.setMaxExpressionVersion(Integer.MAX_VALUE);
+
+    graph.commit(putJunction("p.old", "'steps':[{'filter':'kwh > 0'}]", "in"));
+
+    assertThat(graph.getNode("p.old").expressionVersion()).isEqualTo(ExpressionVersion.CURRENT);
+  }
+
+  @Test
   void restoresADeletedJunctionWithItsSemanticsFromBeforeTheUpgrade() {
     Operation junction = putJunction("p.set", STEPS, "in");
     graph.setMaxExpressionVersion(ExpressionVersion.INITIAL);

@@ -17,7 +17,7 @@ final class TestGraph {
   static final String METERS =
       "{'kind':'ingestor','key':'meter','schema':{'meter':'string','kwh':'double'}}";
 
-  private Planner planner = new Planner(new JunctionCompiler(), new UrlConnectors());
+  private Planner planner;
   private Graph graph = Graph.EMPTY;
   private long seed;
 
@@ -56,6 +56,14 @@ final class TestGraph {
     public SinkConnection openSink(String nodeId, JsonNode sink) {
       throw new AssertionError("Planning opened a sink");
     }
+  }
+
+  TestGraph() {
+    this(new JunctionCompiler());
+  }
+
+  TestGraph(JunctionCompiler compiler) {
+    planner = new Planner(compiler, new UrlConnectors());
   }
 
   static Operation put(String nodeId, String definition) {

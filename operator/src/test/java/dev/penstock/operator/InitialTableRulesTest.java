@@ -67,6 +67,21 @@ class InitialTableRulesTest {
         .hasMessageContaining("may be the end of an interval");
   }
 
+  @Test
+  void runsAStoredTableWhoseDateOrderContradictsItsTimeFormat() {
+    JunctionCompiler compiler = createCompiler("meter,since\nm1,01022026\n");
+    JsonNode definition =
+        defineLookup(
+            "fields: {since: 'timestamp'}, options: {timeZone: 'UTC', timeFormat: 'ddMMyyyy', dateOrder: 'mdy'}",
+            ExpressionVersion.NULL_AWARE);
+
+    assertThat(
+            compiler.compile(definition, JunctionFixture.SCHEMA).getOutputSchema().indexOf("since"))
+        .isPositive();
+    assertThatThrownBy(() -> compiler.compileForPlan(definition, JunctionFixture.SCHEMA))
+        .hasMessageContaining("contradicts");
+  }
+
   private static JunctionCompiler createCompiler(String table) {
     return new JunctionCompiler(_ -> table.getBytes(StandardCharsets.UTF_8));
   }

@@ -24,13 +24,17 @@ public final class IngestorOptions {
     if (options.has("precision")) {
       throw new FormatException("The option precision belongs to a request; declare epochUnit");
     }
+    var _ = new TargetSchema(schema, DecodeOptions.parse(readOptions(options)));
+  }
+
+  /** Refuses an element that would be read as several, which stored definitions can have. */
+  public static void checkLists(JsonNode options) {
     options.forEachEntry((name, list) -> {
       if (list.valueStream().anyMatch(element -> element.asString("").contains(","))) {
         throw new FormatException(
             "Invalid option %s: expected a list of values without a comma".formatted(name));
       }
     });
-    var _ = new TargetSchema(schema, DecodeOptions.parse(readOptions(options)));
   }
 
   /** Returns a property {@code options} as query parameters spell it. */

@@ -143,7 +143,8 @@ final class TimestampParser {
       throws InvalidValueException {
     try {
       if (options.timeFormat() != null
-          && TimePatterns.appliesTo(text, options.timeFormat(), options.dateOrder())) {
+          && (options.rules() != DecodeOptions.Rules.CURRENT
+              || TimePatterns.appliesTo(text, options.timeFormat(), options.dateOrder()))) {
         return parseWithPattern(text, options.timeFormat(), options, clock);
       }
       boolean numeric = EPOCH.matcher(text).matches();

@@ -5,6 +5,7 @@ import dev.penstock.engine.link.RemoteCursor;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.CursorKey;
 import dev.penstock.slice.SliceItem;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,7 +31,9 @@ final class PredecessorWatches {
     private final long partitionId;
     private final Map<CursorKey, RemoteCursor> pendingCursors = new LinkedHashMap<>();
     private final Set<CursorKey> finishedCursors = new HashSet<>();
-    private final Set<Runnable> waiters = new LinkedHashSet<>();
+
+    /** The gates of one lane have the same waiter, and each removes it once. */
+    private final List<Runnable> waiters = new ArrayList<>();
 
     private boolean isIncomplete;
 

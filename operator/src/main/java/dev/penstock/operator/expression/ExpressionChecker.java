@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +35,12 @@ final class ExpressionChecker {
   private static final Set<String> ORDERINGS = Set.of("_<_", "_<=_", "_>_", "_>=_");
   private static final Set<String> EQUALITIES = Set.of("_==_", "_!=_");
 
+  private static final Set<String> LIST_WRITERS = Set.of("format", "join");
+
   private final Schema scope;
   private final boolean isInitialVersion;
   private final boolean failsNullMembership;
+  private final boolean correctsTextAndDurations;
   private final CelAbstractSyntaxTree parsed;
   private final Map<String, Integer> variables = new TreeMap<>();
   private final Map<String, CelType> declarations = new TreeMap<>();
@@ -49,7 +54,8 @@ final class ExpressionChecker {
   private ExpressionChecker(String text, Schema scope, int version) {
     this.scope = scope;
     isInitialVersion = version == ExpressionVersion.INITIAL;
-    failsNullMembership = version == ExpressionVersion.CURRENT;
+    failsNullMembership = ExpressionVersion.failsNullMembership(version);
+    correctsTextAndDurations = version >= ExpressionVersion.CURRENT;
     parsed = CelEnvironment.parseText(text);
   }
 
@@ -80,6 +86,9 @@ final class ExpressionChecker {
         rewriteCall(node.call());
         if (!isInitialVersion) {
           correctFunction(node);
+        }
+        if (correctsTextAndDurations) {
+          correctTextOrDurationFunction(node);
         }
       }
       case COMPREHENSION -> rewriteComprehension(node.comprehension());
@@ -124,10 +133,14 @@ final class ExpressionChecker {
   }
 
   private void rewriteCall(CelMutableCall call) {
-    call.target().filter(target -> !isGlobal(target, "math")).ifPresent(this::rewriteNode);
-    List<CelMutableExpr> arguments = call.args();
-    arguments.forEach(this::rewriteNode);
     String function = call.function();
+    Consumer<CelMutableExpr> rewriter =
+        correctsTextAndDurations && LIST_WRITERS.contains(function)
+            ? this::rewriteWithoutConversion
+            : this::rewriteNode;
+    call.target().filter(target -> !isGlobal(target, "math")).ifPresent(rewriter);
+    List<CelMutableExpr> arguments = call.args();
+    arguments.forEach(rewriter);
     if (ARITHMETIC.contains(function) || ORDERINGS.contains(function)) {
       unifyTypes(arguments, false);
     } else if (EQUALITIES.contains(function)) {
@@ -168,6 +181,40 @@ final class ExpressionChecker {
         }
       }
       default -> {}
+    }
+  }
+
+  /** The elements of a list that is only written as text do not meet each other. */
+  private void rewriteWithoutConversion(CelMutableExpr node) {
+    if (node.getKind() == Kind.LIST) {
+      node.list().elements().forEach(this::rewriteNode);
+    } else {
+      rewriteNode(node);
+    }
+  }
+
+  private void correctTextOrDurationFunction(CelMutableExpr node) {
+    CelMutableCall call = node.call();
+    List<CelMutableExpr> arguments = call.args();
+    CelMutableExpr target = call.target().orElse(null);
+    if (target == null) {
+      if (call.function().equals("duration")
+          && arguments.size() == 1
+          && inferType(arguments.getFirst()).equals(SimpleType.STRING)) {
+        wrapNode(arguments.getFirst(), InternalFunctions.ROUND_DURATION_TEXT);
+      }
+    } else if (LIST_WRITERS.contains(call.function())) {
+      Stream.concat(Stream.of(target), arguments.stream())
+          .filter(operand -> inferType(operand) instanceof ListType)
+          .forEach(list -> wrapNode(list, InternalFunctions.REQUIRE_ELEMENTS));
+    } else if (call.function().equals("indexOf")
+        && arguments.size() == 1
+        && inferType(node).equals(SimpleType.INT)) {
+      node.setCall(
+          CelMutableCall.create(InternalFunctions.FIND_FIRST_INDEX, target, arguments.getFirst()));
+    } else if (List.of("getHours", "getMinutes").contains(call.function())
+        && inferType(target).equals(SimpleType.DURATION)) {
+      wrapNode(target, InternalFunctions.TRUNCATE_DURATION);
     }
   }
 

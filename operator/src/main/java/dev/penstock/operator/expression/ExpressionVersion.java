@@ -15,17 +15,29 @@ public final class ExpressionVersion {
    * A null int that meets a double stays null, {@code in} fails on null, {@code math.trunc} covers
    * all doubles, and the extremum of a list has the type of its elements.
    */
-  public static final int CURRENT = 1;
+  public static final int NULL_AWARE = 1;
+
+  /**
+   * As {@link #NULL_AWARE}. Also, {@code format} and {@code join} convert no int and fail on null,
+   * {@code indexOf} takes an empty text, and durations may be negative or have long fractions.
+   */
+  public static final int CURRENT = 3;
 
   /**
    * As {@link #CURRENT}, but {@code in} stays false on null. An edit gives this to a junction that
-   * started with {@link #INITIAL}, whose expressions may rely on that.
+   * started with {@link #INITIAL}, whose expressions may rely on that. Version 2 is the same
+   * variant of {@link #NULL_AWARE}.
    */
-  public static final int UPGRADED = 2;
+  public static final int UPGRADED = 4;
 
   private static final String PROPERTY = "expressionVersion";
 
   private ExpressionVersion() {}
+
+  /** Returns whether {@code in} fails on null. */
+  public static boolean failsNullMembership(int version) {
+    return version == NULL_AWARE || version == CURRENT;
+  }
 
   /** Returns the version that {@link #addToLogic} added to {@code logic}. */
   public static int readFromLogic(JsonNode logic) {

@@ -8,7 +8,13 @@ import dev.cel.common.types.TypeParamType;
 import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelFunctionBinding;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /** The functions that {@link ExpressionChecker} inserts. Users cannot write their names. */
 final class InternalFunctions {
@@ -21,13 +27,32 @@ final class InternalFunctions {
   /** Rounds towards zero. The {@code math.trunc} of cel-java saturates at the range of an int. */
   static final String TRUNCATE_DOUBLE = "@truncateDouble";
 
+  /** Returns a list, and fails if it has a null, which cel-java would write as text. */
+  static final String REQUIRE_ELEMENTS = "@requireElements";
+
+  /** The {@code indexOf} of cel-java fails on an empty text. */
+  static final String FIND_FIRST_INDEX = "@indexOf";
+
+  /** Writes each long fraction of a duration in nanoseconds, because it overflows in cel-java. */
+  static final String ROUND_DURATION_TEXT = "@duration";
+
+  /** Rounds towards zero to seconds. cel-java rounds a negative duration down before it divides. */
+  static final String TRUNCATE_DURATION = "@truncateDuration";
+
+  private static final Pattern LONG_FRACTION =
+      Pattern.compile("(?<![0-9.])([0-9]{0,20}\\.[0-9]{7,40})[0-9]*+(ns|us|µs|ms|s|m|h)");
+
   private static final String NULL_MEMBER_ERROR = "an operand of 'in' is null";
 
   static final List<CelFunctionDecl> DECLARATIONS =
       List.of(
           declareFunction(WIDEN_INT, SimpleType.DOUBLE, SimpleType.INT),
           declareFunction(REQUIRE_VALUE, TypeParamType.create("T"), TypeParamType.create("T")),
-          declareFunction(TRUNCATE_DOUBLE, SimpleType.DOUBLE, SimpleType.DOUBLE));
+          declareFunction(TRUNCATE_DOUBLE, SimpleType.DOUBLE, SimpleType.DOUBLE),
+          declareFunction(REQUIRE_ELEMENTS, TypeParamType.create("T"), TypeParamType.create("T")),
+          declareFunction(FIND_FIRST_INDEX, SimpleType.INT, SimpleType.STRING, SimpleType.STRING),
+          declareFunction(ROUND_DURATION_TEXT, SimpleType.STRING, SimpleType.STRING),
+          declareFunction(TRUNCATE_DURATION, SimpleType.DURATION, SimpleType.DURATION));
 
   static final List<CelFunctionBinding> BINDINGS =
       List.of(
@@ -39,7 +64,16 @@ final class InternalFunctions {
           CelFunctionBinding.from(
               TRUNCATE_DOUBLE,
               Double.class,
-              value -> value < 0 ? Math.ceil(value) : Math.floor(value)));
+              value -> value < 0 ? Math.ceil(value) : Math.floor(value)),
+          CelFunctionBinding.from(REQUIRE_ELEMENTS, List.class, InternalFunctions::requireElements),
+          CelFunctionBinding.from(
+              FIND_FIRST_INDEX, String.class, String.class, InternalFunctions::findFirstIndex),
+          CelFunctionBinding.from(
+              ROUND_DURATION_TEXT,
+              String.class,
+              text -> LONG_FRACTION.matcher(text).replaceAll(InternalFunctions::formatNanos)),
+          CelFunctionBinding.from(
+              TRUNCATE_DURATION, Duration.class, value -> value.truncatedTo(ChronoUnit.SECONDS)));
 
   private InternalFunctions() {}
 
@@ -72,8 +106,36 @@ final class InternalFunctions {
     return value;
   }
 
-  private static CelFunctionDecl declareFunction(String name, CelType result, CelType operand) {
+  private static List<?> requireElements(List<?> list) throws CelEvaluationException {
+    if (list.stream().anyMatch(NullValue.class::isInstance)) {
+      throw new CelEvaluationException("an element of the list for 'format' or 'join' is null");
+    }
+    return list;
+  }
+
+  private static long findFirstIndex(String text, String part) {
+    int index = new TextSearch(part).findFirst(text, 0);
+    return index < 0 ? -1 : text.codePointCount(0, index);
+  }
+
+  private static String formatNanos(MatchResult component) {
+    ChronoUnit unit =
+        switch (component.group(2)) {
+          case "h" -> ChronoUnit.HOURS;
+          case "m" -> ChronoUnit.MINUTES;
+          case "s" -> ChronoUnit.SECONDS;
+          case "ms" -> ChronoUnit.MILLIS;
+          case "ns" -> ChronoUnit.NANOS;
+          default -> ChronoUnit.MICROS;
+        };
+    return new BigDecimal(component.group(1))
+            .multiply(BigDecimal.valueOf(unit.getDuration().toNanos()))
+            .setScale(0, RoundingMode.HALF_EVEN)
+        + "ns";
+  }
+
+  private static CelFunctionDecl declareFunction(String name, CelType result, CelType... operands) {
     return CelFunctionDecl.newFunctionDeclaration(
-        name, CelOverloadDecl.newGlobalOverload(name, result, operand));
+        name, CelOverloadDecl.newGlobalOverload(name, result, operands));
   }
 }

@@ -95,6 +95,33 @@ class ExpressionTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          '%d %.1f'.format([type + 871687140012345675, kwh]) => string 871687140012345678 2.5 => 345700
+          [namespace, type, kwh].join('-') => string añb-3-2.5 => 3.0
+          [namespace, status].join('/') => is null => NULL_VALUE
+          [status].map(x, x).join() => is null => NULL_VALUE
+          '%s/%s'.format([namespace, status]) => is null => añb/null
+          [namespace, status != null ? status : '-'].join() => string añb- => string añb-
+          namespace.substring(3).indexOf('x') => int -1 => out of range
+          ('😀' + namespace).indexOf('b') + namespace.indexOf('') => int 3 => int 3
+          status.indexOf('x') => overload => overload
+          time + duration(string(kwh / 150) + 'h') => timestamp 61000000001 => duration
+          time + duration('-1m0.25000000001s') => timestamp -59249999999 => timestamp
+          (time - (time + duration('59m59.75s'))).getMinutes() => int -59 => int -60
+          (time - (time + duration('59m59.75s'))).getHours() => int 0 => int -1
+          """)
+  void correctsTextAndDurationFunctionsOnlyInANewVersion(
+      String text, String current, String stored) {
+    assertThat(evaluateText(text)).contains(current);
+    assertThat(evaluateText(text, ExpressionVersion.UPGRADED)).contains(current);
+    assertThat(evaluateText(text, ExpressionVersion.NULL_AWARE)).contains(stored);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"2.5F", "3d", " 1 ", "0x1p3", "1e999", "١٢", "1_0", ".", ""})
   void refusesTextThatIsNoDecimalNumber(String text) {
     for (String function : List.of("double", "int")) {
