@@ -212,7 +212,12 @@ public final class Planner {
       problems.addAll(
           CorrectionCheck.findProblems(
               compiler,
-              graph, delta, transition, restores, splits::isSplit, removals::allowsReset));
+              graph,
+              delta,
+              transition,
+              restores,
+              splits::isSplit,
+              removals::allowsReset));
       if (!problems.isEmpty()) {
         return new PlanResult.Invalid(List.copyOf(problems));
       }
