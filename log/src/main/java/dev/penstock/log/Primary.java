@@ -386,15 +386,31 @@ final class Primary {
     return Quorums.isQuorumEmptied(assignment, this::isEmptied);
   }
 
-  /** Returns whether a sealed replica has no entries although it is known to have held some. */
+  /**
+   * Returns whether a sealed replica has no entries although it is known to have held some, or is
+   * the only one and may have lost some.
+   */
   private boolean isEmptied(String server) {
     return !assignment.founders().containsKey(server)
-        && testServer(server, log.getEndOffset() == 0, Primary::isSealedAndEmpty);
+        && testServer(
+            server, log.getEndOffset() == 0 || isOnlyReplicaDamaged(), Primary::isSealedAndEmpty);
+  }
+
+  private boolean isOnlyReplicaDamaged() {
+    return assignment.replicas().size() == 1
+        && !replica.isTrusted()
+        && context.store().hasUnreadableSegment();
   }
 
   private void logEmptiedReplicas() {
     if (!hasLoggedEmptiedReplicas) {
       hasLoggedEmptiedReplicas = true;
+      if (isOnlyReplicaDamaged()) {
+        LOGGER.error(
+            "Not serving logId={}: its only replica has a segment with a corrupt header",
+            log.getLogId());
+        return;
+      }
       LOGGER.error(
           "Not serving logId={}: the disks of servers={} no longer hold it. Restore their data"
               + " directories, or stop them and accept the loss with: penstock admin declare-lost",

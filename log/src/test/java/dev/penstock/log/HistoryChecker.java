@@ -46,6 +46,12 @@ final class HistoryChecker {
             releasedOffsets.getOrDefault(logId, OffsetRanges.EMPTY).findNextAbsent(startOffset));
   }
 
+  /** Forgets the history of a log whose loss an operator has accepted. */
+  void forgetLog(long logId) {
+    entries.remove(logId);
+    commitOffsetsByGeneration.remove(logId);
+  }
+
   int countEntries() {
     return entries.values().stream().mapToInt(Map::size).sum();
   }

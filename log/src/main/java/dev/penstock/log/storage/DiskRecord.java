@@ -19,6 +19,7 @@ record DiskRecord(
   static final int HEADER_BYTES = 41;
   static final int MAX_BYTES = HEADER_BYTES + (64 << 20);
   private static final int CHECKSUM_BYTES = Integer.BYTES;
+  private static final int TYPE_POSITION = CHECKSUM_BYTES + Integer.BYTES;
 
   int getSize() {
     return HEADER_BYTES + payload.length;
@@ -47,6 +48,17 @@ record DiskRecord(
     return size < HEADER_BYTES || size > MAX_BYTES ? -1 : size;
   }
 
+  /** Returns whether the unverified record at {@code position} has a known type. */
+  static boolean hasKnownType(ByteBuffer buffer, int position) {
+    byte type = buffer.get(position + TYPE_POSITION);
+    return type >= ENTRY && type <= REMOVAL;
+  }
+
+  /** Returns the unverified log id of the record at {@code position}. */
+  static long peekLogId(ByteBuffer buffer, int position) {
+    return buffer.getLong(position + TYPE_POSITION + 1);
+  }
+
   /**
    * Decodes the record at {@code position}, or returns null if it is incomplete or corrupt. An
    * entry's payload is left empty unless {@code copiesEntryPayload}.
@@ -64,7 +76,7 @@ record DiskRecord(
     if (fields.getInt() != (int) checksum.getValue()) {
       return null;
     }
-    byte type = fields.position(CHECKSUM_BYTES + Integer.BYTES).get();
+    byte type = fields.position(TYPE_POSITION).get();
     byte[] payload = new byte[type != ENTRY || copiesEntryPayload ? size - HEADER_BYTES : 0];
     fields.get(HEADER_BYTES, payload);
     return new DiskRecord(

@@ -57,6 +57,7 @@ public final class LogStore {
   private final SpillFile.Context files;
   private final ArrayDeque<SpillFile> deletableFiles = new ArrayDeque<>();
   private final Shard.Account logCount;
+  private final boolean hasUnreadableSegment;
   private long nextSpillSequence;
   private boolean isDeleting;
   private long logLimitBytes = Long.MAX_VALUE;
@@ -93,6 +94,7 @@ public final class LogStore {
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(files);
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());
+    hasUnreadableSegment = scan.hasUnreadableSegment();
     nextSpillSequence = scan.getNextSpillSequence();
     scan.getLogs()
         .forEach((logId, found) -> logs.put(logId, LogRestorer.restoreLog(this, logId, found)));
@@ -127,6 +129,11 @@ public final class LogStore {
   /** Returns whether a backfill or a merge would delay no reclamation, and has space. */
   public boolean canWriteRetainedFiles() {
     return !wal.isReclamationLate() && !isWriteBlocked() && budget.getRetentionLimitBytes() > 0;
+  }
+
+  /** Returns whether any log that was found at the start may have lost its latest entries. */
+  public boolean hasUnreadableSegment() {
+    return hasUnreadableSegment;
   }
 
   public List<StoredLog> getLogs() {

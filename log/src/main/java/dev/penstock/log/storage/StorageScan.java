@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class StorageScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(StorageScan.class);
   private static final int READ_BYTES = 1 << 20;
+  private static final int MAX_FIRST_RECORD_BYTES = 4 << 10;
 
   /** What the disk holds of one log. */
   static final class FoundLog {
@@ -51,6 +54,8 @@ final class StorageScan {
   private final List<SegmentFile> unusedFiles = new ArrayList<>();
   private final List<SpillFile> spillFiles = new ArrayList<>();
   private final Map<Long, FoundLog> logs = new LinkedHashMap<>();
+  private final List<String> unreadableNames = new ArrayList<>();
+  private final Set<Long> seenLogIds = new HashSet<>();
   private ByteBuffer window = ByteBuffer.allocate(0);
   private int windowPosition;
 
@@ -69,6 +74,9 @@ final class StorageScan {
         if (name.startsWith(SegmentFile.NAME_PREFIX)) {
           scan.openSegment(disk, name);
         }
+      }
+      if (scan.hasUnreadableSegment()) {
+        throw new IOException("Segments have a corrupt header: files=" + scan.unreadableNames);
       }
       scan.replaySegments(true, visitor);
     } finally {
@@ -116,6 +124,10 @@ final class StorageScan {
     return unusedFiles;
   }
 
+  boolean hasUnreadableSegment() {
+    return !unreadableNames.isEmpty();
+  }
+
   Map<Long, FoundLog> getLogs() {
     return logs;
   }
@@ -143,42 +155,71 @@ final class StorageScan {
     int capacity = (int) Math.min(Integer.MAX_VALUE, handle.getSize());
     SegmentFile file = new SegmentFile(disk, name, capacity, handle);
     Segment segment = Segment.readHeader(file);
-    if (segment == null) {
+    if (segment != null) {
+      segments.add(segment);
+    } else if (Segment.isErased(file)) {
       unusedFiles.add(file);
     } else {
-      segments.add(segment);
+      // The file stays, so that no later start forgets the loss.
+      handle.close();
+      unreadableNames.add(name);
+      LOGGER.error(
+          "A segment has a corrupt header, so its records are lost: file={}. Logs with one replica"
+              + " wait until you accept that: stop the server, delete the file, and start it",
+          name);
     }
   }
 
-  /** Replays until two consecutive invalid records, so one corrupt payload costs only itself. */
+  /** Replays each valid record, so a corrupt range costs only the records in it. */
   private void replaySegment(Segment segment, boolean copiesPayloads, RecordVisitor visitor)
       throws IOException {
     window.limit(0);
     windowPosition = 0;
-    boolean isPreviousValid = true;
-    for (int position = Segment.HEADER_BYTES; ; ) {
+    int validEndPosition = Segment.HEADER_BYTES;
+    for (int position = validEndPosition;
+        position <= segment.file.getCapacity() - DiskRecord.HEADER_BYTES; ) {
       int headerIndex = loadRange(segment, position, DiskRecord.HEADER_BYTES);
       int size = DiskRecord.peekSize(window, headerIndex);
-      if (size < 0 || size > segment.file.getCapacity() - position) {
-        return;
+      DiskRecord record = null;
+      if (size >= 0
+          && size <= segment.file.getCapacity() - position
+          && (position == validEndPosition || isPlausibleRecord(headerIndex, size))) {
+        int index = loadRange(segment, position, size);
+        record = DiskRecord.decode(window, index, segment.seed, copiesPayloads);
       }
-      int index = loadRange(segment, position, size);
-      DiskRecord record = DiskRecord.decode(window, index, segment.seed, copiesPayloads);
-      if (record == null && !isPreviousValid) {
-        return;
+      if (record == null) {
+        position = skipUnknownTypes(position + 1);
+        continue;
       }
-      if (record != null) {
-        if (!isPreviousValid) {
-          LOGGER.warn(
-              "Skipped a corrupt record: file={}, endPosition={}",
-              segment.file.getName(),
-              position);
-        }
-        visitor.visitRecord(segment, position, size, record);
+      if (position > validEndPosition) {
+        LOGGER.warn(
+            "Skipped corrupt or torn records: file={}, startPosition={}, endPosition={}",
+            segment.file.getName(),
+            validEndPosition,
+            position);
       }
-      isPreviousValid = record != null;
+      seenLogIds.add(record.logId());
+      visitor.visitRecord(segment, position, size, record);
       position += size;
+      validEndPosition = position;
     }
+  }
+
+  /** Bounds the checksums of a search. The first record of a log is its small state. */
+  private boolean isPlausibleRecord(int index, int size) {
+    return DiskRecord.hasKnownType(window, index)
+        && (size <= MAX_FIRST_RECORD_BYTES
+            || seenLogIds.contains(DiskRecord.peekLogId(window, index)));
+  }
+
+  /** Returns the first position from {@code position} on that the window does not rule out. */
+  private int skipUnknownTypes(int position) {
+    int index = position - windowPosition;
+    while (index <= window.limit() - DiskRecord.HEADER_BYTES
+        && !DiskRecord.hasKnownType(window, index)) {
+      index++;
+    }
+    return windowPosition + index;
   }
 
   /** Moves the window over a range of the file, and returns the range's index in the window. */
