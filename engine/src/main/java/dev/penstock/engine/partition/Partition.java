@@ -1,6 +1,8 @@
 package dev.penstock.engine.partition;
 
 import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.api.Partitions;
 import dev.penstock.engine.api.Partitions.AppendRequest;
@@ -27,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One ingestor partition on its primary. It decides whether a request is a duplicate, is refused,
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 public final class Partition {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Partition.class);
 
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
@@ -98,6 +103,21 @@ public final class Partition {
     entries = new PartitionWriter(loop, log, failures, outbox, receipts, commits);
     outages = new OutageRecorder(loop, log, entries, this::readAvailableDuration);
     durableRevision = getRevision();
+    logRestoredHead();
+  }
+
+  /** A cold backup has no archive from which to print where its partitions end. */
+  private void logRestoredHead() {
+    long nextNumber = writer.getState().getStream(partitionId).head().nextRecordNumber();
+    if (getRevision() > 0
+        && nextNumber < RestoreEpoch.fromGeneration(writer.getGeneration()).getMinRecordNumber()) {
+      LOGGER.info(
+          "Continuing a restored partition: ingestor={}, revision={}, nextId={}{}",
+          log.getItem().nodeId(),
+          getRevision(),
+          Origin.getIdPrefix(partitionId),
+          nextNumber);
+    }
   }
 
   public ServingLog getLog() {

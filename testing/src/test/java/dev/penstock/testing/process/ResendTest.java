@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -95,6 +97,19 @@ final class ResendTest extends ClusterFixture {
       for (long sequence : List.of(60L, 61L, 100L, 102L, 104L, 106L, 108L, 110L, 55L)) {
         receiptsBySequence.put(sequence, requireAccepted(restored, "restored.in", sequence));
       }
+      List<String> nextIdLines = new ArrayList<>();
+      JsonNode summary =
+          JsonMapper.shared()
+              .readTree(
+                  runOn(restored, "restore", archive, "--dry-run", "--output=json")
+                      .replaceFirst("^[^{]*", ""));
+      for (JsonNode ingestor : summary.path("ingestors")) {
+        if (ingestor.path("id").asString().equals("restored.in")) {
+          ingestor.path("nextIds").forEach(id -> nextIdLines.add("nextId=" + id.asString() + "\n"));
+        }
+      }
+      assertThat(nextIdLines).hasSize(3);
+      assertThat(restored.readLog("data-1")).contains(nextIdLines);
       new Change(restored).putNode("restored.in", INGESTOR + ", partitions: 2").commit();
 
       assertThat(postRecords(restored, "restored.in", 1).statusCode()).isEqualTo(409);

@@ -22,7 +22,7 @@ final class RepartitionGraph {
   final boolean hasWindow;
   private final RandomGenerator random;
   private final int[] partitionCounts;
-  boolean hasHadUnkeyedStep;
+  private boolean hasUnkeyedStep;
   private int version;
 
   RepartitionGraph(RandomGenerator random, boolean hasOwnEventTimes) {
@@ -39,6 +39,11 @@ final class RepartitionGraph {
 
   List<String> listIngestorIds() {
     return IntStream.range(0, partitionCounts.length).mapToObj(index -> "p.in" + index).toList();
+  }
+
+  /** Returns whether, after the latest edit, the order of several partitions decides an output. */
+  boolean dependsOnPartitionOrder() {
+    return partitionCounts.length > 1 || (hasUnkeyedStep && partitionCounts[0] > 1);
   }
 
   List<Operation> createNodes() {
@@ -94,7 +99,7 @@ final class RepartitionGraph {
 
   /** A second step without the key merges the junction's logs into one. */
   private Operation putDeduplicate(boolean hasUnkeyedStep) {
-    hasHadUnkeyedStep |= hasUnkeyedStep;
+    this.hasUnkeyedStep = hasUnkeyedStep;
     return put(
         "p.unique",
         "'kind': 'junction', 'inputs': ['%s'], 'steps': [{'filter': 'index > -%d'}, {'deduplicate': {'fields': ['code', 'index', 'key'], 'within': '30d'}}%s]"

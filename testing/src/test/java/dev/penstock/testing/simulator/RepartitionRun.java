@@ -56,6 +56,10 @@ final class RepartitionRun {
   private final Map<Object, Long> rowCountsByKey = new LinkedHashMap<>();
   private final List<String> actionLog = new ArrayList<>();
   private final Set<String> originalIds = new HashSet<>();
+
+  /** The revisions of the original cluster whose records may get a restore tag. */
+  private final Set<Long> taggedRevisions = new HashSet<>();
+
   private Simulation simulation;
   private SimulatedCluster cluster;
   private FaultSchedule faults;
@@ -275,9 +279,15 @@ final class RepartitionRun {
 
   private void submitChange(List<Operation> operations, Runnable onActive) {
     logAction(operations);
+    boolean allowsTags = originalIds.isEmpty() && graph.dependsOnPartitionOrder();
     cluster.submitUntilActive(
         new ChangeRequest("change-" + ++changeCount, "operator", "", null, null, false, operations),
-        _ -> onActive.run());
+        view -> {
+          if (allowsTags) {
+            taggedRevisions.add(view.revision());
+          }
+          onActive.run();
+        });
   }
 
   private void scheduleClient(int maxDelayMillis, Runnable action) {
@@ -351,7 +361,7 @@ final class RepartitionRun {
         expected,
         output ->
             List.of(
-                removeRestoreTag(output.id()),
+                removeRestoreTag(output),
                 output.fields().get("index"),
                 output.fields().get("first"),
                 output.fields().get("second")));
@@ -377,15 +387,14 @@ final class RepartitionRun {
   }
 
   /**
-   * Only a record of the backup may have a tag, and only where several ingestors meet or a {@code
-   * deduplicate} ignores the key.
+   * Only a record of the backup may have a tag, and only if in its revision several ingestors meet,
+   * or a {@code deduplicate} over several partitions ignores the key.
    */
-  private String removeRestoreTag(String id) {
-    String recordId = id.replaceFirst("/@\\w+$", "");
-    return (graph.listIngestorIds().size() > 1 || graph.hasHadUnkeyedStep)
-            && originalIds.contains(recordId)
+  private String removeRestoreTag(RunHistory.Output output) {
+    String recordId = output.id().replaceFirst("/@\\w+$", "");
+    return taggedRevisions.contains(output.revision()) && originalIds.contains(recordId)
         ? recordId
-        : id;
+        : output.id();
   }
 
   private void checkCorrections(Map<Object, List<Map<String, Object>>> intervalsByKey) {
