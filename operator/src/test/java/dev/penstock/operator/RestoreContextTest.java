@@ -45,6 +45,41 @@ final class RestoreContextTest {
     assertThat(fixture.reorderedCount).isEqualTo(1);
   }
 
+  /** The backup knows neither the key b nor that the second partition sends the key a. */
+  @ParameterizedTest
+  @CsvSource({"a", "b"})
+  void passesTheRecordsOfASourceThatFirstSentTheKeyAfterTheCut(String meter) {
+    restoreSortWithHeldRecord();
+    fixture.inputPartitionIds = Set.of(1L, 2L);
+    processReading(meter, 6);
+    processReading(meter, 100);
+    fixture.ingestTimeNanos += 11 * SECOND;
+    fixture.partitionId = 2;
+    processReading(meter, 5);
+    processReading(meter, 50);
+
+    assertThat(fixture.failures).isEmpty();
+    assertThat(fixture.reorderedCount).isEqualTo(2);
+
+    // It is also too late for its own source.
+    processReading(meter, 7);
+    assertThat(fixture.failures).hasSize(1);
+  }
+
+  @Test
+  void failsALateRecordFromAfterTheRestore() {
+    restoreSortWithHeldRecord();
+    fixture.inputPartitionIds = Set.of(1L, 2L);
+    fixture.ingestTimeNanos += 3600 * SECOND;
+    long nowSeconds = fixture.ingestTimeNanos / SECOND;
+    processReading("b", nowSeconds);
+    fixture.ingestTimeNanos += 11 * SECOND;
+    fixture.partitionId = 2;
+    processReading("b", nowSeconds - 1);
+
+    assertThat(fixture.failures).hasSize(1);
+  }
+
   @Test
   void passesTheRecordsOfASourceThatContinuesAfterTheIdleTimeout() {
     restoreSortWithHeldRecord();

@@ -170,9 +170,10 @@ final class WindowBatch {
       isLate = addToWindows(entry, row, rule, isSkewed);
     } else if (isSkewed) {
       failRow(row, "more than maxClockSkew after the ingest time");
-    } else if (provenance == null
-        ? entry.hasReleasedAfter(timeNanos)
-        : timeNanos < entry.watermarkNanos) {
+    } else if ((provenance == null
+            ? entry.hasReleasedAfter(timeNanos)
+            : timeNanos < entry.watermarkNanos)
+        && !closer.mayBeLateByRestore(entry, getSourceId(entry, row), timeNanos)) {
       // A key also looks idle while a window or sort upstream holds its records.
       failRow(row, "before that of a record which the sort has already released for this key");
     } else {
@@ -188,6 +189,10 @@ final class WindowBatch {
               : 0);
     }
     emitWindows(entry, closer.removeExcessWindows(entry), row);
+  }
+
+  private long getSourceId(KeyWindows entry, int row) {
+    return isRekeyed ? input.getPartitionId(row) : entry.partitionId;
   }
 
   /** Holds the row in a sort, or emits it if a newer record has left early. */
@@ -393,7 +398,7 @@ final class WindowBatch {
     KeyProgress progress = entry.progress == null ? new KeyProgress(0) : entry.progress;
     entry.progress = progress;
     long watermarkNanos = timeNanos - timing.latenessNanos();
-    long sourceId = isRekeyed ? input.getPartitionId(row) : entry.partitionId;
+    long sourceId = getSourceId(entry, row);
     boolean isNewSource = progress.findSource(sourceId, isRekeyed) == null;
     if (laggingInputNanos == 0) {
       progress.advanceLaggingInput(sourceId, isRekeyed, watermarkNanos, nowNanos);

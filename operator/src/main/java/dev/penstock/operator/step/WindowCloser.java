@@ -1,6 +1,7 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StreamHistory;
@@ -232,6 +233,23 @@ final class WindowCloser {
                 source.watermarkNanos < timeNanos
                     && isInterruptedByRestore(source.lastNanos)
                     && !hasEnded(source));
+  }
+
+  /**
+   * Returns whether the original of a restored cluster can have accepted a record in time, which is
+   * now late only because another source has sent the key again first. The backup does not know
+   * which sources sent a key after its cut.
+   */
+  boolean mayBeLateByRestore(KeyWindows entry, long sourceId, long timeNanos) {
+    List<RestoreGap> gaps = state.restores().gaps();
+    if (gaps.isEmpty()
+        || timeNanos >= step.timing().getEventTimeLimitNanos(gaps.getLast().restoreNanos())
+        || !hasOtherIngestors(entry)) {
+      return false;
+    }
+    KeyProgress.Source source =
+        entry.progress == null ? null : entry.progress.findSource(sourceId, isRekeyed);
+    return source == null || source.watermarkNanos <= timeNanos;
   }
 
   /** Returns whether a source that still sends the key has not passed {@code window}. */
