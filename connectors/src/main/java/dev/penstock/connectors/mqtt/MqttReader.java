@@ -68,6 +68,11 @@ final class MqttReader implements SessionThread.Body {
   /** Whether the filters were granted by the present broker. The stored ones name no address. */
   private boolean isGrantedByBroker;
 
+  /** The position that has the restore epoch in which the filters were last granted. */
+  private final String restorePositionName;
+
+  private final long restoreEpoch;
+
   private DeferredFilters deferred = new DeferredFilters(List.of(), List.of());
 
   MqttReader(MqttSource settings, SourceConnection.Context context) {
@@ -106,12 +111,18 @@ final class MqttReader implements SessionThread.Body {
         statesByFilter.keySet().stream()
             .map(filter -> new TopicPattern(filter, Schema.of()))
             .toList();
-    hasSubscribed = statesByFilter.containsValue(GRANTED);
+    restorePositionName = "mqtt-restore\n" + settings.clientId();
+    restoreEpoch = context.restoreEpoch().value();
+    // The original of a restored cluster may have edited the session's filters after the cut.
+    boolean knowsSession =
+        context.positions().getOrDefault(restorePositionName, 0L) == restoreEpoch;
+    hasSubscribed = knowsSession && statesByFilter.containsValue(GRANTED);
     inheritancePositionName = "mqtt-inherited\n" + settings.clientId();
     hasInheritedSession = context.positions().containsKey(inheritancePositionName);
     sessionPositionName = "mqtt-granted\n" + settings.clientId();
     isGrantedByBroker =
-        context.positions().getOrDefault(sessionPositionName, -1L) == settings.hashSession();
+        knowsSession
+            && context.positions().getOrDefault(sessionPositionName, -1L) == settings.hashSession();
   }
 
   @Override
@@ -235,6 +246,9 @@ final class MqttReader implements SessionThread.Body {
             state == GRANTED && !filters.contains(filter) ? REQUESTED : state));
     if (isGrantedByBroker) {
       positions.put(sessionPositionName, settings.hashSession());
+      if (restoreEpoch != 0) {
+        positions.put(restorePositionName, restoreEpoch);
+      }
     }
     filterEpochs.collectPositions(positions);
     writer.commitPositions(session, positions);
