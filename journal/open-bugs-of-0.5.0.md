@@ -16,5 +16,5 @@ The causes are from reading the code, and the fixes are untried.
 `ReprocessChecker` accepts one id at two emitters after a reprocess. `StreamRules.losesEmitter` permits a split when an emitter leaves and its sink stays. `StreamCluster` accepts every refusal that names `allowReorder`.
 `StateChangeTest` has no order across sinks, `MessageFilterTest` does not check the letter for a new address, and `SilenceReferenceTest` does not derive outages.
 
-**Leads.** `pollDiskFull` asks only the first shard. A cold restore prints no `nextIds`.
+**Leads.** `pollDiskFull` asks only the first shard.
 Seed 70170 of `streams` timed out once after its faults.

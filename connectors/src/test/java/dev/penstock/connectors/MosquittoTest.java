@@ -604,6 +604,7 @@ class MosquittoTest {
             createIngestor(version),
             Map.copyOf(positions),
             hashes,
+            List.of(),
             update -> CompletableFuture.runAsync(() -> positions.putAll(update)));
     SourceConnection removed = fixture.registry.finishSource(state, finished::countDown);
     resources.add(removed::close);

@@ -1,14 +1,14 @@
 package dev.penstock.connectors.kafka;
 
-import static dev.penstock.connectors.kafka.KafkaReader.FINAL_SUFFIX;
-
 import dev.penstock.connectors.session.AccessSettings.Credentials;
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.core.connector.SourceConnection.FinalState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -29,15 +29,16 @@ final class FinalOffsets {
    * A cluster that has left the definition may be gone. Its failure is retried only until its
    * offsets expire, and not if other addresses have reached every topic that the source has read.
    */
-  static void commitEverywhere(KafkaSource settings, Map<String, Long> stored, Session session)
+  static void commitEverywhere(KafkaSource settings, FinalState state, Session session)
       throws Exception {
+    Map<String, Long> stored = state.positions();
     if (stored.isEmpty()) {
       return;
     }
     Set<String> unmarkedNames = new HashSet<>(stored.keySet());
     unmarkedNames.removeIf(name -> !name.startsWith(KafkaPositions.PREFIX));
     unmarkedNames.removeAll(
-        commitOffsets(settings, settings.topics(), session.getCredentials(), stored, session));
+        commitOffsets(settings, settings.topics(), session.getCredentials(), state, session));
     IOException retriedFailure = null;
     for (FormerClusters.Former former : FormerClusters.listSources(settings, stored)) {
       KafkaSource source = former.source();
@@ -47,7 +48,7 @@ final class FinalOffsets {
                 source,
                 List.of(),
                 session.resolveCredentials(source.cluster().access()),
-                stored,
+                state,
                 session));
       } catch (ExecutionException | TimeoutException | RuntimeException e) {
         session.checkCurrent();
@@ -71,7 +72,7 @@ final class FinalOffsets {
       KafkaSource settings,
       List<String> topicNames,
       Credentials credentials,
-      Map<String, Long> stored,
+      FinalState state,
       Session session)
       throws ExecutionException, InterruptedException, TimeoutException {
     Admin admin = Admin.create(KafkaReader.createConfig(settings, credentials, session));
@@ -79,20 +80,31 @@ final class FinalOffsets {
       // Kafka deletes a group's offsets with their topic.
       Map<String, TopicDescription> topics =
           session.waitFor(TopicDiscovery.describeTopics(admin, topicNames));
-      KafkaPositions positions = new KafkaPositions(stored);
+      KafkaPositions positions = new KafkaPositions(state.positions());
       Map<TopicPartition, String> names = KafkaPositions.namePartitions(topics);
+      Map<TopicPartition, OffsetAndMetadata> groupOffsets =
+          session.waitFor(
+              admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata());
       // The group also has this ingestor's offsets for the topics of its earlier definitions.
-      session
-          .waitFor(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata())
-          .forEach((partition, group) -> {
-            OffsetAndMetadata own =
-                group == null ? null : positions.findStoredOffset(group.metadata());
-            if (own != null && !KafkaReader.isAfter(group, own)) {
-              names.putIfAbsent(partition, group.metadata());
-            }
-          });
+      groupOffsets.forEach((partition, group) -> {
+        if (group != null && !GroupHistory.isFinal(group)) {
+          String name = GroupHistory.getPositionName(group);
+          OffsetAndMetadata own = positions.findStoredOffset(name);
+          if (own != null && !KafkaReader.isAfter(group, own)) {
+            names.putIfAbsent(partition, name);
+          }
+        }
+      });
       var offsets =
-          positions.createGroupOffsets(names, " " + System.currentTimeMillis() + FINAL_SUFFIX);
+          positions.createGroupOffsets(
+              names,
+              (partition, offset) ->
+                  GroupHistory.readHistory(
+                          Objects.requireNonNull(names.get(partition)),
+                          groupOffsets.get(partition),
+                          state.restoreGaps(),
+                          true)
+                      .formatFinalSuffix(state.nodeId(), offset));
       if (!offsets.isEmpty()) {
         session.waitFor(admin.alterConsumerGroupOffsets(settings.group(), offsets).all());
       }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -81,17 +82,22 @@ final class KafkaPositions {
   }
 
   /**
-   * Returns the offsets for a consumer group, each with its name and {@code suffix} as the
-   * metadata.
+   * Returns the offsets for a consumer group, each with its name and the result of {@code
+   * suffixFormatter} as the metadata.
    */
   Map<TopicPartition, OffsetAndMetadata> createGroupOffsets(
-      Map<TopicPartition, String> names, String suffix) {
+      Map<TopicPartition, String> names,
+      BiFunction<TopicPartition, OffsetAndMetadata, String> suffixFormatter) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     names.forEach((partition, name) -> {
       OffsetAndMetadata found = findOffset(name);
       if (found != null) {
         offsets.put(
-            partition, new OffsetAndMetadata(found.offset(), found.leaderEpoch(), name + suffix));
+            partition,
+            new OffsetAndMetadata(
+                found.offset(),
+                found.leaderEpoch(),
+                name + suffixFormatter.apply(partition, found)));
       }
     });
     return offsets;

@@ -45,18 +45,13 @@ final class KafkaReader implements SessionThread.Body {
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   static final int REQUEST_TIMEOUT_MILLIS = 10_000;
 
-  /**
-   * Ends the metadata of a group offset that its ingestor will not read beyond, after the epoch
-   * milliseconds of its commit.
-   */
-  static final String FINAL_SUFFIX = " final";
-
   private static final byte[] NO_BYTES = {};
 
   /** The position that has the restore epoch in which the group last got this source's offsets. */
   private static final String RESTORE_POSITION = "kafka-restore";
 
   private final KafkaSource settings;
+  private final String nodeId;
   private final SourceWriter<ConsumerRecord<byte[], byte[]>> writer;
 
   /** The next offsets to read, as submitted. */
@@ -91,6 +86,7 @@ final class KafkaReader implements SessionThread.Body {
         FormerClusters.createUpdate(
             settings, context.ingestor().path("source"), context.positions());
     this.settings = settings;
+    nodeId = context.nodeId();
     restoreEpoch = context.restoreEpoch().value();
     restoreGaps = context.restoreGaps();
     isGroupFromBeforeRestore =
@@ -184,6 +180,7 @@ final class KafkaReader implements SessionThread.Body {
     private final FetchMemory memory;
     private Map<String, TopicDescription> assignedTopics = Map.of();
     private Map<TopicPartition, String> positionNames = Map.of();
+    private final Map<TopicPartition, GroupHistory> histories = new HashMap<>();
     private final GroupOffsetCommitter committer;
 
     Assignment(
@@ -273,6 +270,7 @@ final class KafkaReader implements SessionThread.Body {
         StartOffsetFinder finder =
             new StartOffsetFinder(
                 settings,
+                nodeId,
                 session,
                 admin,
                 submittedOffsets,
@@ -282,12 +280,16 @@ final class KafkaReader implements SessionThread.Body {
                         && (isStartedBeforeRestore || submittedOffsets.hasTopic(topic)),
                 restoreGaps,
                 this::addGap);
-        seekToOffsets(finder.findStartOffsets(consumer, reachable), true);
-        if (hasNewPartition || isGroupFromBeforeRestore) {
-          // The group shows that it is in use before any message is read.
+        seekToOffsets(finder.findStartOffsets(consumer, reachable, histories), true);
+        boolean commitsAtOnce = hasNewPartition || isGroupFromBeforeRestore;
+        if (commitsAtOnce || !histories.values().stream().allMatch(GroupHistory::isStarted)) {
           writer.commitPositions(session, Map.of());
+          histories.replaceAll((_, history) -> history.addStart());
+        }
+        if (commitsAtOnce) {
+          // The group shows that it is in use before any message is read.
           session.checkCurrent();
-          consumer.commitSync(durableOffsets.createGroupOffsets(names, ""));
+          consumer.commitSync(createGroupOffsets());
         }
         if (isGroupFromBeforeRestore && leaderless.isEmpty()) {
           writer.commitPositions(session, Map.of(RESTORE_POSITION, restoreEpoch));
@@ -460,9 +462,15 @@ final class KafkaReader implements SessionThread.Body {
       submittedOffsets.applyUpdate(positions);
     }
 
+    private Map<TopicPartition, OffsetAndMetadata> createGroupOffsets() {
+      return durableOffsets.createGroupOffsets(
+          positionNames,
+          (partition, _) -> Objects.requireNonNull(histories.get(partition)).formatSuffix());
+    }
+
     /** A primary that resumes after a pause must not overwrite its successor's offsets. */
     private boolean tryCommitOffsets() throws InterruptedException {
-      var offsets = durableOffsets.createGroupOffsets(positionNames, "");
+      var offsets = createGroupOffsets();
       if (!committer.isCommitted(offsets)) {
         if (System.nanoTime() - confirmedNanos > COMMIT_INTERVAL_NANOS) {
           submitOffsets(Map.of());

@@ -80,6 +80,6 @@ public record KafkaSource(
   @Override
   public void acknowledgeAppended(SourceConnection.FinalState state, SessionThread.Session session)
       throws Exception {
-    FinalOffsets.commitEverywhere(this, state.positions(), session);
+    FinalOffsets.commitEverywhere(this, state, session);
   }
 }

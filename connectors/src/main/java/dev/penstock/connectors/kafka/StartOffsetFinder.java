@@ -7,10 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
@@ -29,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StartOffsetFinder(
     KafkaSource settings,
+    String nodeId,
     Session session,
     Admin admin,
     KafkaPositions submittedOffsets,
@@ -36,9 +34,6 @@ record StartOffsetFinder(
     Predicate<String> isTopicFromBeforeRestore,
     List<RestoreGap> restoreGaps,
     GapListener gaps) {
-  private static final Pattern TIMED_MARK =
-      Pattern.compile(" (\\d{1,18})" + KafkaReader.FINAL_SUFFIX);
-
   /** Learns of messages that Kafka has lost. */
   interface GapListener {
     void addGap(TopicPartition partition, long expectedOffset, long nextOffset);
@@ -65,8 +60,12 @@ record StartOffsetFinder(
     return offsets;
   }
 
+  /** Also puts the group's history of each of {@code partitions} in {@code histories}. */
   Map<TopicPartition, OffsetAndMetadata> findStartOffsets(
-      KafkaConsumer<?, ?> consumer, Set<TopicPartition> partitions) throws Exception {
+      KafkaConsumer<?, ?> consumer,
+      Set<TopicPartition> partitions,
+      Map<TopicPartition, GroupHistory> histories)
+      throws Exception {
     Map<TopicPartition, OffsetAndMetadata> groupOffsets = fetchGroupOffsets();
     Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(partitions);
     var ends =
@@ -110,42 +109,48 @@ record StartOffsetFinder(
         start = beginning;
       }
       offsets.put(partition, start);
+      histories.put(partition, readHistory(partition, groupOffsets.get(partition)));
     });
     return offsets;
-  }
-
-  /** A final mark of release 0.4.0 has no time. */
-  private boolean isMarkedInRestoreGap(OffsetAndMetadata group) {
-    Matcher mark = TIMED_MARK.matcher(group.metadata());
-    long timeNanos = mark.find() ? TimeUnit.MILLISECONDS.toNanos(Long.parseLong(mark.group(1))) : 0;
-    return restoreGaps.stream()
-        .anyMatch(gap -> timeNanos > gap.cutNanos() && timeNanos < gap.restoreNanos());
   }
 
   /** Returns the ingestor's own offset or else the group's, or null if neither applies. */
   private @Nullable OffsetAndMetadata findKnownOffset(
       TopicPartition partition, @Nullable OffsetAndMetadata group) {
-    String name = Objects.requireNonNull(positionNames.get(partition));
-    OffsetAndMetadata own = submittedOffsets.findOffset(name);
+    OffsetAndMetadata own =
+        submittedOffsets.findOffset(Objects.requireNonNull(positionNames.get(partition)));
     if (group == null) {
       return own;
     }
-    boolean isOfThisLog = KafkaPositions.isSameLog(name, group.metadata().replaceFirst(" .*", ""));
-    if (isOfThisLog
-        && (isTopicFromBeforeRestore.test(partition.topic()) || isMarkedInRestoreGap(group))) {
-      // The original cluster read beyond the cut, perhaps in partitions that were added since.
-      return own;
+    GroupHistory history = readHistory(partition, group);
+    GroupHistory.Event latest = history.findLatestEvent();
+    if (latest == null) {
+      return own != null || group.metadata().startsWith(KafkaPositions.PREFIX) ? own : group;
     }
-    if (isOfThisLog && group.metadata().endsWith(KafkaReader.FINAL_SUFFIX)) {
-      // Another ingestor may have read further while this one had no source.
-      return own == null || KafkaReader.isAfter(group, own) ? group : own;
-    }
-    if (own == null && isOfThisLog) {
+    OffsetAndMetadata finalOffset = latest.finalOffset();
+    if (own == null && finalOffset == null) {
       throw new IllegalStateException(
           ("Another ingestor reads with group=%s, or was removed before it committed its last offsets."
                   + " Use another group, or reset the group's offsets to read again from there: partition=%s, offset=%d")
               .formatted(settings.group(), partition, group.offset()));
     }
-    return own != null || group.metadata().startsWith(KafkaPositions.PREFIX) ? own : group;
+    if (own == null) {
+      return finalOffset;
+    }
+    // Its own finish is beyond its offset only if it followed the cut, whatever the clocks say.
+    boolean isOwnFinish =
+        history.isFromBeforeRestore(latest) && latest.nodeIdHash() == nodeId.hashCode();
+    // Another ingestor may have read further while this one had no source.
+    return finalOffset != null && !isOwnFinish && KafkaReader.isAfter(finalOffset, own)
+        ? finalOffset
+        : own;
+  }
+
+  private GroupHistory readHistory(TopicPartition partition, @Nullable OffsetAndMetadata group) {
+    return GroupHistory.readHistory(
+        Objects.requireNonNull(positionNames.get(partition)),
+        group,
+        restoreGaps,
+        isTopicFromBeforeRestore.test(partition.topic()));
   }
 }

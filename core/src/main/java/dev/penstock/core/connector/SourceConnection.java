@@ -59,6 +59,7 @@ public interface SourceConnection {
       JsonNode ingestor,
       Map<String, Long> positions,
       long[] messageHashes,
+      List<RestoreGap> restoreGaps,
       Function<Map<String, Long>, Future<?>> positionWriter) {
     public JsonNode getSource() {
       return ingestor.path("source");

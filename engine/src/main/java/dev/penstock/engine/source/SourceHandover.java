@@ -5,6 +5,7 @@ import dev.penstock.core.connector.Connectors;
 import dev.penstock.core.connector.SourceConnection;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.LogWriter;
+import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.partition.LocalPartitions;
 import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.protocol.SourceMessage;
@@ -86,7 +87,7 @@ public final class SourceHandover {
     for (RemovedSource source : sources) {
       Partition finisher = partitions.findPartition(source.finisherKey());
       if (finisher != null && !attempts.containsKey(source)) {
-        Attempt attempt = new Attempt(source, finisher.getLog().getWriter());
+        Attempt attempt = new Attempt(source, finisher.getLog());
         attempts.put(source, attempt);
         attempt.requestState(BACKOFF.minNanos());
       }
@@ -161,6 +162,7 @@ public final class SourceHandover {
   /** Finishes one source during one generation of its finisher's partition 0. */
   private final class Attempt {
     private final RemovedSource source;
+    private final ServingLog log;
     private final LogWriter writer;
     private EventLoop.Timer timer = () -> {};
     private @Nullable SourceConnection connection;
@@ -168,9 +170,10 @@ public final class SourceHandover {
     private boolean hasState;
     private boolean isFinished;
 
-    Attempt(RemovedSource source, LogWriter writer) {
+    Attempt(RemovedSource source, ServingLog log) {
       this.source = source;
-      this.writer = writer;
+      this.log = log;
+      writer = log.getWriter();
     }
 
     void requestState(long retryNanos) {
@@ -196,6 +199,7 @@ public final class SourceHandover {
                 JsonMapper.shared().readTree(source.definitionJson()),
                 progress.positions(),
                 progress.messageHashes(),
+                log.getItem().restoreGaps(),
                 this::storePositions);
         long retentionNanos = progress.identities().length == 0 ? 0 : IDENTITY_RETENTION_NANOS;
         connection =

@@ -15,6 +15,7 @@ import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.RestoreEpoch;
+import dev.penstock.core.data.RestoreGap;
 import dev.penstock.core.data.Schema;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -74,6 +76,8 @@ final class KafkaOffsetsTest {
   private String topic;
   private JsonNode ingestor;
   private RestoreEpoch restoreEpoch;
+  private List<RestoreGap> restoreGaps;
+  private boolean hasRestoredSource;
 
   /** Runs on the source's thread when it submits records. */
   private volatile Runnable recordListener;
@@ -98,6 +102,8 @@ final class KafkaOffsetsTest {
     isBacklogFull = false;
     isHeldBack = false;
     restoreEpoch = RestoreEpoch.NONE;
+    restoreGaps = List.of();
+    hasRestoredSource = false;
     errors.clear();
     recordListener = () -> {};
     kafka.createTopic(topic, 1 << 20);
@@ -129,16 +135,73 @@ final class KafkaOffsetsTest {
     assertThat(readAndFinish("p.first", firstPositions, 2)).containsExactly(2L);
   }
 
-  @Test
-  void skipsWhatAnotherIngestorReadBeforeARestore() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsWhatAnotherIngestorReadBeforeTheCut(boolean hasReturnedInOriginal) {
     Map<String, Long> firstPositions = new ConcurrentHashMap<>();
     readAndFinish("p.first", firstPositions, 0);
     readAndFinish("p.second", new ConcurrentHashMap<>(), 1);
-    restoreEpoch = new RestoreEpoch(1);
+    long cutNanos = takeCut();
+    if (hasReturnedInOriginal) {
+      readAndFinish("p.first", new ConcurrentHashMap<>(firstPositions), 2);
+    } else {
+      kafka.publishReadings(topic, 2, 3);
+    }
+    restoreCut(cutNanos);
 
-    List<Object> numbers = readAndFinish("p.first", firstPositions, 2);
+    assertThat(readAndFinish("p.first", firstPositions, 3)).containsExactly(2L, 3L);
+  }
 
-    expectFailure("J19", () -> assertThat(numbers).containsExactly(2L));
+  @Test
+  void skipsWhatAnotherIngestorReadAfterARestore() {
+    Map<String, Long> firstPositions = new ConcurrentHashMap<>();
+    readAndFinish("p.first", firstPositions, 0);
+    restoreCut(takeCut());
+    readAndFinish("p.second", new ConcurrentHashMap<>(), 1);
+
+    assertThat(readAndFinish("p.first", firstPositions, 2)).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesOverAGroupFromItsOffsetAtTheCut(boolean isRestored) {
+    readAndFinish("p.first", new ConcurrentHashMap<>(), 0);
+    long cutNanos = takeCut();
+    readAndFinish("p.second", new ConcurrentHashMap<>(), 1);
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    kafka.publishReadings(topic, 2, 3);
+    SourceConnection unfinished = openSource("p.third", new ConcurrentHashMap<>(), numbers);
+    try {
+      waitUntil(() -> assertThat(numbers).contains(2L));
+    } finally {
+      closeSource(unfinished);
+    }
+    restoreCut(cutNanos);
+    hasRestoredSource = isRestored;
+
+    assertThat(readAndFinish("p.second", new ConcurrentHashMap<>(), 3)).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void ignoresItsOwnFinishThatAClockHasDatedBeforeTheCut() {
+    Map<String, Long> positions = new ConcurrentHashMap<>();
+    readAndFinish("p.in", positions, 0);
+    readAndFinish("p.in", new ConcurrentHashMap<>(positions), 1);
+    restoreCut(takeCut());
+
+    assertThat(readAndFinish("p.in", positions, 2)).containsExactly(1L, 2L);
+  }
+
+  /** Returns a time in a later millisecond than all events so far. */
+  private static long takeCut() {
+    long cutMillis = System.currentTimeMillis() + 1;
+    waitUntil(() -> assertThat(System.currentTimeMillis()).isGreaterThan(cutMillis));
+    return TimeUnit.MILLISECONDS.toNanos(cutMillis);
+  }
+
+  private void restoreCut(long cutNanos) {
+    restoreEpoch = restoreEpoch.createSuccessor(0);
+    restoreGaps = List.of(new RestoreGap(cutNanos, takeCut(), "original"));
   }
 
   @Test
@@ -366,6 +429,7 @@ final class KafkaOffsetsTest {
                   moved.objectNode().set("source", moved),
                   positions,
                   new long[0],
+                  List.of(),
                   CompletableFuture::completedFuture),
               () -> isFinished.set(true));
       if (stopsFormerCluster) {
@@ -772,7 +836,12 @@ final class KafkaOffsetsTest {
     AtomicBoolean isFinished = new AtomicBoolean();
     registry.finishSource(
         new SourceConnection.FinalState(
-            nodeId, ingestor, positions, new long[0], CompletableFuture::completedFuture),
+            nodeId,
+            ingestor,
+            positions,
+            new long[0],
+            restoreGaps,
+            CompletableFuture::completedFuture),
         () -> isFinished.set(true));
     waitUntil(() -> assertThat(isFinished).isTrue());
     return numbers;
@@ -797,8 +866,8 @@ final class KafkaOffsetsTest {
             Map.copyOf(positions),
             new long[0],
             restoreEpoch,
-            false,
-            List.of(),
+            hasRestoredSource,
+            restoreGaps,
             submission -> applySubmission(generation, submission, positions, numbers)));
   }
 
