@@ -15,6 +15,7 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.Job;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.control.api.TrustPolicy;
+import dev.penstock.control.leader.ColdBackup;
 import dev.penstock.control.leader.Controller;
 import dev.penstock.control.leader.Environment;
 import dev.penstock.control.protocol.AgentMessage;
@@ -181,7 +182,7 @@ public final class ControlAgent {
       Consensus consensus,
       Planner planner,
       int minDataServerCount,
-      @Nullable Long coldBackupNanos) {
+      @Nullable ColdBackup coldBackup) {
     Executor agentExecutor = stateLoop.equals(loop) ? Runnable::run : loop;
     controllerExecutor = stateLoop.equals(loop) ? Runnable::run : stateLoop;
     Controller started =
@@ -198,7 +199,7 @@ public final class ControlAgent {
                 stateLoop.createWorker("control-preview"),
                 minDataServerCount,
                 info -> agentExecutor.execute(() -> addressListener.accept(info)),
-                coldBackupNanos));
+                coldBackup));
     controller = started;
     controllerExecutor.execute(() -> consensus.start(started));
   }

@@ -3,6 +3,9 @@ package dev.penstock.control;
 import static dev.penstock.control.ControlCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.leader.ColdBackup;
+import dev.penstock.control.protocol.Hashes;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.simulation.SimulatedServer;
@@ -10,6 +13,7 @@ import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Control servers that start with the time of a cold backup. */
@@ -39,7 +43,7 @@ final class ColdRestoreTest {
   void locatesNoIngestorWithoutTheGap() {
     cluster.submitChange(createIngestor("p.in", ""));
     cluster.simulation.getServers().forEach(SimulatedServer::kill);
-    cluster.coldBackupNanos = 1000L;
+    cluster.coldBackup = createBackup(1000, ControlCluster.SECRET);
     cluster.simulation.startAll();
 
     List<Integer> gapCounts = new ArrayList<>();
@@ -54,11 +58,70 @@ final class ColdRestoreTest {
     assertThat(gapCounts).containsOnly(1);
   }
 
+  @Test
+  void replacesASecretThatWasRotatedAfterTheBackup() {
+    setAdminSecrets("second");
+    restartServers(createBackup(1000, "third", "first", "second"));
+    assertThat(listValidSecrets()).containsExactly("third");
+  }
+
+  @Test
+  void finishesTheRotationThatTheBackupInterrupted() {
+    setAdminSecrets("first", "second");
+    restartServers(createBackup(1000, "second", "first"));
+    assertThat(listValidSecrets()).containsExactly("second");
+  }
+
+  @Test
+  void ignoresATokenFileThatIsOlderThanTheBackup() {
+    setAdminSecrets("third");
+    restartServers(createBackup(1000, "second", "first"));
+    assertThat(listValidSecrets()).containsExactly("third");
+  }
+
+  @Test
+  void acceptsTheCurrentFilesAtALaterStart() {
+    setAdminSecrets("second");
+    restartServers(createBackup(1000, "first"));
+    restartServers(createBackup(1000, "third", "first", "second"));
+    assertThat(listValidSecrets()).containsExactly("third");
+  }
+
+  @Test
+  void finishesNoRotationThatStartedAfterTheRestore() {
+    restartServers(createBackup(1000, "first"));
+    setAdminSecrets("first", "second");
+    restartServers(createBackup(1000, "second", "first"));
+    assertThat(listValidSecrets()).containsExactly("first", "second");
+  }
+
+  private void setAdminSecrets(String... secrets) {
+    cluster.runCommand(new AdminCommand.SetAdminSecrets(computeHashes(secrets)));
+  }
+
+  private List<String> listValidSecrets() {
+    return Stream.of("first", "second", "third")
+        .filter(secret -> cluster.getClient().authenticate(secret) != null)
+        .toList();
+  }
+
+  private static ColdBackup createBackup(long timeNanos, String secret, String... replacedSecrets) {
+    return new ColdBackup(timeNanos, Hashes.computeSha256(secret), computeHashes(replacedSecrets));
+  }
+
+  private static List<String> computeHashes(String... secrets) {
+    return Stream.of(secrets).map(Hashes::computeSha256).toList();
+  }
+
   private RestoreEpoch restartFromBackup(long backupNanos) {
+    restartServers(createBackup(backupNanos, ControlCluster.SECRET));
+    return RestoreEpoch.fromGeneration(cluster.getInstance("p.in").generation());
+  }
+
+  private void restartServers(ColdBackup backup) {
     cluster.simulation.getServers().forEach(SimulatedServer::kill);
-    cluster.coldBackupNanos = backupNanos;
+    cluster.coldBackup = backup;
     cluster.simulation.startAll();
     cluster.simulation.runFor(Duration.ofSeconds(10));
-    return RestoreEpoch.fromGeneration(cluster.getInstance("p.in").generation());
   }
 }

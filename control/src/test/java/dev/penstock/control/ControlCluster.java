@@ -8,6 +8,7 @@ import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.leader.ColdBackup;
 import dev.penstock.control.protocol.ObservedState;
 import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
@@ -42,7 +43,7 @@ final class ControlCluster {
           new UrlConnectors());
 
   final Simulation simulation;
-  Long coldBackupNanos;
+  ColdBackup coldBackup;
   final FakeDataPlane.Shared shared = new FakeDataPlane.Shared();
 
   /** What each data server reads from its disk when it starts. */
@@ -262,7 +263,7 @@ final class ControlCluster {
     endpoints.put(name, process.getNetwork().openEndpoint(Traffic.class, (_, _) -> {}));
     if (control) {
       agent.startController(
-          process, process.getConsensus(), PLANNER, minDataServerCount, coldBackupNanos);
+          process, process.getConsensus(), PLANNER, minDataServerCount, coldBackup);
     }
     agent.start();
   }

@@ -10,6 +10,8 @@ import dev.penstock.control.agent.ShardRouter;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.ServerInfo;
+import dev.penstock.control.leader.ColdBackup;
+import dev.penstock.control.protocol.Hashes;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.engine.DataPlane;
 import dev.penstock.engine.InspectorClient;
@@ -145,14 +147,19 @@ public final class Server {
     if (coldBackupTime != null && coldBackupTime.isAfter(Instant.now())) {
       throw new IllegalArgumentException("--restored-from is in the future: " + coldBackupTime);
     }
-    Long coldBackupNanos =
-        coldBackupTime == null ? null : Instant.EPOCH.until(coldBackupTime, ChronoUnit.NANOS);
     CompilerPriority.lowerPriority();
     InetAddress bindAddress = config.resolveBindAddress();
-    Server server =
-        new Server(config, Objects.requireNonNull(configFile.toAbsolutePath().getParent()));
+    Path configDirectory = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
+    Server server = new Server(config, configDirectory);
+    ColdBackup coldBackup =
+        coldBackupTime == null
+            ? null
+            : new ColdBackup(
+                Instant.EPOCH.until(coldBackupTime, ChronoUnit.NANOS),
+                Hashes.computeSha256(server.credentials.token()),
+                Credentials.readReplacedTokenHashes(configDirectory));
     long incarnation = new SecureRandom().nextLong();
-    server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap, coldBackupNanos));
+    server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap, coldBackup));
     Inspector inspector = server.assembleShards(incarnation);
     Objects.requireNonNull(server.stateRecorder)
         .bindToHistory(
@@ -215,7 +222,7 @@ public final class Server {
 
   /** Runs on the supervisor's loop. The agent starts after the shard is assembled. */
   private ControlAgent createAgent(
-      long incarnation, boolean bootstrap, @Nullable Long coldBackupNanos) throws IOException {
+      long incarnation, boolean bootstrap, @Nullable ColdBackup coldBackup) throws IOException {
     NettyEventLoop loop = loops.supervisor;
     MeshNetwork network = loops.controlNetwork;
     List<String> controlServers = List.copyOf(config.controlServers().keySet());
@@ -262,7 +269,7 @@ public final class Server {
           new ConsensusProxy(consensus, loop, loops.controller),
           new Planner(compiler, connectors),
           config.resolveMinDataServerCount(),
-          coldBackupNanos);
+          coldBackup);
     }
     return agent;
   }

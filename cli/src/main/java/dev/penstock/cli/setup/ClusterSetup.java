@@ -129,6 +129,17 @@ public record ClusterSetup(Path directory) {
             .issueIdentity(config.name(), config.host())
             .withTrust(Pem.readCertificates(getAuthorityCertificateFile()), List.of());
     new Credentials(identity, token).write(serverDirectory);
+    copyReplacedTokens(config.name());
+  }
+
+  /** Gives a server the hashes by which a cold restore recognizes a replaced token. */
+  void copyReplacedTokens(String server) throws IOException {
+    Path file = directory.resolve(Credentials.REPLACED_TOKENS_FILE);
+    if (Files.exists(file)) {
+      Credentials.writeSecret(
+          getServerDirectory(server).resolve(Credentials.REPLACED_TOKENS_FILE),
+          Files.readString(file));
+    }
   }
 
   X509Certificate readCertificate(String server) throws IOException {

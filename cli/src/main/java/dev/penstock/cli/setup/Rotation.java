@@ -54,12 +54,18 @@ final class Rotation {
           "The previous token is still valid; run 'cluster finish-rotation' first");
     }
     String secret = ClusterSetup.generateSecret();
+    List<ClusterFile.Server> members = selectMembers(cluster).servers();
     putSecrets(cluster, List.of(cluster.token(), secret));
     ClusterFile rotated = new ClusterFile(secret, cluster.caCertificate(), cluster.servers());
-    waitForServers(rotated, (_, _) -> null);
+    waitForServers(new ClusterFile(secret, cluster.caCertificate(), members), (_, _) -> null);
     Files.writeString(getTokenMarker(), "");
     rotated.write(setup.getClusterFilePath());
     writeToServers(Credentials.TOKEN_FILE, secret + "\n");
+    // This comes last, so no directory lists a secret that is newer than its token file's.
+    Credentials.addReplacedToken(setup.directory(), cluster.token());
+    for (ClusterFile.Server server : cluster.servers()) {
+      setup.copyReplacedTokens(server.name());
+    }
   }
 
   void rotateCertificates(List<String> names) throws IOException {
@@ -81,7 +87,7 @@ final class Rotation {
     postCertificates(cluster, "authorities", List.of(certificate));
     String fingerprint = TlsIdentity.computeFingerprint(next.certificate());
     waitForServers(
-        cluster,
+        selectMembers(cluster),
         (_, status) ->
             containsAll(status.path("authorities"), List.of(fingerprint))
                 ? null
@@ -110,7 +116,7 @@ final class Rotation {
     }
     setup.retireCertificate(setup.readCertificate(name), name);
     ClusterFile remaining = new ClusterFile(cluster.token(), cluster.caCertificate(), others);
-    commitRevocation(remaining, setup.listRetiredFingerprints(name::equals));
+    commitRevocation(selectMembers(remaining), setup.listRetiredFingerprints(name::equals));
     remaining.write(setup.getClusterFilePath());
     if (revoked.pid() != null) {
       terminal.printError(
@@ -153,7 +159,7 @@ final class Rotation {
     }
     List<ClusterFile.Server> ready =
         waitForServers(
-            cluster,
+            selectMembers(cluster),
             (name, status) ->
                 status.path("fingerprint").asString().equals(fingerprints.get(name))
                     ? null
@@ -179,6 +185,28 @@ final class Rotation {
             containsAll(status.path("revoked"), fingerprints)
                 ? null
                 : "it has not received the revocation yet");
+  }
+
+  /**
+   * Omits the data servers that are decommissioned or have never started, which only {@code
+   * cluster.json} lists. Their directories still get the new files.
+   */
+  private static ClusterFile selectMembers(ClusterFile cluster) throws IOException {
+    try (ApiClient api = new ApiClient(cluster)) {
+      Set<String> names =
+          api.get("/v1/cluster")
+              .path("servers")
+              .valueStream()
+              .map(server -> server.path("name").asString())
+              .collect(Collectors.toSet());
+      return new ClusterFile(
+          cluster.token(),
+          cluster.caCertificate(),
+          cluster.servers().stream()
+              .filter(server ->
+                  names.contains(server.name()) || server.hasRole(ServerConfig.CONTROL_ROLE))
+              .toList());
+    }
   }
 
   /**

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitWorker plans a prepared change again, so that a commit never waits for a new plan
  * @param previewWorker plans the changes that are previewed or costly to compile
  * @param minDataServerCount the number of data servers that must register before a log is created
- * @param coldBackupNanos the time of the cold backup from which all servers were restored, if any
+ * @param coldBackup the cold backup from which all servers were restored, if any
  */
 public record Environment(
     EventLoop loop,
@@ -31,10 +31,10 @@ public record Environment(
     Worker previewWorker,
     int minDataServerCount,
     Consumer<ServerInfo> addressListener,
-    @Nullable Long coldBackupNanos) {
+    @Nullable ColdBackup coldBackup) {
   /** Returns whether {@code state} lacks the gap of the cold backup, as would a route from it. */
   boolean isColdRestorePending(ControlState state) {
-    return coldBackupNanos != null && !state.hasRestoreOf(coldBackupNanos);
+    return coldBackup != null && !state.hasRestoreOf(coldBackup.timeNanos());
   }
 
   void sendMessage(String server, AgentMessage message) {

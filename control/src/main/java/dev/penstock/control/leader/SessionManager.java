@@ -1,9 +1,12 @@
 package dev.penstock.control.leader;
 
 import dev.penstock.control.agent.UnansweredHellos;
+import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.Token;
 import dev.penstock.control.protocol.AgentMessage;
 import dev.penstock.control.protocol.ControllerMessage;
 import dev.penstock.control.protocol.ObservedState;
+import dev.penstock.control.protocol.TokenSet;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ChangeHistory;
 import dev.penstock.control.state.Command;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -215,15 +219,14 @@ final class SessionManager {
     }
     ControllerMessage.Hello hello = session.hello;
     ServerRecord record = context.state.findServer(server);
-    Long coldBackupNanos = context.environment.coldBackupNanos();
+    Command restoreCommand = createColdRestoreCommand();
     if (!FeatureLevels.mayRegister(context.state, hello.info().release())) {
       closeSession(server);
       sendFeatureLevel(server);
-    } else if (coldBackupNanos != null && context.environment.isColdRestorePending(context.state)) {
-      // No server may compute an output or read a source in the epoch of the backup.
+    } else if (restoreCommand != null) {
+      // No server may compute an output, read a source or accept a token as of the backup.
       if (!session.registering) {
-        RestoreGap gap = new RestoreGap(coldBackupNanos, context.getEpochNanos(), "");
-        proposeAndAdmit(server, session, new Command.RecordColdRestore(gap, context.generateId()));
+        proposeAndAdmit(server, session, restoreCommand);
       }
     } else if (record != null && record.up() && record.incarnation() == hello.incarnation()) {
       if (session.sentFeatureLevel != context.state.getFeatureLevel()) {
@@ -244,6 +247,31 @@ final class SessionManager {
           session,
           new Command.RegisterServer(hello.info(), hello.incarnation(), historyId, true));
     }
+  }
+
+  /** Returns the next command that a cold restore requires, or null. */
+  private @Nullable Command createColdRestoreCommand() {
+    ColdBackup backup = context.environment.coldBackup();
+    if (backup == null) {
+      return null;
+    }
+    boolean isPending = context.environment.isColdRestorePending(context.state);
+    TokenSet tokens = context.state.getAccess().getTokens();
+    // After the restore, a replaced secret beside the file's belongs to an unfinished rotation.
+    Token owner = tokens.findToken(backup.adminSecretHash());
+    if (backup.hasReplacedSecret(tokens)
+        && (owner == null || (isPending && owner.equals(Token.BOOTSTRAP)))) {
+      return new Command.Administer(
+          context.generateId(),
+          "--restored-from",
+          context.getEpochNanos(),
+          new AdminCommand.SetAdminSecrets(List.of(backup.adminSecretHash())),
+          true);
+    }
+    return isPending
+        ? new Command.RecordColdRestore(
+            new RestoreGap(backup.timeNanos(), context.getEpochNanos(), ""), context.generateId())
+        : null;
   }
 
   private void proposeAndAdmit(String server, Session session, Command command) {

@@ -1,5 +1,6 @@
 package dev.penstock.server.config;
 
+import dev.penstock.control.protocol.Hashes;
 import dev.penstock.runtime.tls.Pem;
 import dev.penstock.runtime.tls.TlsIdentity;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The certificates, key and administrator token in the directory of a server's configuration. */
@@ -15,6 +17,9 @@ public record Credentials(TlsIdentity identity, String token) {
   public static final String CERTIFICATE_FILE = "server.crt";
   public static final String AUTHORITY_FILE = "authority.crt";
   public static final String TOKEN_FILE = "admin.token";
+
+  /** The SHA-256 hashes of the secrets that preceded that of {@link #TOKEN_FILE}, one a line. */
+  public static final String REPLACED_TOKENS_FILE = "replaced-tokens";
 
   /** The shortest secret of the administrator token. */
   public static final int MIN_TOKEN_LENGTH = 16;
@@ -30,6 +35,26 @@ public record Credentials(TlsIdentity identity, String token) {
             Pem.readCertificate(directory.resolve(CERTIFICATE_FILE)),
             Pem.readCertificates(directory.resolve(AUTHORITY_FILE))),
         token);
+  }
+
+  /** Returns the lines of {@link #REPLACED_TOKENS_FILE}, which the first rotation creates. */
+  public static List<String> readReplacedTokenHashes(Path directory) throws IOException {
+    Path file = directory.resolve(REPLACED_TOKENS_FILE);
+    List<String> hashes = Files.exists(file) ? Files.readAllLines(file) : List.of();
+    if (!hashes.stream().allMatch(hash -> hash.matches("[0-9a-f]{64}"))) {
+      throw new IOException("Expected one SHA-256 hash on each line of " + file);
+    }
+    return hashes;
+  }
+
+  /** Adds {@code secret} to {@link #REPLACED_TOKENS_FILE}. */
+  public static void addReplacedToken(Path directory, String secret) throws IOException {
+    writeSecret(
+        directory.resolve(REPLACED_TOKENS_FILE),
+        Stream.concat(
+                readReplacedTokenHashes(directory).stream(),
+                Stream.of(Hashes.computeSha256(secret)))
+            .collect(Collectors.joining("\n", "", "\n")));
   }
 
   public void write(Path directory) throws IOException {

@@ -1,0 +1,25 @@
+package dev.penstock.control.leader;
+
+import dev.penstock.control.api.Token;
+import dev.penstock.control.protocol.TokenSet;
+import java.util.List;
+
+/**
+ * The cold backup from which all servers were restored, and what this server's credential files,
+ * which are not part of it, say about the administrator token.
+ *
+ * @param timeNanos when the servers were stopped for the backup
+ * @param adminSecretHash the hash of the secret in this server's token file
+ * @param replacedSecretHashes the hashes of the secrets that preceded it. A token file can be older
+ *     than the backup, so only these prove that it is newer.
+ */
+public record ColdBackup(
+    long timeNanos, String adminSecretHash, List<String> replacedSecretHashes) {
+  /** Returns whether {@code tokens} has an administrator secret that a rotation has replaced. */
+  boolean hasReplacedSecret(TokenSet tokens) {
+    return replacedSecretHashes.stream()
+        .filter(hash -> !hash.equals(adminSecretHash))
+        .map(tokens::findToken)
+        .anyMatch(Token.BOOTSTRAP::equals);
+  }
+}
