@@ -8,6 +8,6 @@
 
 **Fix.** `PredecessorWatches` counts each registration.
 
-**Test.** `DiscardBehindSortTest`.
+**Test.** `PredecessorWatchesTest`. A simulator version of the scenario passed without the fix, because its two gates awaited different items, and was dropped.
 
 **Why no generator reached it.** The runs with sorts have no discards, and those with discards no sort behind a stalled predecessor.
