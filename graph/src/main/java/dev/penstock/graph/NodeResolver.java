@@ -409,9 +409,9 @@ final class NodeResolver {
     if (old != null && keepsSuffixes) {
       sink = retainFormerHeaders(definition, old);
     }
-    sink =
-        RemovedColumns.addUndecidedFields(
-            sink, schema, old == null ? graph.findNode(definition.nodeId()) : old);
+    GraphNode former = old == null ? graph.findNode(definition.nodeId()) : old;
+    sink = RemovedColumns.addUndecidedFields(sink, schema, former);
+    sink = RemovedColumns.addFormerResets(sink, schema, former);
     if (old != null && keepsSuffixes) {
       sink = SharedRows.retainFields(sink, old);
     }

@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import static dev.penstock.core.connector.SinkConnection.FORMER_FIELDS_PROPERTY;
+import static dev.penstock.core.connector.SinkConnection.FORMER_RESETS_PROPERTY;
 
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
@@ -58,6 +59,23 @@ final class RemovedColumns {
     return undecided.isEmpty()
         ? sink
         : sink.asObject().deepCopy().set(FORMER_FIELDS_PROPERTY, undecided);
+  }
+
+  /** Returns {@code sink} with the former reset columns for which the emitter has a field again. */
+  static JsonNode addFormerResets(JsonNode sink, Schema schema, @Nullable GraphNode old) {
+    if (old == null || !sink.has("upsertKey")) {
+      return sink;
+    }
+    JsonNode oldSink = readSink(old);
+    ObjectNode resets = oldSink.withObjectProperty(FORMER_RESETS_PROPERTY);
+    oldSink.path("resetColumns").forEach(name -> resets.put(name.asString(), true));
+    resets.retain(schema.fields().stream().map(Field::name).toList());
+    Stream.of("resetColumns", "keepColumns")
+        .flatMap(property -> sink.path(property).valueStream())
+        .forEach(name -> resets.remove(name.asString()));
+    return resets.isEmpty() || !sink.path("table").equals(oldSink.path("table"))
+        ? sink
+        : sink.asObject().deepCopy().set(FORMER_RESETS_PROPERTY, resets);
   }
 
   private static JsonNode readSink(GraphNode node) {

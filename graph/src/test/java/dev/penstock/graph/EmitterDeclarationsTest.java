@@ -146,6 +146,20 @@ class EmitterDeclarationsTest {
   }
 
   @Test
+  void retainsAResetColumnForTheBacklogWhenItsFieldReturns() {
+    String key = ",'upsertKey':['meter']";
+    graph.commit(putIngestor(",'a':'int'"), putPostgres(key));
+    graph.commit(putIngestor(""), putPostgres(key + ",'resetColumns':['a']"));
+
+    graph.commit(putIngestor(",'a':'int'"), putPostgres(key));
+    assertThat(graph.getNode("p.out").sink().sinkJson())
+        .contains("\"formerResetColumns\":{\"a\":true}");
+
+    graph.commit(putIngestor(""), putPostgres(key + ",'keepColumns':['a']"));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).doesNotContain("formerResetColumns");
+  }
+
+  @Test
   void retainsTheFieldThatARevertRemovesUntilItIsDecided() {
     graph.commit(putIngestor(",'a':'int'"), putPostgres(""));
     graph.setRestoration("p.in", new Restoration(0, true));

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one request, all of one format and schema. */
@@ -180,6 +181,17 @@ public final class Chunk {
 
   public boolean isReplay() {
     return pieces.getFirst().tracker().delivery.hasPendingOriginals() != null;
+  }
+
+  /** Returns the {@code replayEndNumber} of each partition that has rows. */
+  public Map<Long, Long> mapReplayEndNumbers() {
+    return pieces.stream()
+        .map(piece -> piece.tracker().delivery)
+        .collect(
+            Collectors.toMap(
+                delivery -> delivery.records().origin().partitionId(),
+                delivery -> delivery.replayEndNumber(),
+                Math::min));
   }
 
   /** Returns whether a replayed row may still be delivered under an earlier revision's logic. */

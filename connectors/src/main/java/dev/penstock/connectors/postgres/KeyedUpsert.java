@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -40,7 +41,9 @@ final class KeyedUpsert {
     }
     Schema written = table.listWrittenFields(chunk.getSchema());
     List<String> resetNames =
-        PostgresSettings.read(sink).resetColumns().stream()
+        Stream.concat(
+                PostgresSettings.read(sink).resetColumns().stream(),
+                sink.readValue(SinkConnection.FORMER_RESETS_PROPERTY).propertyNames().stream())
             .filter(name -> written.indexOf(name) < 0 && table.columns().containsKey(name))
             .toList();
     JsonNode unsharedFields = sink.readValue(SinkConnection.UNSHARED_FIELDS_PROPERTY);

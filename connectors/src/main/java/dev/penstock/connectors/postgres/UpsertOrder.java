@@ -1,10 +1,14 @@
 package dev.penstock.connectors.postgres;
 
 import dev.penstock.connectors.delivery.Chunk;
+import dev.penstock.core.connector.SinkConnection.Delivery;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The rule for which of two rows of one {@code upsertKey} is newer, as SQL conditions on a record
@@ -18,9 +22,14 @@ import dev.penstock.core.data.Schema;
  * @param hasOrderedIds whether no {@code window}, {@code sort} or keyed relay has changed the order
  *     of their ids
  * @param hasUnsharedFields whether a row can be from an emitter that lacks some of the fields
+ * @param replayEndNumbers by partition id; empty unless {@code upsertKey} has a timestamp
  */
 record UpsertOrder(
-    boolean hasVersions, boolean hasOrderedIds, boolean hasRevisions, boolean hasUnsharedFields) {
+    boolean hasVersions,
+    boolean hasOrderedIds,
+    boolean hasRevisions,
+    boolean hasUnsharedFields,
+    Map<Long, Long> replayEndNumbers) {
   private static final Field VERSION_FIELD = new Field("version", FieldType.INT, false);
 
   private static final String HAS_SAME_PARTITION =
@@ -50,14 +59,15 @@ record UpsertOrder(
 
   static UpsertOrder create(TargetTable table, Chunk chunk, boolean hasUnsharedFields) {
     Schema schema = chunk.getSchema();
+    boolean hasTimeInKey =
+        table.upsertKey().stream()
+            .anyMatch(name -> schema.getField(schema.indexOf(name)).type() == FieldType.TIMESTAMP);
     return new UpsertOrder(
-        schema.fields().contains(VERSION_FIELD)
-            && table.upsertKey().stream()
-                .anyMatch(
-                    name -> schema.getField(schema.indexOf(name)).type() == FieldType.TIMESTAMP),
+        hasTimeInKey && schema.fields().contains(VERSION_FIELD),
         chunk.selectRecords().stream().allMatch(records -> records.provenance() == null),
         table.columns().containsKey("_revision"),
-        hasUnsharedFields);
+        hasUnsharedFields,
+        hasTimeInKey ? chunk.mapReplayEndNumbers() : Map.of());
   }
 
   /** Returns the condition under which a record that arrives after its row is older. */
@@ -82,12 +92,43 @@ record UpsertOrder(
 
   /** Returns the condition under which a replayed record is its row's correction, or newer. */
   String formatNewerReplay() {
-    return "(%s OR %s) IS TRUE"
+    return "(%s OR %s OR %s) IS TRUE"
         .formatted(
             hasVersions
-                ? "(%s) IS NOT TRUE".formatted(formatLowerVersion())
+                ? "(%s OR %s) IS NOT TRUE"
+                    .formatted(formatLowerVersion(), formatEarlierRecordOfVersion())
                 : "t._id = excluded._id",
-            hasOrderedIds ? formatIdComparison(">") : "false");
+            hasOrderedIds ? formatIdComparison(">") : "false",
+            formatPendingRow());
+  }
+
+  /** A rebuilt state can give a version to an earlier record than the live state did. */
+  private String formatEarlierRecordOfVersion() {
+    return hasOrderedIds && !replayEndNumbers.containsValue(Delivery.REBUILT_STATE)
+        ? "excluded.version::numeric = t.version::numeric AND " + formatIdComparison("<")
+        : "false";
+  }
+
+  /**
+   * Returns the condition that the replay will also deliver the row's own record, which a bad
+   * change may have given this key. A key without a time is exempt, because its row would pass
+   * through all of its earlier values.
+   */
+  private String formatPendingRow() {
+    return replayEndNumbers.entrySet().stream()
+        .filter(end -> hasOrderedIds && !hasUnsharedFields && end.getValue() > 0)
+        .map(end ->
+            " OR t._id LIKE '%s%%' AND %s < %d"
+                .formatted(
+                    Origin.getIdPrefix(end.getKey()), NUMBER.replace("?.", "t."), end.getValue()))
+        .collect(
+            Collectors.joining(
+                "",
+                "%s AND %s AND (false"
+                    .formatted(
+                        HAS_SAME_PARTITION,
+                        hasVersions ? "(%s) IS NOT TRUE".formatted(formatLowerVersion()) : "true"),
+                ")"));
   }
 
   /** Returns the condition under which a replayed record may be newer or older than its row. */

@@ -27,6 +27,12 @@ public interface SinkConnection {
   String UNSHARED_FIELDS_PROPERTY = "unsharedFields";
 
   /**
+   * The property of a stored sink whose keys were in {@code resetColumns} until the emitter got
+   * those fields again. A backlog from before that still resets them.
+   */
+  String FORMER_RESETS_PROPERTY = "formerResetColumns";
+
+  /**
    * Delivers {@code delivery}, retrying until it is acknowledged or the connection is closed. A
    * record never reaches the sink before an earlier record of its partition and key. Consecutive
    * deliveries may share a request if their schema, format and headers are equal.
@@ -77,6 +83,8 @@ public interface SinkConnection {
    *     with their ids
    * @param hasPendingOriginals null unless the records are replayed. Tells, on any thread, whether
    *     the emitter may still deliver them under an earlier revision's logic
+   * @param replayEndNumber a replay without state also delivers its partition's later records below
+   *     this number. 0 for dead letters, or {@link #REBUILT_STATE}
    */
   record Delivery(
       Records records,
@@ -87,7 +95,11 @@ public interface SinkConnection {
       @Nullable Headers headers,
       @Nullable KeyFields keyFields,
       boolean isCorrection,
-      @Nullable BooleanSupplier hasPendingOriginals) {
+      @Nullable BooleanSupplier hasPendingOriginals,
+      long replayEndNumber) {
+    /** The records are outputs of a rebuilt state, whose ids can differ from the originals'. */
+    public static final long REBUILT_STATE = -1;
+
     public Delivery(
         Records records,
         String format,
@@ -98,7 +110,16 @@ public interface SinkConnection {
         @Nullable KeyFields keyFields,
         boolean isCorrection) {
       this(
-          records, format, isolateRejected, onDone, permit, headers, keyFields, isCorrection, null);
+          records,
+          format,
+          isolateRejected,
+          onDone,
+          permit,
+          headers,
+          keyFields,
+          isCorrection,
+          null,
+          0);
     }
 
     public Delivery(
@@ -118,7 +139,7 @@ public interface SinkConnection {
       this(records, format, isolateRejected, onDone, Permit.UNCONDITIONAL);
     }
 
-    public Delivery asReplay(BooleanSupplier pendingCheck) {
+    public Delivery asReplay(BooleanSupplier pendingCheck, long endNumber) {
       return new Delivery(
           records,
           format,
@@ -128,7 +149,8 @@ public interface SinkConnection {
           headers,
           keyFields,
           isCorrection,
-          pendingCheck);
+          pendingCheck,
+          endNumber);
     }
   }
 

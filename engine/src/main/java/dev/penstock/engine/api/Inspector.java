@@ -323,6 +323,7 @@ public interface Inspector {
    *     any, the request only extends the running deliveries that have {@code leaseId}
    * @param leaseStartNanos the {@code monotonicNanos} of an earlier result, after which the sender
    *     has confirmed that it may deliver
+   * @param endNumbers by partition id, the record number at which a replay without state ends
    */
   record DeliveryRequest(
       long taskId,
@@ -331,7 +332,9 @@ public interface Inspector {
       List<byte[]> records,
       @Nullable KeyFields keyFields,
       long leaseId,
-      long leaseStartNanos) {
+      long leaseStartNanos,
+      Map<Long, Long> endNumbers,
+      boolean hasRebuiltState) {
     public static final long NO_LEASE = Long.MIN_VALUE;
 
     public DeliveryRequest(
@@ -339,17 +342,37 @@ public interface Inspector {
         String destination,
         String logicJson,
         List<byte[]> records,
-        @Nullable KeyFields keyFields) {
-      this(taskId, destination, logicJson, records, keyFields, 0, NO_LEASE);
+        @Nullable KeyFields keyFields,
+        Map<Long, Long> endNumbers,
+        boolean hasRebuiltState) {
+      this(
+          taskId,
+          destination,
+          logicJson,
+          records,
+          keyFields,
+          0,
+          NO_LEASE,
+          endNumbers,
+          hasRebuiltState);
     }
 
     public DeliveryRequest withLease(long id, long startNanos) {
       return new DeliveryRequest(
-          taskId, destination, logicJson, records, keyFields, id, startNanos);
+          taskId,
+          destination,
+          logicJson,
+          records,
+          keyFields,
+          id,
+          startNanos,
+          endNumbers,
+          hasRebuiltState);
     }
 
     public DeliveryRequest toRenewal(long id, long startNanos) {
-      return new DeliveryRequest(taskId, destination, "", List.of(), null, id, startNanos);
+      return new DeliveryRequest(
+          taskId, destination, "", List.of(), null, id, startNanos, Map.of(), false);
     }
   }
 

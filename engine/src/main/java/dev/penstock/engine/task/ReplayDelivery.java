@@ -99,7 +99,11 @@ final class ReplayDelivery {
                   /* isCorrection= */ true,
                   () -> delivery.getRemainingNanos(delivery.leaseStartNanos) > 0,
                   failures -> loop.execute(() -> delivery.onDelivered(failures)))
-              .asReplay(originals));
+              .asReplay(
+                  originals,
+                  request.hasRebuiltState()
+                      ? SinkConnection.Delivery.REBUILT_STATE
+                      : request.endNumbers().getOrDefault(decoded.origin().partitionId(), 0L)));
     }
     connection.flush();
   }

@@ -20,7 +20,8 @@ class PredecessorWatchesTest {
     AtomicBoolean isWoken = new AtomicBoolean();
     Runnable wakeLane = () -> isWoken.set(true);
     PredecessorWatches.Watch first = watches.addWaiter(incomplete.getKey(), INGESTOR_KEY, wakeLane);
-    PredecessorWatches.Watch second = watches.addWaiter(incomplete.getKey(), INGESTOR_KEY, wakeLane);
+    PredecessorWatches.Watch second =
+        watches.addWaiter(incomplete.getKey(), INGESTOR_KEY, wakeLane);
 
     first.removeWaiter(wakeLane);
     watches.putItem(createItem(List.of()));
@@ -30,6 +31,7 @@ class PredecessorWatchesTest {
   }
 
   private static SliceItem.Predecessors createItem(List<Long> incompletePartitionIds) {
-    return new SliceItem.Predecessors("sink", INGESTOR_KEY, 2, 1, List.of(), incompletePartitionIds);
+    return new SliceItem.Predecessors(
+        "sink", INGESTOR_KEY, 2, 1, List.of(), incompletePartitionIds);
   }
 }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -52,6 +53,11 @@ public final class Redelivery {
 
   private CompletableFuture<List<ReplayPart.FailureSample>> delivery =
       CompletableFuture.completedFuture(List.of());
+
+  /** A running delivery reads these on its own thread. */
+  private final Map<Long, Long> endNumbers = new ConcurrentHashMap<>();
+
+  private volatile boolean hasRebuiltState;
   private long queuedBytes;
   private long inputCount;
   private long outputCount;
@@ -119,6 +125,15 @@ public final class Redelivery {
   /** Returns whether the queued outputs should be delivered before more are added. */
   boolean isFull() {
     return queuedBytes >= MAX_QUEUED_BYTES;
+  }
+
+  /** Tells sinks that the partition's records below {@code endNumber} are all delivered again. */
+  void setEndNumber(long partitionId, long endNumber) {
+    endNumbers.put(partitionId, endNumber);
+  }
+
+  void markStateRebuilt() {
+    hasRebuiltState = true;
   }
 
   boolean hasOutputs() {
@@ -211,7 +226,9 @@ public final class Redelivery {
                 Objects.requireNonNull(emitter.destination()),
                 emitter.logicJson(),
                 records,
-                emitter.keyFields()));
+                emitter.keyFields(),
+                Map.copyOf(endNumbers),
+                hasRebuiltState));
     if (result.error() != null) {
       throw new HttpProblem(
           503, "Cannot deliver to the sink of " + emitter.nodeId() + ": " + result.error());

@@ -110,6 +110,7 @@ final class ReplayRunner {
               originals.waitForHeldRows();
             }
             if (replay.hasState()) {
+              redelivery.markStateRebuilt();
               replayWithState(context);
             } else {
               replayWithoutState(context);

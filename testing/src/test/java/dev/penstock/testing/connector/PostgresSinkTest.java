@@ -906,7 +906,8 @@ class PostgresSinkTest {
             null,
             null,
             isCorrection,
-            isReplay ? hasPendingOriginals::get : null));
+            isReplay ? hasPendingOriginals::get : null,
+            0));
     return outcome;
   }
 

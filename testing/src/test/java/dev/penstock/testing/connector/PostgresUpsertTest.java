@@ -122,6 +122,39 @@ class PostgresUpsertTest {
     sink.close();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "dead_letter, 0, 1-8 80",
+    "before_row, 8, 1-8 80",
+    "over_row, 9, 1-3 30",
+    "rebuilt, -1, 1-3 30"
+  })
+  void replacesTheRowOfALaterRecordOnlyIfTheReplayCoversIt(
+      String table, long endNumber, String expectedRows) throws Exception {
+    SinkConnection sink = openSink(table, "meter", "windowStart");
+    deliverRecords(sink, createRecords(8, "", 80, 1), false);
+
+    assertThat(deliverRecords(sink, createRecords(3, "", 30, 1), true, endNumber)).isEmpty();
+
+    assertThat(readRows(table)).isEqualTo(expectedRows);
+    sink.close();
+  }
+
+  @Test
+  void resetsAFormerResetColumnThatARecordLacks() throws Exception {
+    openSink("reverted", "meter").close();
+    server.execute(
+        "ALTER TABLE reverted ADD cost bigint; INSERT INTO reverted (_id, meter, cost) VALUES ('1-0', 'a', 10)");
+    ObjectNode definition = defineEmitter("reverted", "meter").get("sink").asObject();
+    definition.putObject(SinkConnection.FORMER_RESETS_PROPERTY).put("cost", true);
+    SinkConnection sink = registry.openSink("out", definition);
+
+    deliverRecords(sink, createRecords(1, "", 5, 1), false);
+
+    assertThat(readRows("reverted WHERE cost IS NULL")).isEqualTo("1-1 5");
+    sink.close();
+  }
+
   @Test
   void setsTheUnsharedColumnsOfARowFromALaterRecord() throws Exception {
     openSink("shared", "meter").close();
@@ -383,10 +416,15 @@ class PostgresUpsertTest {
 
   private static List<RecordFailure> deliverRecords(
       SinkConnection sink, Records records, boolean isReplay) throws Exception {
+    return deliverRecords(sink, records, isReplay, 0);
+  }
+
+  private static List<RecordFailure> deliverRecords(
+      SinkConnection sink, Records records, boolean isReplay, long endNumber) throws Exception {
     CompletableFuture<List<RecordFailure>> outcome = new CompletableFuture<>();
     SinkConnection.Delivery delivery =
         new SinkConnection.Delivery(records, "json", false, outcome::complete);
-    sink.send(isReplay ? delivery.asReplay(() -> false) : delivery);
+    sink.send(isReplay ? delivery.asReplay(() -> false, endNumber) : delivery);
     return outcome.get();
   }
 }

@@ -1,0 +1,15 @@
+# io6-7, io6-9: a replay under `upsertKey` skipped rows that a bad change had filled, and overwrote newer ones
+
+**Found by** an independent test of the connectors.
+
+**Symptom.** A bad change moved `time` back by an hour. After the revert and replay, 220 of 240 rows stayed wrong with 0 failures. With an ordinary field named `version`, a replayed dead letter overwrote a later correction.
+
+**Cause.** The order of ids was the only evidence. The bad change had put a later record into each row, and an equal `version` counted as newer.
+
+**Fix.** A delivery states the record number at which its replay ends. A row from below that number is replaced, since its own record follows. Otherwise an earlier record with the row's version is older. A replay through state keeps the former rule, because its versions can belong to other records.
+
+**Test.** `PostgresUpsertTest.replacesTheRowOfALaterRecordOnlyIfTheReplayCoversIt`.
+
+**Cost.** Two more reads for each step of a replay. Until the replay reaches a correction of a reading, its row has the earlier value, and keeps that if the replay is cancelled.
+
+**Limit.** Keys without a timestamp, and replays through state, still skip a row of a later record.
