@@ -69,7 +69,7 @@ A key that returned while another ingestor lagged lost both events, so a `silenc
 ## Sessions after a clock step
 
 3 of 16 fresh seeds of `outages` failed before these rules, two of them at the sessions. A forward step is idle time for a window, which splits a session into
-partial ones, and a time from a clock that was ahead delays it (history-43). The checker expected neither. After a step, it now requires that the parts add up to each session.
+partial ones, and a time from a clock that was ahead delays it (history-43). The checker expected neither. After a step, it now requires that each part is exactly the session of its key's next records, and leaves within twice the clocks' difference.
 
 ## A backlog before a failover (new4-5)
 

@@ -27,6 +27,7 @@ final class FaultSchedule {
   boolean fillsDisks = true;
 
   private long firstClockStepNanos = Long.MAX_VALUE;
+  private Duration totalClockStep = Duration.ZERO;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -246,12 +247,21 @@ final class FaultSchedule {
     return firstClockStepNanos;
   }
 
+  /** Returns a bound on the difference between any two clocks so far. */
+  Duration getTotalClockStep() {
+    return totalClockStep;
+  }
+
   private void stepClock(SimulatedServer server) {
     if (stepsClocks) {
       firstClockStepNanos = Math.min(firstClockStepNanos, simulation.getNowNanos());
       inject(
           "step clock " + server.getName(),
-          () -> server.stepClock(Duration.ofMinutes(random.nextInt(-60, 60))),
+          () -> {
+            Duration step = Duration.ofMinutes(random.nextInt(-60, 60));
+            totalClockStep = totalClockStep.plus(step.abs());
+            server.stepClock(step);
+          },
           () -> {});
     }
   }

@@ -7,7 +7,6 @@ import dev.penstock.testing.simulator.RepartitionSource.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,24 +94,23 @@ final class OutageScenario {
 
   /** Returns by key what {@link #describeSession} must give. */
   Map<Object, List<List<Object>>> computeSessions(List<RepartitionSource> sources) {
-    ReferenceSteps reference = new ReferenceSteps(readDefinition(putSessions()), _ -> "");
     Map<Object, List<List<Object>>> sessions = new LinkedHashMap<>();
+    JsonNode definition = readDefinition(putSessions());
     groupRows(sources)
-        .forEach((key, rows) -> {
-          // This row closes the last session, which the junction emits after its idle timeout.
-          rows.add(new Row(key, 0, Long.MAX_VALUE / 2));
-          sessions.put(
-              key,
-              rows.stream()
-                  .flatMap(row ->
-                      reference
-                          .processRecord(
-                              key, Map.of("index", row.number(), "time", row.timeNanos()))
-                          .stream())
-                  .map(OutageScenario::describeSession)
-                  .toList());
-        });
+        .forEach((key, rows) -> sessions.put(key, listSessions(definition, key, rows)));
     return sessions;
+  }
+
+  private static List<List<Object>> listSessions(JsonNode definition, Object key, List<Row> rows) {
+    ReferenceSteps reference = new ReferenceSteps(definition, _ -> "");
+    // This row closes the last session, which the junction emits after its idle timeout.
+    return Stream.concat(rows.stream(), Stream.of(new Row(key, 0, Long.MAX_VALUE / 2)))
+        .flatMap(row ->
+            reference
+                .processRecord(key, Map.of("index", row.number(), "time", row.timeNanos()))
+                .stream())
+        .map(OutageScenario::describeSession)
+        .toList();
   }
 
   static List<Object> describeSession(Map<String, ?> fields) {
@@ -122,32 +120,31 @@ final class OutageScenario {
   }
 
   /**
-   * Checks that each output is an expected session or a partial part of one, and returns the keys
-   * for which the parts do not add up to each session's record count.
+   * Checks that each output is exactly the session of its key's next records. One that is not a
+   * whole session must be partial, and delivered from {@code firstStepNanos} on. Returns the keys
+   * with further records.
    */
-  static List<Object> checkSessionParts(
-      Map<Object, List<List<Object>>> sessionsByKey, List<RunHistory.Output> outputs) {
-    Map<List<Object>, Long> recordCounts = new HashMap<>();
+  List<Object> checkSessionParts(
+      List<RepartitionSource> sources, List<RunHistory.Output> outputs, long firstStepNanos) {
+    JsonNode definition = readDefinition(putSessions());
+    Map<Object, List<List<Object>>> sessionsByKey = computeSessions(sources);
+    Map<Object, List<Row>> remainingRows = groupRows(sources);
     for (RunHistory.Output output : outputs) {
       Object key = output.fields().get("key");
       List<Object> part = describeSession(output.fields());
-      List<Object> session =
-          sessionsByKey.getOrDefault(key, List.of()).stream()
-              .filter(whole ->
-                  whole.equals(part)
-                      || (output.fields().get("partial").equals(true)
-                          && (long) whole.get(0) <= (long) part.get(0)
-                          && (long) whole.get(1) >= (long) part.get(1)))
-              .findFirst()
-              .orElseThrow(() -> new AssertionError("Unexpected session: " + output));
-      recordCounts.merge(List.of(key, session), (long) part.get(2), Long::sum);
+      List<Row> rows = remainingRows.getOrDefault(key, new ArrayList<>());
+      List<Row> partRows = rows.subList(0, (int) Math.min(rows.size(), (long) part.get(2)));
+      RunChecker.requireEqual(
+          "The session of " + output, listSessions(definition, key, partRows), List.of(part));
+      partRows.clear();
+      if (!sessionsByKey.get(key).contains(part)
+          && (output.fields().get("partial").equals(false)
+              || output.timeNanos() < firstStepNanos)) {
+        throw new AssertionError("Unexpected part of a session: " + output);
+      }
     }
-    return sessionsByKey.keySet().stream()
-        .filter(key ->
-            sessionsByKey.get(key).stream()
-                .anyMatch(
-                    session -> !session.get(2).equals(recordCounts.get(List.of(key, session)))))
-        .toList();
+    remainingRows.values().removeIf(List::isEmpty);
+    return List.copyOf(remainingRows.keySet());
   }
 
   private static Map<Object, List<Row>> groupRows(List<RepartitionSource> sources) {

@@ -63,7 +63,7 @@ final class RepartitionRun {
   private Simulation simulation;
   private SimulatedCluster cluster;
   private FaultSchedule faults;
-  private boolean hadClockStepBeforeRestore;
+  private Duration clockStepBeforeRestore = Duration.ZERO;
   private int runningClientCount;
   private int changeCount;
   private boolean isKilling;
@@ -195,7 +195,7 @@ final class RepartitionRun {
   /** Replaces the cluster, and sends again what the backup lacks. */
   private void restoreArchive(SimulatedBackups.Archive archive) {
     actionLog.add("Faults of the original: " + faults.getLog());
-    hadClockStepBeforeRestore = hasClockStep();
+    clockStepBeforeRestore = getTotalClockStep();
     sources.forEach(source -> originalIds.addAll(source.idsByRow.values()));
     Duration elapsed = Duration.ofNanos(simulation.getNowNanos());
     createCluster(random.nextLong());
@@ -416,15 +416,15 @@ final class RepartitionRun {
   }
 
   /** The ingest times of a stepped clock stay in the state that a backup restores. */
-  private boolean hasClockStep() {
-    return hadClockStepBeforeRestore || faults.getFirstClockStepNanos() != Long.MAX_VALUE;
+  private Duration getTotalClockStep() {
+    return clockStepBeforeRestore.plus(faults.getTotalClockStep());
   }
 
   private void checkOutages(OutageScenario scenario) {
     Map<Object, List<List<Object>>> alerts = scenario.computeAlerts(sources);
     Map<Object, List<List<Object>>> sessions = scenario.computeSessions(sources);
     int sessionCount = sessions.values().stream().mapToInt(List::size).sum();
-    boolean hasClockStep = hasClockStep();
+    boolean hasClockStep = !getTotalClockStep().isZero();
     // A fault can have caused an outage that does not count as silence.
     for (int i = 0;
         i < 40
@@ -445,14 +445,18 @@ final class RepartitionRun {
           output -> OutageScenario.describeSession(output.fields()));
       return;
     }
-    // A step can delay the idle timeout, or make it split a session into partial ones.
+    // A step can make the idle timeout split a session. It delays that timeout by the difference of
+    // the clocks, and by as much again behind the keyed relay.
+    long firstStepNanos = clockStepBeforeRestore.isZero() ? faults.getFirstClockStepNanos() : 0;
     Supplier<List<Object>> incompleteKeys =
         () ->
-            OutageScenario.checkSessionParts(
-                sessions, listFirstDeliveries(OutageScenario.SESSION_SINK));
-    for (int i = 0; i < 60 && !incompleteKeys.get().isEmpty(); i++) {
-      simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
-      simulation.runFor(Duration.ofSeconds(5));
+            scenario.checkSessionParts(
+                sources, listFirstDeliveries(OutageScenario.SESSION_SINK), firstStepNanos);
+    simulation
+        .getServers()
+        .forEach(server -> server.stepClock(getTotalClockStep().multipliedBy(2)));
+    for (int i = 0; i < 12 && !incompleteKeys.get().isEmpty(); i++) {
+      simulation.runFor(OutageScenario.TIMEOUT.dividedBy(6));
     }
     RunChecker.requireEqual("Keys whose sessions lack records", List.of(), incompleteKeys.get());
   }
