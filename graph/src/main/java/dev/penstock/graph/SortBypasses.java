@@ -29,6 +29,7 @@ public final class SortBypasses {
       }
       List<GraphNode> added = new ArrayList<>(findBypassed(graph, sort));
       GraphNode old = base.findNodeByKey(sort.nodeKey());
+      old = old == null ? base.findNodeByKey(sort.getParentKey()) : old;
       if (!added.isEmpty() && old != null && old.getLogic().reordersRecords()) {
         added.removeIf(Destinations.matchAny(findBypassed(base, old), Destinations::listOrderKeys));
       }

@@ -9,7 +9,7 @@ import java.util.Set;
 /**
  * Decides whether a {@code sort} can keep its records through a change. They then reach the
  * stateful steps behind it between records of the new revision, so those steps must be the same in
- * both.
+ * both. A keyed relay, a split window or another sort behind it keeps each under its revision.
  */
 final class SortHolds {
   private SortHolds() {}
@@ -24,9 +24,51 @@ final class SortHolds {
         && hasCompatibleSteps(before, after);
   }
 
+  /** Returns whether a node that starts a stream can keep its input rows under an old revision. */
+  static boolean canForward(NodeLogic logic) {
+    NodeLogic.HoldingStep step = logic.holdingStep();
+    // A session or a correction would need the old part and the new one to be one window.
+    return logic.reordersRecords()
+        || (step != null
+            && step.properties().has("size")
+            && !logic.correctsWindows()
+            && !logic.hasKeyedState());
+  }
+
   /**
-   * Returns whether the stateful junction of {@code change}, which reads the stream of a sort, can
-   * take its held records after the barrier.
+   * Returns whether the keyed relay or holding junction of {@code change} can run both versions of
+   * that flow side by side.
+   */
+  static boolean forwardsHeldRecords(
+      Graph oldGraph, Graph graph, FlowChange change, boolean isSplit) {
+    FlowNode old = Objects.requireNonNull(change.oldNode());
+    FlowNode node = change.newNode();
+    return node != null
+        && (isSplit || !old.holdsRows())
+        && node.stateId() == old.stateId()
+        && canForward(node.getLogic())
+        && Objects.equals(old.getLogic().holdingStep(), node.getLogic().holdingStep())
+        && listInputLogKeys(oldGraph, change).equals(listInputLogKeys(graph, change))
+        && !losesIngestor(oldGraph, graph, change.ingestorKey());
+  }
+
+  /** A later change could connect it elsewhere, and make that input wait for the held records. */
+  private static boolean losesIngestor(Graph oldGraph, Graph graph, long streamKey) {
+    return !graph
+        .getFlows(graph.getNodeByKey(streamKey).nodeId())
+        .keySet()
+        .containsAll(oldGraph.getFlows(oldGraph.getNodeByKey(streamKey).nodeId()).keySet());
+  }
+
+  private static List<Long> listInputLogKeys(Graph graph, FlowChange change) {
+    return Objects.requireNonNull(
+            graph.getExecutedFlows(change.nodeKey()).inputs().get(change.ingestorKey()))
+        .getInputLogKeys();
+  }
+
+  /**
+   * Returns whether the stateful junction of {@code change}, which has no holding step, can take
+   * the held records of a sort after the barrier.
    *
    * @param parentKeys the keys of the nodes that the change gives other instances
    */
@@ -34,9 +76,6 @@ final class SortHolds {
       Graph oldGraph, Graph graph, FlowChange change, Set<Long> parentKeys) {
     FlowNode old = Objects.requireNonNull(change.oldNode());
     FlowNode node = change.newNode();
-    if (old.holdsRows()) {
-      return false;
-    }
     if (node == null) {
       // Its other flows would wait for this one, and its next instances for its last state.
       return graph.findNodeByKey(old.nodeKey()) == null && !parentKeys.contains(old.nodeKey());
@@ -55,7 +94,7 @@ final class SortHolds {
   }
 
   /** Returns whether a key can reach the junction through another stream after the change. */
-  private static boolean canMoveKeys(Graph oldGraph, Graph graph, long nodeKey) {
+  static boolean canMoveKeys(Graph oldGraph, Graph graph, long nodeKey) {
     Map<Long, Flow> inputs = graph.getExecutedFlows(nodeKey).inputs();
     if (!inputs.keySet().equals(oldGraph.getExecutedFlows(nodeKey).inputs().keySet())) {
       return true;

@@ -1,94 +1,359 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.penstock.core.data.Field;
 import dev.penstock.graph.PlanSummary.WindowEffect;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a destination that gets sorted records both before and after a change, and all held ones
- * ahead of the later ones, whatever their event times. Only the edges count.
+ * Finds a destination that would get a sort's held records ahead of later sorted ones, whatever
+ * their event times.
+ *
+ * <p>An ingestor <i>departs</i> from a sort at a destination if the sort is drained, or stops
+ * leading it there. That lasts until the change has retired. It <i>arrives</i> if a sort starts or
+ * continues after a drain to lead it there. The order is interrupted where an ingestor arrives
+ * while it departs, or where it arrives from another path at a sort from which one departs to
+ * another path, because those paths wait for each other.
  */
 public final class SortInterruptions {
-  /** A sort, and the emitters and keyed state that observe the order of its outputs. */
-  private record SortedOutput(
-      GraphNode sort, Map<String, Set<Field>> keysByIngestor, List<GraphNode> destinations) {}
+  /** Stands for every added or deleted ingestor, because one can replace another. */
+  private static final String REPLACEMENT_ID = "";
 
-  private SortInterruptions() {}
+  /**
+   * The unretired segments of one flow at a sink.
+   *
+   * @param ingestorIds includes those that renames have given them since
+   * @param isAwaited whether a segment of another stream waits for the stream's
+   */
+  public record Backlog(long streamKey, Set<String> ingestorIds, boolean isAwaited) {}
 
-  /** Describes such a destination of {@code plan}, which edits {@code base}, or returns null. */
-  public static @Nullable String findConflict(Graph base, PlanResult.Plan plan) {
-    List<SortedOutput> outputs = new ArrayList<>();
-    for (StreamChange stream : plan.summary().streams()) {
-      GraphNode node = plan.graph().findNodeByKey(stream.nodeKey());
-      if (node != null && node.getLogic().hasSort()) {
-        outputs.add(describeOutput(plan.graph(), node));
-      }
+  /** The ingestors that depart from or arrive at {@code sort}, with the keys of their records. */
+  private record Move(GraphNode sort, Map<String, Set<Field>> keysByIngestor, boolean isDrained) {}
+
+  private final Graph base;
+  private final Graph graph;
+  private final PlanResult.Plan plan;
+  private final Map<String, String> newIds;
+  private final Function<String, List<Backlog>> listBacklogs;
+  private final Map<String, List<Backlog>> backlogsByDestination = new HashMap<>();
+  private final Map<List<Object>, Predicate<GraphNode>> bypassTests = new HashMap<>();
+  private final Map<Graph, SetMultimap<String, Long>> streamKeysBySink = new HashMap<>();
+
+  // Both have identity keys.
+  private final Set<Long> drainedKeys = new HashSet<>();
+  private final Set<Long> splitKeys;
+
+  /** The departures in this change, by {@link #listSuccessorKeys} of their destinations. */
+  private final SetMultimap<String, Move> departures = LinkedHashMultimap.create();
+
+  private SortInterruptions(
+      Graph base, PlanResult.Plan plan, Function<String, List<Backlog>> listBacklogs) {
+    this.base = base;
+    this.plan = plan;
+    this.listBacklogs = listBacklogs;
+    graph = plan.graph();
+    newIds = plan.summary().invertRenames();
+    splitKeys =
+        plan.summary().windows().stream()
+            .filter(effect -> effect.effect() == WindowEffect.SPLIT)
+            .map(effect -> base.getNodeByKey(effect.nodeKey()).getIdentityKey())
+            .collect(Collectors.toSet());
+  }
+
+  /**
+   * Describes such a destination of {@code plan}, which edits {@code base}, or returns null.
+   *
+   * @param listBacklogs returns those at a destination of an emitter, and at its aliases
+   */
+  public static @Nullable String findConflict(
+      Graph base, PlanResult.Plan plan, Function<String, List<Backlog>> listBacklogs) {
+    SortInterruptions check = new SortInterruptions(base, plan, listBacklogs);
+    plan.summary().windows().forEach(check::addDepartures);
+    String conflict = check.findArrivalDuringDeparture();
+    return conflict != null ? conflict : check.findExchange();
+  }
+
+  private void addDepartures(PlanSummary.Windows effect) {
+    GraphNode old = base.getNodeByKey(effect.nodeKey());
+    if (!old.getLogic().hasSort()) {
+      return;
     }
-    Map<String, String> newIds = plan.summary().invertRenames();
-    for (PlanSummary.Windows effect : plan.summary().windows()) {
-      GraphNode sort = base.getNodeByKey(effect.nodeKey());
-      if (!sort.getLogic().hasSort()) {
-        continue;
-      }
-      SortedOutput old = describeOutput(base, sort);
-      // No key has an order across a change that gives its ingestor's records another key.
-      Predicate<SortedOutput> sharesKeys =
-          output ->
-              old.keysByIngestor.entrySet().stream()
-                  .anyMatch(entry ->
-                      !Collections.disjoint(
-                          entry.getValue(),
-                          output.keysByIngestor.getOrDefault(
-                              newIds.getOrDefault(entry.getKey(), entry.getKey()), Set.of())));
-      boolean isDrained = effect.effect() == WindowEffect.DRAIN;
-      GraphNode destination =
-          findInterrupted(base, old, outputs.stream().filter(sharesKeys).toList(), isDrained);
-      if (destination != null) {
-        return "%s, so the %s of %s can get older records of a key after them. Submit the change with a new id and allowReorder=true (--force); to keep the order, first stop the sources until the sort is empty"
-            .formatted(
-                (isDrained
-                        ? "The change drains the sort in %s, which releases its held records early"
-                        : "The records that the sort in %s holds would precede all later ones")
-                    .formatted(sort.nodeId()),
-                destination.sink() == null ? "state" : "sink",
-                destination.nodeId());
+    boolean isDrained = effect.effect() == WindowEffect.DRAIN;
+    GraphNode sort = findSortVersion(graph, old);
+    List<GraphNode> destinations = new ArrayList<>(findDestinations(base, old, isDrained));
+    if (isDrained) {
+      drainedKeys.add(old.getIdentityKey());
+      // A record that is older than the drained ones leaves at once, also for a new destination.
+      destinations.addAll(sort == null ? List.of() : findDestinations(graph, sort, true));
+    }
+    Function<GraphNode, Move> getMove = compareVersions(base, old, graph, isDrained);
+    for (GraphNode destination : destinations) {
+      listSuccessorKeys(destination)
+          .forEach(key -> departures.put(key, getMove.apply(destination)));
+    }
+  }
+
+  private @Nullable String findArrivalDuringDeparture() {
+    List<GraphNode> sorts =
+        plan.summary().streams().stream()
+            .flatMap(stream -> Stream.ofNullable(graph.findNodeByKey(stream.nodeKey())))
+            .filter(node -> node.getLogic().hasSort())
+            .toList();
+    for (GraphNode sort : sorts) {
+      boolean isDrained = drainedKeys.contains(sort.getIdentityKey());
+      Move all = new Move(sort, RelayKeys.mapKeysByIngestor(graph, sort), isDrained);
+      Function<GraphNode, Move> getMove = compareVersions(graph, sort, base, isDrained);
+      for (GraphNode destination : findDestinations(graph, sort, isDrained)) {
+        Move arrival = getMove.apply(destination);
+        Move departure =
+            Stream.concat(
+                    listSuccessorKeys(destination).stream()
+                        .flatMap(key -> departures.get(key).stream()),
+                    streamEarlierDepartures(destination, arrival))
+                .filter(other -> isInterrupted(other, other.isDrained ? all : arrival))
+                .filter(other -> !isBypassed(base, other.sort, destination))
+                .findFirst()
+                .orElse(null);
+        if (departure != null) {
+          return describeConflict(
+              departure.isDrained
+                  ? "The change drains the sort in %s, which releases its held records early"
+                  : "The records that the sort in %s holds would precede all later ones",
+              departure.sort,
+              destination);
+        }
       }
     }
     return null;
   }
 
-  private static @Nullable GraphNode findInterrupted(
-      Graph base, SortedOutput old, List<SortedOutput> outputs, boolean isDrained) {
-    List<GraphNode> moved = new ArrayList<>(old.destinations);
-    List<GraphNode> interrupted = new ArrayList<>();
-    for (SortedOutput output : outputs) {
-      if (output.sort.getIdentityKey() == old.sort.getIdentityKey()) {
-        moved.removeIf(Destinations.matchAny(output.destinations, Destinations::listOrderKeys));
-        // A record that is older than the drained ones leaves at once, also for a new destination.
-        interrupted.addAll(isDrained ? output.destinations : List.of());
+  private Stream<Move> streamEarlierDepartures(GraphNode destination, Move arrival) {
+    if (destination.sink() == null || arrival.keysByIngestor.isEmpty()) {
+      return Stream.empty();
+    }
+    // The keys of a backlog are not stored, so it can have any.
+    Set<Field> keys = flattenKeys(arrival);
+    return getBacklogs(destination.sink().destination()).stream()
+        .flatMap(backlog -> {
+          List<GraphNode> sorts = SortedPaths.findSorts(base, backlog.streamKey);
+          Map<String, Set<Field>> departed =
+              backlog.ingestorIds.stream().collect(Collectors.toMap(id -> id, _ -> keys));
+          if (sorts.stream().anyMatch(sort -> isSameSort(sort, arrival.sort))) {
+            GraphNode own = Objects.requireNonNull(findSortVersion(base, arrival.sort));
+            departed.keySet().removeAll(listIngestorIds(base, own.nodeKey()));
+          }
+          return sorts.stream().map(sort -> new Move(sort, departed, false));
+        });
+  }
+
+  /** No key has an order across a change that gives its ingestor's records another key. */
+  private boolean isInterrupted(Move departure, Move arrival) {
+    if (isSameSort(departure.sort, arrival.sort)) {
+      return departure.isDrained
+          && !Collections.disjoint(flattenKeys(departure), flattenKeys(arrival));
+    }
+    return !departure.keysByIngestor.isEmpty()
+        && !arrival.keysByIngestor.isEmpty()
+        && !Collections.disjoint(listLineageKeys(departure), listLineageKeys(arrival));
+  }
+
+  private @Nullable String findExchange() {
+    Set<List<Object>> checkedPairs = new HashSet<>();
+    for (FlowChange change : plan.transition().streamChanges()) {
+      String destination = change.newNode() == null ? null : change.newNode().destination();
+      long streamKey = change.ingestorKey();
+      if (destination == null
+          || !base.startsStream(streamKey)
+          || !checkedPairs.add(List.of(streamKey, destination))) {
+        continue;
+      }
+      GraphNode emitter = graph.getNodeByKey(change.nodeKey());
+      List<GraphNode> sorts = SortedPaths.findSorts(base, streamKey);
+      if (!sorts.isEmpty()
+          && !SortedPaths.findSorts(graph, streamKey).isEmpty()
+          && exchangesIngestors(change, emitter, getBacklogs(destination))
+          && !sorts.stream().allMatch(sort -> staysBypassed(sort, emitter))) {
+        return describeConflict(
+            "The sort in %s would take keys over from another path while it can hold records of keys that have left it, and those paths would wait for each other",
+            sorts.getFirst(), emitter);
       }
     }
-    if (!moved.isEmpty()) {
-      Predicate<GraphNode> isMoved =
-          Destinations.matchAny(moved, SortInterruptions::listSuccessorKeys);
-      outputs.stream()
-          .flatMap(output -> output.destinations.stream())
-          .filter(isMoved)
-          .forEach(interrupted::add);
+    return null;
+  }
+
+  private boolean exchangesIngestors(FlowChange change, GraphNode emitter, List<Backlog> backlogs) {
+    long streamKey = change.ingestorKey();
+    Set<String> backlogIds = new HashSet<>();
+    Set<String> heldIds = new HashSet<>();
+    boolean isAwaited = false;
+    for (Backlog backlog : backlogs) {
+      (backlog.streamKey == streamKey ? heldIds : backlogIds).addAll(backlog.ingestorIds);
+      isAwaited |= backlog.streamKey == streamKey && backlog.isAwaited;
     }
-    if (!interrupted.isEmpty()) {
-      // An earlier allowReorder has set the order of those aside.
-      interrupted.removeIf(
-          Destinations.matchAny(
-              SortBypasses.findBypassed(base, old.sort), Destinations::listOrderKeys));
+    Set<String> before =
+        findStreamKeys(base, emitter).contains(streamKey)
+            ? followRenames(listIngestorIds(base, streamKey))
+            : Set.of();
+    Set<String> after = listIngestorIds(graph, streamKey);
+    Set<String> stayingIds = Sets.intersection(before, after);
+    Set<String> departedIds =
+        Sets.difference(Sets.union(before, followRenames(heldIds)), stayingIds);
+    if (departedIds.isEmpty() && !isAwaited) {
+      return false;
     }
-    return interrupted.isEmpty() ? null : interrupted.getFirst();
+    Set<String> earlierIds = Sets.union(backlogIds, findOtherIngestors(base, emitter, streamKey));
+    Set<String> otherIds = Sets.union(earlierIds, findOtherIngestors(graph, emitter, streamKey));
+    return (isAwaited || sharesLineage(departedIds, otherIds)) && sharesLineage(after, earlierIds);
+  }
+
+  /**
+   * Returns a function from a destination of {@code sort} in {@code version} to the ingestors that
+   * the sort does not lead there in {@code other}. After a drain, those are all.
+   */
+  private Function<GraphNode, Move> compareVersions(
+      Graph version, GraphNode sort, Graph other, boolean isDrained) {
+    Move all = new Move(sort, RelayKeys.mapKeysByIngestor(version, sort), isDrained);
+    GraphNode counterpart = isDrained ? null : findSortVersion(other, sort);
+    if (counterpart == null) {
+      return _ -> all;
+    }
+    Set<String> sharedIds = followRenames(listIngestorIds(other, counterpart.nodeKey()));
+    Map<String, Set<Field>> keysByIngestor = new HashMap<>(all.keysByIngestor);
+    keysByIngestor.keySet().removeIf(id -> sharedIds.contains(newIds.getOrDefault(id, id)));
+    Move some = new Move(sort, keysByIngestor, false);
+    Predicate<GraphNode> isShared =
+        Destinations.matchAny(
+            SortedPaths.findDestinations(other, counterpart), Destinations::listOrderKeys);
+    return destination -> isShared.test(destination) ? some : all;
+  }
+
+  private List<GraphNode> findDestinations(Graph version, GraphNode sort, boolean isDrained) {
+    return isDrained
+        ? SortedPaths.findDrainDestinations(
+            version,
+            sort,
+            Objects.requireNonNull(findSortVersion(base, sort)),
+            node -> splitKeys.contains(node.getIdentityKey()))
+        : SortedPaths.findDestinations(version, sort);
+  }
+
+  private boolean staysBypassed(GraphNode oldSort, GraphNode destination) {
+    GraphNode sort = findSortVersion(graph, oldSort);
+    return sort != null
+        && isBypassed(base, oldSort, destination)
+        && isBypassed(graph, sort, destination);
+  }
+
+  /** Returns whether an {@code allowReorder} has set the order at the destination aside. */
+  private boolean isBypassed(Graph version, GraphNode sort, GraphNode destination) {
+    return bypassTests
+        .computeIfAbsent(
+            List.of(version, sort.nodeKey()),
+            _ ->
+                Destinations.matchAny(
+                    SortBypasses.findBypassed(version, sort), Destinations::listOrderKeys))
+        .test(destination);
+  }
+
+  private List<Backlog> getBacklogs(String destination) {
+    return backlogsByDestination.computeIfAbsent(destination, listBacklogs);
+  }
+
+  /** Returns the ingestors that reach the sink of {@code emitter} through another stream. */
+  private Set<String> findOtherIngestors(Graph version, GraphNode emitter, long streamKey) {
+    return findStreamKeys(version, emitter).stream()
+        .filter(key -> key != streamKey)
+        .flatMap(key -> listIngestorIds(version, key).stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the streams that reach the sink of {@code emitter} in {@code version}. */
+  private Set<Long> findStreamKeys(Graph version, GraphNode emitter) {
+    SetMultimap<String, Long> keysBySink =
+        streamKeysBySink.computeIfAbsent(version, SortInterruptions::indexStreamKeys);
+    return Destinations.listSystemKeys(emitter).stream()
+        .flatMap(key -> keysBySink.get(key).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static SetMultimap<String, Long> indexStreamKeys(Graph version) {
+    SetMultimap<String, Long> keysBySink = HashMultimap.create();
+    for (GraphNode node : version.getNodes()) {
+      if (node.sink() != null) {
+        Set<Long> streamKeys = version.getExecutedFlows(node.nodeKey()).inputs().keySet();
+        Destinations.listSystemKeys(node).forEach(key -> keysBySink.putAll(key, streamKeys));
+      }
+    }
+    return keysBySink;
+  }
+
+  private Set<String> followRenames(Set<String> ids) {
+    return ids.stream().map(id -> newIds.getOrDefault(id, id)).collect(Collectors.toSet());
+  }
+
+  private boolean sharesLineage(Collection<String> ids, Collection<String> otherIds) {
+    Set<String> lineages = ids.stream().map(this::getLineage).collect(Collectors.toSet());
+    return otherIds.stream().map(this::getLineage).anyMatch(lineages::contains);
+  }
+
+  private Set<List<Object>> listLineageKeys(Move move) {
+    Set<List<Object>> pairs = new HashSet<>();
+    move.keysByIngestor.forEach(
+        (id, keys) -> keys.forEach(key -> pairs.add(List.of(getLineage(id), key))));
+    return pairs;
+  }
+
+  /** Returns a value that is equal for an ingestor and those that can continue its keys. */
+  private String getLineage(String ingestorId) {
+    String id = newIds.getOrDefault(ingestorId, ingestorId);
+    return graph.findNode(id) == null
+            || base.findNode(plan.summary().renames().getOrDefault(id, id)) == null
+        ? REPLACEMENT_ID
+        : id;
+  }
+
+  private static Set<Field> flattenKeys(Move move) {
+    return move.keysByIngestor.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+  }
+
+  private static Set<String> listIngestorIds(Graph version, long streamKey) {
+    GraphNode node = version.findNodeByKey(streamKey);
+    return node == null
+        ? Set.of()
+        : version.getFlows(node.nodeId()).values().stream()
+            .map(Flow::getIngestorId)
+            .collect(Collectors.toSet());
+  }
+
+  /** Another number of instances gives a sort another node key. */
+  private @Nullable GraphNode findSortVersion(Graph version, GraphNode sort) {
+    String id = sort.nodeId();
+    return Stream.of(id, newIds.get(id), plan.summary().renames().get(id))
+        .filter(Objects::nonNull)
+        .map(version::findNode)
+        .filter(node -> node != null && isSameSort(node, sort) && node.getLogic().hasSort())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isSameSort(GraphNode sort, GraphNode other) {
+    return sort.getIdentityKey() == other.getIdentityKey();
   }
 
   /** An emitter that replaces another one under its id continues that stream, after its backlog. */
@@ -100,19 +365,12 @@ public final class SortInterruptions {
     return keys;
   }
 
-  /** A drained record moves no watermark, so a later window or sort still orders by event time. */
-  private static SortedOutput describeOutput(Graph graph, GraphNode sort) {
-    List<GraphNode> destinations = new ArrayList<>();
-    if (sort.getLogic().hasLaterState()) {
-      destinations.add(sort);
-    }
-    Destinations.findReached(
-            graph,
-            graph.getConsumerIds(sort.nodeId()),
-            node -> node.getLogic().holdingStep() == null)
-        .stream()
-        .filter(node -> node.sink() != null || node.getLogic().hasEarlierState())
-        .forEach(destinations::add);
-    return new SortedOutput(sort, RelayKeys.mapKeysByIngestor(graph, sort), destinations);
+  private static String describeConflict(
+      String causeFormat, GraphNode sort, GraphNode destination) {
+    return "%s, so the %s of %s can get older records of a key after newer ones. Submit the change with a new id and allowReorder=true (--force); to keep the order, first stop the sources until the sort is empty"
+        .formatted(
+            causeFormat.formatted(sort.nodeId()),
+            destination.sink() == null ? "state" : "sink",
+            destination.nodeId());
   }
 }

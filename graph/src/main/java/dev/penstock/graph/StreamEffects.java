@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -81,6 +82,9 @@ final class StreamEffects {
             .map(change -> graph.getNodeByKey(change.nodeKey()).getParentKey())
             .collect(Collectors.toSet());
     changes.forEach(change -> addDrains(change, parentKeys));
+    inputKeysByStream.keySet().stream()
+        .filter(oldGraph::startsStream)
+        .forEach(this::drainUnforwardedInputs);
   }
 
   /** Returns the announced scope: the ids of the ingestors, by node id. */
@@ -242,43 +246,78 @@ final class StreamEffects {
   }
 
   private void addDrains(FlowChange change, Set<Long> parentKeys) {
-    long key = change.ingestorKey();
-    if (!oldGraph.startsStream(key)) {
-      return;
-    }
     FlowNode old = change.oldNode();
-    if (old != null && old.isStreamRoot() && needsDrain(old, change)) {
-      drainedKeys.add(key);
-    }
     if (old != null
-        && !old.isStreamRoot()
-        && old.stateId() != 0
-        && !(oldGraph.getNodeByKey(key).getLogic().hasSort()
-            && SortHolds.acceptsHeldRecords(oldGraph, graph, change, parentKeys))) {
-      drainedKeys.add(key);
-    }
-    // What an upstream junction holds must arrive before this one splits or tags its records anew.
-    if (splits.isSplit(key) || oldGraph.getNodeByKey(key).getLogic().reordersRecords()) {
-      drainInputs(key);
+        && oldGraph.startsStream(change.ingestorKey())
+        && (old.isStreamRoot() ? needsDrain(old, change) : !acceptsHeldRows(change, parentKeys))) {
+      drainStream(change.ingestorKey());
     }
   }
 
-  private void drainInputs(long key) {
+  /** Returns whether a consumer can take rows of its closed segment between those of the next. */
+  private boolean acceptsHeldRows(FlowChange change, Set<Long> parentKeys) {
+    FlowNode old = Objects.requireNonNull(change.oldNode());
+    if (old.stateId() == 0 && old.getLogic().relayKey() == null) {
+      return true;
+    }
+    return oldGraph.getNodeByKey(change.ingestorKey()).getLogic().reordersRecords()
+        && ((old.holdsRows() || old.stateId() == 0)
+            ? SortHolds.forwardsHeldRecords(oldGraph, graph, change, splits.isSplit(old.nodeKey()))
+            : SortHolds.acceptsHeldRecords(oldGraph, graph, change, parentKeys));
+  }
+
+  /** Drains the inputs whose older rows the node {@code key} cannot keep under their revision. */
+  private void drainUnforwardedInputs(long key) {
+    NodeLogic logic = oldGraph.getNodeByKey(key).getLogic();
+    if (!logic.reordersRecords() && !splits.isSplit(key)) {
+      return;
+    }
+    // An input that waits for the held rows of another would stop the barriers that they follow.
+    boolean drainsAll =
+        drainedKeys.contains(key)
+            || !SortHolds.canForward(logic)
+            || SortHolds.canMoveKeys(oldGraph, graph, key);
     for (long inputKey : oldGraph.getExecutedFlows(key).inputs().keySet()) {
-      if (oldGraph.startsStream(inputKey) && drainedKeys.add(inputKey)) {
-        drainInputs(inputKey);
+      if (oldGraph.startsStream(inputKey)
+          && (drainsAll || oldGraph.getNodeByKey(inputKey).getLogic().hasWindow())) {
+        drainStream(inputKey);
+      } else if (splits.isSplit(key)) {
+        // A drain adds no parts to the windows, so a replay can repeat their ids.
+        SortedPaths.findSorts(oldGraph, inputKey).stream()
+            .filter(this::hasUnobservedDrain)
+            .forEach(sort -> drainStream(sort.nodeKey()));
       }
+    }
+  }
+
+  /**
+   * Returns whether no destination would observe a drain of {@code old} and the sorts before it.
+   */
+  private boolean hasUnobservedDrain(GraphNode old) {
+    GraphNode sort = graph.findNodeByKey(old.nodeKey());
+    return (sort == null
+            || SortedPaths.findDrainDestinations(
+                    graph, sort, old, node -> splits.isSplit(node.nodeKey()))
+                .isEmpty())
+        && oldGraph.getExecutedFlows(old.nodeKey()).inputs().keySet().stream()
+            .flatMap(key -> SortedPaths.findSorts(oldGraph, key).stream())
+            .allMatch(this::hasUnobservedDrain);
+  }
+
+  private void drainStream(long key) {
+    if (drainedKeys.add(key)) {
+      drainUnforwardedInputs(key);
     }
   }
 
   /** Returns whether the junction's own steps cannot process what it holds after the barrier. */
   private static boolean needsDrain(FlowNode old, FlowChange change) {
     FlowNode node = change.newNode();
-    if (!old.holdsRows()) {
-      return false;
-    }
     if (node == null) {
       return true;
+    }
+    if (!old.holdsRows()) {
+      return false;
     }
     if (old.getLogic().hasSort()) {
       return !SortHolds.continuesSort(old, node);

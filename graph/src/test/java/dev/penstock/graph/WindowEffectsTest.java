@@ -227,13 +227,19 @@ class WindowEffectsTest {
   }
 
   @Test
-  void drainsASortBeforeALaterWindowSplits() {
+  void drainsASortBeforeALaterWindowSplitsUnlessItsOrderIsObserved() {
     graph.commit(putJunction("p.sort", SORT, "a"), putJunction("p.window", WINDOW, "sort"));
 
     assertThat(formatBarriers(graph.commit(putEmitter("p.other", "other", "window"))))
         .containsExactly("KEEP p.sort<-[p.a]", "KEEP p.window<-[p.sort]");
     assertThat(formatBarriers(graph.commit(Operation.delete("p.other"))))
         .containsExactly("DRAIN p.sort<-[p.a]", "SPLIT p.window<-[p.sort]");
+    graph.commit(putEmitter("p.other", "other", "window"), putEmitter("p.raw", "raw", "sort"));
+    assertThat(formatBarriers(graph.commit(Operation.delete("p.other"))))
+        .containsExactly("KEEP p.sort<-[p.a]", "SPLIT p.window<-[p.sort]");
+    graph.commit(putEmitter("p.other", "other", "window"), putJunction("p.sum", STATE, "window"));
+    assertThat(formatBarriers(graph.commit(Operation.delete("p.other"))))
+        .containsExactly("DRAIN p.sort<-[p.a]", "DRAIN p.window<-[p.sort]");
   }
 
   @Test
@@ -261,9 +267,17 @@ class WindowEffectsTest {
   }
 
   @Test
+  void reportsNoKnownBypassAgainAtAnEditOfPartitions() {
+    String relay = "{'kind':'relay','inputs':['a'],'key':'meter','partitions':%d}";
+    graph.commit(put("p.spread", relay.formatted(2)), putEmitter("p.raw", "raw", "a", "spread"));
+
+    assertThat(commitAndFindBypass(put("p.spread", relay.formatted(3)))).isNull();
+  }
+
+  @Test
   void reportsADrainOnlyForADestinationThatStaysSorted() {
     commitFilteredSort();
-    graph.commit(putJunction("p.totals", WINDOW, "sorted"));
+    graph.commit(putJunction("p.totals", WINDOW, "sorted"), putJunction("p.sum", STATE, "totals"));
     assertThat(commitAndFindInterruption(putFilter("p.sorted", 1, "sort")))
         .contains("drains the sort in p.sort", "the sink of p.final", "allowReorder");
     assertThat(commitAndFindInterruption(putEmitter("p.final", "final", "totals"))).isNull();
@@ -282,8 +296,9 @@ class WindowEffectsTest {
         .contains("the sort in p.sort holds", "the sink of p.final");
   }
 
-  private String commitAndFindInterruption(Operation operation) {
-    return SortInterruptions.findConflict(graph.getGraph(), graph.commit(operation));
+  private String commitAndFindInterruption(Operation... operations) {
+    return SortInterruptions.findConflict(
+        graph.getGraph(), graph.commit(operations), _ -> List.of());
   }
 
   /** Parsing every ingestor's definition for each ingestor allocated twice the bound. */

@@ -11,6 +11,7 @@ import dev.penstock.operator.state.SourceHistory;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StreamHistory;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A window leaves under the stream's current revision. A sorted record leaves under the revision
  * of its arrival, and an <i>old part</i>, which is a window that a barrier has split, under the
- * revision before that barrier. Both pass the later steps and routes of that revision.
+ * revision before that barrier. Both pass the later steps and routes of that revision. A row that
+ * an input has held across such a barrier counts as having arrived before it.
  */
 public interface Holder {
   /**
@@ -43,6 +45,26 @@ public interface Holder {
   /** Records what the barrier of {@code revision} does to the junction's sources. Idempotent. */
   static void recordSourceChanges(StateStore store, long revision, List<SourceChange> changes) {
     changes.forEach(change -> new SourceHistory(store).addChange(revision, change));
+  }
+
+  /**
+   * Records that the input partitions {@code partitionIds} hold rows across the barrier that ends
+   * {@code streamRevision} at {@code revision}. Call it before {@link #passBarrier}. Idempotent.
+   */
+  static void recordHeldInputs(
+      StateStore store, List<Long> partitionIds, long streamRevision, long revision) {
+    partitionIds.forEach(
+        id -> StreamHistory.read(store).addHeldInput(id, streamRevision, revision));
+  }
+
+  /**
+   * Records the lowest revision that the further rows of each input partition can have, and returns
+   * whether any of {@link #recordHeldInputs} is still to come.
+   */
+  static boolean advanceHeldInputs(StateStore store, Map<Long, Long> revisionsByPartitionId) {
+    StreamHistory history = StreamHistory.read(store);
+    history.advanceHeldInputs(revisionsByPartitionId);
+    return history.getOldestInputRevision() != Long.MAX_VALUE;
   }
 
   /** Returns whether {@link #passBarrier} has ended a revision of the store's rows. */

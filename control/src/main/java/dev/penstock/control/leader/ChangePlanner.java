@@ -10,7 +10,7 @@ import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ServerRecord;
-import dev.penstock.control.state.SortExchanges;
+import dev.penstock.control.state.SinkBacklogs;
 import dev.penstock.control.state.SourceEdit;
 import dev.penstock.control.state.WaitScope;
 import dev.penstock.graph.FlowNode;
@@ -115,7 +115,10 @@ final class ChangePlanner {
                     .anyMatch(server -> server.info().extraShardCount() > 0));
     Consumer<Outcome> onPlanned =
         outcome ->
-            callback.accept(outcome instanceof Planned plan ? checkPlan(request, plan) : outcome);
+            callback.accept(
+                outcome instanceof Planned plan
+                    ? checkPlan(request, plan, laterChanges.isGuardRevert())
+                    : outcome);
     Consumer<Exception> onFailure =
         failure -> {
           LOG.error("Planning failed: changeId={}", request.id(), failure);
@@ -177,8 +180,8 @@ final class ChangePlanner {
           yield new Refused(refusal);
         }
         String planConflict = laterChanges.findPlanConflict(plan.summary());
-        if (planConflict == null) {
-          planConflict = findOrderConflict(request, graph, plan, laterChanges.isGuardRevert());
+        if (planConflict == null && request.requiresOrder()) {
+          planConflict = SortBypasses.findConflict(graph, plan);
         }
         if (planConflict == null) {
           planConflict = findKeyMoveConflict(request, plan.summary());
@@ -215,18 +218,6 @@ final class ChangePlanner {
     };
   }
 
-  private static @Nullable String findOrderConflict(
-      ChangeRequest request, Graph graph, PlanResult.Plan plan, boolean isGuardRevert) {
-    if (!request.requiresOrder()) {
-      return null;
-    }
-    String conflict = SortBypasses.findConflict(graph, plan);
-    // No operator can confirm a drain for a guard, and a refusal would keep the bad change.
-    return conflict != null || isGuardRevert
-        ? conflict
-        : SortInterruptions.findConflict(graph, plan);
-  }
-
   private static @Nullable String findKeyMoveConflict(ChangeRequest request, PlanSummary plan) {
     return !request.requiresKeyState() || plan.keyMoves().isEmpty()
         ? null
@@ -246,18 +237,22 @@ final class ChangePlanner {
     return new Refused(new ChangeView.Refusal(ControlException.Code.INVALID, detail, problems));
   }
 
-  private Outcome checkPlan(ChangeRequest request, Planned plan) {
+  private Outcome checkPlan(ChangeRequest request, Planned plan, boolean isGuardRevert) {
     String lock =
         new InstallationLocks(context.state).findConflict(request, plan.edit().lockedNodeIds());
     if (lock != null) {
       return createConflict(lock);
     }
-    String exchange =
-        request.requiresOrder()
-            ? SortExchanges.findConflict(context.state, plan.baseGraph(), plan.result())
+    // No operator can confirm a drain for a guard, and a refusal would keep the bad change.
+    String interruption =
+        request.requiresOrder() && !isGuardRevert
+            ? SortInterruptions.findConflict(
+                plan.baseGraph(),
+                plan.result(),
+                new SinkBacklogs(context.state, plan.result())::listBacklogs)
             : null;
-    if (exchange != null) {
-      return createConflict(exchange);
+    if (interruption != null) {
+      return createConflict(interruption);
     }
     List<NodeProblem> problems = new ArrayList<>();
     for (GraphNode node : plan.delta().upserts()) {

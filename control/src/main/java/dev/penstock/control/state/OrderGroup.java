@@ -17,9 +17,13 @@ public record OrderGroup(String domain, long ingestorKey) implements Comparable<
   /** Returns the group of a flow that runs {@code node}; null if no order is observed there. */
   static @Nullable OrderGroup find(FlowNode node, long ingestorKey) {
     if (node.destination() != null) {
-      return new OrderGroup(SINK_PREFIX + node.destination(), ingestorKey);
+      return new OrderGroup(getSinkDomain(node.destination()), ingestorKey);
     }
     return node.ownsLog() ? new OrderGroup("log/" + node.nodeKey(), ingestorKey) : null;
+  }
+
+  static String getSinkDomain(String destination) {
+    return SINK_PREFIX + destination;
   }
 
   /** Returns the destination of the group's segments; null if the domain is a log. */

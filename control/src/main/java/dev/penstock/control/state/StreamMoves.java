@@ -1,10 +1,7 @@
 package dev.penstock.control.state;
 
-import dev.penstock.graph.FlowChange;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
 import dev.penstock.graph.GraphNode;
-import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.RecordSelections;
 import java.util.Collections;
@@ -104,26 +101,6 @@ final class StreamMoves {
     return selectionsByStream
         .computeIfAbsent(records, this::readSelections)
         .mayWidenAt(state.flows.getProgram(segment.version().signature()).nodeId());
-  }
-
-  /**
-   * Returns whether {@code plan} can bring a stream's flow other records of {@code ingestorIds}.
-   */
-  static boolean mayWidenFlow(
-      Graph base, PlanResult.Plan plan, FlowChange change, Set<String> ingestorIds) {
-    FlowNode old = change.oldNode();
-    if (old == null
-        || !Objects.equals(
-            old.destination(), Objects.requireNonNull(change.newNode()).destination())) {
-      return true;
-    }
-    Map<String, String> renames = plan.summary().renames();
-    return new Selections(
-            selectRecords(
-                base, ingestorIds, renames.getOrDefault(change.ingestorId(), change.ingestorId())),
-            selectRecords(plan.graph(), ingestorIds, change.ingestorId()),
-            renames)
-        .mayWidenAt(change.nodeId());
   }
 
   private static RecordSelections selectRecords(

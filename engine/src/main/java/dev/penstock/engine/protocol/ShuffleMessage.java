@@ -39,6 +39,7 @@ public sealed interface ShuffleMessage {
    * @param endPosition the position of the step
    * @param minRevision a partition refuses the rows until its stream has this barrier
    * @param hasGap whether a discard may have dropped rows of the step
+   * @param heldRevision the revision of rows that a sort has held across a barrier, or 0
    * @param indexes the receiving partitions
    * @param previousPositions for each of them, the input position that it must have reached
    */
@@ -49,6 +50,7 @@ public sealed interface ShuffleMessage {
       long endPosition,
       long minRevision,
       boolean hasGap,
+      long heldRevision,
       long[] indexes,
       long[] previousPositions) {}
 
@@ -61,6 +63,7 @@ public sealed interface ShuffleMessage {
    * @param timeNanos the ingest time up to which the rows of its lanes are committed
    * @param floorNanos a time that the partitions of all its lanes have committed
    * @param heldTimes those of its lanes, including the rows that are not committed
+   * @param oldestHeldRevision no uncommitted row of its lanes has a lower revision in the stream
    */
   record Status(
       int index,
@@ -71,5 +74,6 @@ public sealed interface ShuffleMessage {
       boolean hasRecords,
       long timeNanos,
       long floorNanos,
-      HeldTimes heldTimes) {}
+      HeldTimes heldTimes,
+      long oldestHeldRevision) {}
 }

@@ -36,7 +36,11 @@ final class FrameBatch {
    * @param indexes the partitions whose position it advances
    * @param timeNanos its ingest time, but at least that of the input's previous part
    */
-  private record Part(ReceivedFrame frame, int[] indexesByRow, BitSet indexes, long timeNanos) {}
+  private record Part(ReceivedFrame frame, int[] indexesByRow, BitSet indexes, long timeNanos) {
+    long getHeldRevision() {
+      return frame.header().heldRevision();
+    }
+  }
 
   /** A local partition, with the input positions that the batch has accepted. */
   private static final class Target {
@@ -144,6 +148,7 @@ final class FrameBatch {
       sizeBytes += next.getSizeBytes();
       if (sizeBytes > MAX_MERGED_BYTES
           || Math.abs(next.getLatestIngestTimeNanos() - firstNanos) > MAX_TIME_SPREAD_NANOS
+          || parts.get(end).getHeldRevision() != parts.get(start).getHeldRevision()
           || !next.batch().schema().equals(first.batch().schema())) {
         return end;
       }
@@ -164,6 +169,7 @@ final class FrameBatch {
       new StreamAppender(Objects.requireNonNull(targets[index]).getWriter(), group.getSummary())
           .appendRows(
               rows.length == all.getRowCount() ? all : all.selectRows(rows, rows.length),
+              merged.getFirst().getHeldRevision(),
               createProgress(merged, index));
     }
   }

@@ -3,6 +3,7 @@ package dev.penstock.engine.shuffle;
 import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.format.BatchCodec;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.ShuffleMessage;
@@ -44,7 +45,7 @@ public final class ShuffleGroup {
   private final LogLink.Participant participant = new Reconnection();
   private Map<String, BitSet> indexesByServer;
   private Set<Long> sentBarrierRevisions = Set.of();
-  private Summary summary = new Summary(0, 0, 0, false, 0, 0, HeldTimes.NONE);
+  private Summary summary = new Summary(0, 0, 0, false, 0, 0, HeldTimes.NONE, 0);
   private long timeRequestNanos;
   private boolean isPublishScheduled;
   private boolean needsReply = true;
@@ -62,7 +63,18 @@ public final class ShuffleGroup {
       boolean hasRecords,
       long timeNanos,
       long floorNanos,
-      HeldTimes heldTimes) {
+      HeldTimes heldTimes,
+      long oldestHeldRevision) {
+    /**
+     * Returns that of an entry after {@code head} whose latest barrier has {@code barrierRevision}.
+     */
+    public long getOldestHeldRevisionAfter(Mark head, long barrierRevision) {
+      RevisionRange revisions = head.revisions();
+      return revisions == null
+          ? barrierRevision
+          : Math.clamp(oldestHeldRevision, revisions.oldestHeldRevision(), barrierRevision);
+    }
+
     /**
      * Returns those of the entry after {@code head}, whose time is not below that of {@code head}.
      */
@@ -82,7 +94,7 @@ public final class ShuffleGroup {
         new ThrottledTask(loop, MIN_TIME_REQUEST_INTERVAL_NANOS, () -> broadcastTimeRequest(true));
     statuses = new Status[peers.partitionCount()];
     for (int index = 0; index < statuses.length; index++) {
-      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0, HeldTimes.NONE);
+      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0, HeldTimes.NONE, 0);
       peers.getLink(index).join(participant, participant);
     }
   }
@@ -137,7 +149,10 @@ public final class ShuffleGroup {
     }
   }
 
-  /** Appends an entry without rows if that advances the time of {@code member}, and returns so. */
+  /**
+   * Appends an entry without rows if that advances the time or the oldest held revision of {@code
+   * member}, and returns so.
+   */
   public boolean tryAppendHeartbeat(ShuffleMember member) {
     return new StreamAppender(member.getLog().getWriter(), summary).tryAppendHeartbeat();
   }
@@ -252,6 +267,7 @@ public final class ShuffleGroup {
     boolean hasRecords = false;
     long timeNanos = Long.MAX_VALUE;
     HeldTimes heldTimes = HeldTimes.NONE;
+    long oldestHeldRevision = Long.MAX_VALUE;
     for (Status status : statuses) {
       readyRevision = Math.min(readyRevision, status.readyRevision());
       minCommittedRevision = Math.min(minCommittedRevision, status.committedRevision());
@@ -261,6 +277,7 @@ public final class ShuffleGroup {
       heldTimes = heldTimes.addAll(status.heldTimes());
       timeNanos = Math.min(timeNanos, status.timeNanos());
       floorNanos = Math.min(floorNanos, status.floorNanos());
+      oldestHeldRevision = Math.min(oldestHeldRevision, status.oldestHeldRevision());
     }
     // A status from before a barrier does not cover the inputs which that barrier has connected.
     boolean hasTime = timeNanos != Long.MAX_VALUE && readyRevision >= maxCommittedRevision;
@@ -271,7 +288,8 @@ public final class ShuffleGroup {
         hasRecords,
         hasTime ? timeNanos : 0,
         floorNanos,
-        heldTimes);
+        heldTimes,
+        oldestHeldRevision);
   }
 
   /** Repeats all messages once a partition has moved, or a session has been reset. */

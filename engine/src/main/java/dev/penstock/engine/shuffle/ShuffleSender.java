@@ -36,8 +36,10 @@ public final class ShuffleSender {
    *
    * @param minRevision the barrier that they must follow
    * @param hasGap whether a discard may have dropped rows, which every partition must learn
+   * @param heldRevision see {@link ShuffleMessage.Header#heldRevision}
    */
-  public record Rows(StreamHeader header, Records records, long minRevision, boolean hasGap) {}
+  public record Rows(
+      StreamHeader header, Records records, long minRevision, boolean hasGap, long heldRevision) {}
 
   private static final class PendingStep {
     final Rows rows;
@@ -125,6 +127,15 @@ public final class ShuffleSender {
     return steps.stream()
         .map(step -> step.rows.header.mark().getHeldTimes())
         .reduce(HeldTimes.NONE, HeldTimes::addAll);
+  }
+
+  /** Returns the lowest {@link Rows#heldRevision} of the uncommitted rows that have one. */
+  public long getOldestHeldRevision() {
+    return steps.stream()
+        .mapToLong(step -> step.rows.heldRevision)
+        .filter(revision -> revision != 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the partitions that the oldest step needs, if no step has completed for a while. */
@@ -248,6 +259,7 @@ public final class ShuffleSender {
         end.position(),
         step.rows.minRevision,
         step.rows.hasGap,
+        step.rows.heldRevision,
         indexes,
         previousPositions);
   }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * only when the partitions with earlier logic have passed their barriers up to the last revision
  * that has changed what it writes, so no record sees state that a later version of its logic has
  * written. Like a predecessor, an awaited segment has closed by the revision at which the waiting
- * one opens, so waits cannot form a cycle.
+ * one opens, so waits cannot form a cycle. The exception is a segment that held rows follow, so it
+ * awaits no lane whose predecessors can be those rows. Its stateful steps are unchanged.
  */
 final class BarrierAlignment {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -35,7 +36,8 @@ final class BarrierAlignment {
    *
    * @param revision the other partitions must have passed their barriers up to this one
    */
-  private record WaitingSegment(Program program, long revision, long inputLogRevision) {}
+  private record WaitingSegment(
+      Program program, long revision, long inputLogRevision, boolean precedesHeldRows) {}
 
   private final EventLoop loop;
   private final Programs programs;
@@ -67,7 +69,9 @@ final class BarrierAlignment {
   boolean admitsSegment(Program program, long partitionId, long openRevision) {
     StreamState stream = state.getStream(partitionId);
     StreamLogic logic = resolveLogic(stream, program, openRevision);
-    return admitsLane(new WaitingSegment(program, logic.revision(), logic.inputLogRevision()));
+    return admitsLane(
+        new WaitingSegment(
+            program, logic.revision(), logic.inputLogRevision(), stream.holdsOlderRows()));
   }
 
   /** Returns the logic of the segment that follows the last closed one of {@code stream}. */
@@ -158,6 +162,7 @@ final class BarrierAlignment {
     for (Map.Entry<Lane, NavigableSet<Long>> entry : pendingRevisions.entrySet()) {
       Long revision = entry.getValue().floor(segment.revision());
       if (revision != null
+          && !(segment.precedesHeldRows() && entry.getKey().awaitsPredecessors())
           && (revision == segment.revision() || !isIndependent(entry.getKey(), segment))) {
         return entry.getKey();
       }

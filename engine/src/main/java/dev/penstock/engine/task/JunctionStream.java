@@ -60,6 +60,9 @@ final class JunctionStream implements Scheduler.Pollable {
   /** The stream revision under which no old part is left. */
   private long sweptRevision;
 
+  /** The result of {@link #mapOldestInputRevisions} that the store has. */
+  private Map<Long, Long> storedInputRevisions = Map.of();
+
   private @Nullable String error;
   private boolean isScheduled;
   private boolean isWoken;
@@ -109,6 +112,7 @@ final class JunctionStream implements Scheduler.Pollable {
         } else {
           stopDraining();
           sweepOldParts();
+          advanceHeldInputs();
         }
       } catch (StepFailedException e) {
         error = "Cannot emit the held rows: " + e.getMessage();
@@ -215,6 +219,13 @@ final class JunctionStream implements Scheduler.Pollable {
         && alignment.isFormerInput(otherId);
   }
 
+  /** Takes note that an input has advanced, perhaps past the last row that it held. */
+  void onInputAdvanced() {
+    if (sweptRevision == getRevision() && services.results().getOwnStream().holdsOlderRows()) {
+      wake();
+    }
+  }
+
   boolean hasWaitingPartition() {
     return alignment.hasWaitingPartition();
   }
@@ -278,11 +289,19 @@ final class JunctionStream implements Scheduler.Pollable {
             () -> drainedRevision = revision);
         return;
       }
+      // A kept window emits the held rows of its inputs under the current revision.
+      List<Long> holdingIds =
+          release == StreamChange.Release.SPLIT || previous.hasSort()
+              ? alignment.listHoldingInputIds(revision)
+              : List.of();
+      Holder.recordHeldInputs(state.getStore(), holdingIds, getRevision(), revision);
+      boolean awaitsInputs =
+          Holder.advanceHeldInputs(state.getStore(), mapOldestInputRevisions(arrivals));
       holder.passBarrier(
           services.state().createContext(previous, getRevision()),
           revision,
           endsHeldRows && !wasPassed);
-      if (!drains) {
+      if (!drains || awaitsInputs) {
         oldestHeldRevision =
             holder.getOldestHeldRevision(services.state().createContext(previous, revision));
       }
@@ -400,6 +419,50 @@ final class JunctionStream implements Scheduler.Pollable {
         emitRows(program, holder::emitOldParts, rowCount, () -> sweptRevision = revision);
       }
     }
+  }
+
+  /** Appends an entry without rows when the inputs have passed the rows that they held. */
+  private void advanceHeldInputs() {
+    if (sweptRevision != getRevision() || !services.results().getOwnStream().holdsOlderRows()) {
+      return;
+    }
+    Map<Long, Long> revisions = mapOldestInputRevisions(List.of());
+    String signature = revisions.equals(storedInputRevisions) ? null : findCurrentSignature();
+    Program program = signature == null ? null : programs.find(signature, wakeTask);
+    Holder holder = program == null ? null : program.getHolder();
+    if (program != null && holder != null) {
+      var _ = Holder.advanceHeldInputs(state.getStore(), revisions);
+      long oldestHeldRevision =
+          holder.getOldestHeldRevision(services.state().createContext(program, getRevision()));
+      services.state().appendUpdates();
+      services
+          .results()
+          .appendToOwnStream(
+              null,
+              0,
+              services
+                  .runner()
+                  .encodeResult(
+                      new Holder.Emission(List.of(), List.of(), 0, oldestHeldRevision, null)),
+              0,
+              false);
+      storedInputRevisions = revisions;
+    }
+  }
+
+  /** Returns the lowest revision of the unprocessed rows of each input that is a node's stream. */
+  private Map<Long, Long> mapOldestInputRevisions(List<StreamAlignment.Arrival> arrivals) {
+    Map<Long, Mark> marksById = new HashMap<>();
+    state.getStreams().forEach(stream -> marksById.put(stream.partitionId(), stream.head()));
+    arrivals.forEach(
+        arrival -> marksById.put(arrival.header().origin().partitionId(), arrival.header().mark()));
+    Map<Long, Long> revisionsById = new HashMap<>();
+    marksById.forEach((id, mark) -> {
+      if (mark.revisions() != null) {
+        revisionsById.put(id, mark.revisions().oldestHeldRevision());
+      }
+    });
+    return revisionsById;
   }
 
   /** {@link Holder#drain} or {@link Holder#emitOldParts}. */

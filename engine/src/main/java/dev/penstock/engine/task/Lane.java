@@ -207,6 +207,10 @@ final class Lane implements Scheduler.Pollable {
     return listUnfinishedSegments().stream().allMatch(SliceItem.Segment::closed);
   }
 
+  boolean awaitsPredecessors() {
+    return !readers.isEmpty() && readers.getFirst().hasPendingPredecessors();
+  }
+
   boolean isInSegment(long openRevision) {
     return readers.stream().anyMatch(reader -> reader.getOpenRevision() == openRevision);
   }

@@ -238,7 +238,9 @@ final class LogOutput implements TaskOutput {
       recordGap(step.getHeader().origin());
     }
     Program current = ownStream.selectProgram(program, step.getHeader().origin().partitionId());
-    if (current == null || !sweeper.sweepBefore(current, step, wakeLane)) {
+    if (current == null
+        || (!followsClosingBarrier(step.getHeader())
+            && !sweeper.sweepBefore(current, step, wakeLane))) {
       return false;
     }
     Records input = step.getInputRecords();
@@ -495,17 +497,32 @@ final class LogOutput implements TaskOutput {
         watermark.getLowWatermarkNanos(header.origin().partitionId()),
         step.getEntry().getRecordCount() == 0);
     services.requestDueTime();
+    if (header.mark().revisions() != null) {
+      ownStream.onInputAdvanced();
+    }
   }
 
   private void sweepWhileWaiting(Program program, StreamHeader next) {
     long partitionId = next.origin().partitionId();
     Program current =
-        program.getHolder() != null && ownStream.admitsRecords(partitionId)
+        program.getHolder() != null
+                && ownStream.admitsRecords(partitionId)
+                && !followsClosingBarrier(next)
             ? ownStream.selectProgram(program, partitionId)
             : null;
     if (current != null) {
       sweeper.sweepWhileWaiting(current, next, wakeLanes);
     }
+  }
+
+  /**
+   * Returns whether the entry has held rows of a closed segment. The program of that segment must
+   * not emit the windows of a later one.
+   */
+  private boolean followsClosingBarrier(StreamHeader header) {
+    return header.mark().revisions() != null
+        && header.origin().revision()
+            < state.getStream(header.origin().partitionId()).openRevision();
   }
 
   private boolean isAppended(StreamHeader header) {

@@ -2,10 +2,12 @@ package dev.penstock.engine.task;
 
 import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
 import dev.penstock.engine.clock.HeadTimes;
 import dev.penstock.engine.clock.InputCuts;
 import dev.penstock.engine.clock.UpstreamHeads;
 import dev.penstock.engine.entry.Mark;
+import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.FeedEntry;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -37,8 +40,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The barriers and the time of one partition of a keyed relay's stream. Any lane of the relay can
  * send it rows, so it appends a barrier once the lanes of all partitions are aligned on it.
+ *
+ * <p>Rows that a sort upstream holds across a barrier keep their revision in this stream. The
+ * {@code requiredRevision} of an input is the last barrier across which it has held any.
  */
 final class RelayStream implements ShuffleMember {
+  private static final long HELD_ROW_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final EventLoop loop;
   private final Consumer<Report> reports;
   private final ServingLog log;
@@ -80,6 +88,10 @@ final class RelayStream implements ShuffleMember {
   private long publishedFloorNanos;
   private boolean isHeartbeatRequested;
   private long waitStartNanos;
+  private long publishedHeldRevision;
+
+  /** Set while the stream holds rows of an older revision. */
+  private EventLoop.@Nullable Timer heldRowTimer;
 
   RelayStream(
       TaskContext context,
@@ -113,6 +125,7 @@ final class RelayStream implements ShuffleMember {
     alignment.setAnnouncedBarriers(group.getBarriers());
     sender = group.addMember(getIndex(), this, this::onRowsCommitted);
     reportCommit();
+    checkHeldRows();
     if (state.getStreams().isEmpty()) {
       reports.accept(new Report.SuccessorReady(log.getLogId()));
     }
@@ -129,6 +142,20 @@ final class RelayStream implements ShuffleMember {
     marksByInputId.keySet().retainAll(inputIds);
     awaitedBarriersByInputId.keySet().retainAll(inputIds);
     appendDueBarriers();
+  }
+
+  /** Sends the re-keyed {@code records} of {@code step} to their partitions. */
+  void sendRows(Step step, Records records, Runnable onCommitted) {
+    Origin origin = step.getHeader().origin();
+    StateUpdate.StreamState input = state.getStream(origin.partitionId());
+    sender.sendRows(
+        new ShuffleSender.Rows(
+            step.getHeader(),
+            records,
+            input.openRevision(),
+            step.hasDiscardedRows(),
+            origin.revision() < input.requiredRevision() ? origin.revision() : 0),
+        onCommitted);
   }
 
   /** Takes note that a lane has passed all rows up to {@code header} to the sender. */
@@ -189,17 +216,23 @@ final class RelayStream implements ShuffleMember {
       }
       // The windows that this time completes then leave under the old revision.
       var _ = group.tryAppendHeartbeat(this);
+      List<StateUpdate> updates =
+          alignment.listHoldingInputIds(revision).stream()
+              .<StateUpdate>map(id -> state.getStream(id).withRequiredRevision(revision))
+              .toList();
+      updates.forEach(state::apply);
       BarrierWriter.appendOwnBarrier(
           log.getWriter(),
           due.barrier(),
-          revision,
+          summary.getOldestHeldRevisionAfter(getStream().head(), revision),
           summary.timeNanos(),
           summary.getHeldTimesAfter(getStream().head()),
           summary.hasRecords(),
-          List.of());
+          updates);
       alignment.removeArrivals(revision);
       activation.addBarrier(due);
       reportCommit();
+      checkHeldRows();
     }
   }
 
@@ -239,6 +272,9 @@ final class RelayStream implements ShuffleMember {
   }
 
   void close() {
+    if (heldRowTimer != null) {
+      heldRowTimer.cancel();
+    }
     cuts.close();
     inputHeads.close();
     relayHeads.close();
@@ -255,6 +291,7 @@ final class RelayStream implements ShuffleMember {
     cuts.updateInputs();
     publishedFloorNanos = cuts.getFloorNanos();
     publishedNanos = computeTimeNanos();
+    publishedHeldRevision = computeOldestHeldRevision();
     return new ShuffleMessage.Status(
         getIndex(),
         log.getWriter().getGeneration(),
@@ -266,7 +303,8 @@ final class RelayStream implements ShuffleMember {
         publishedFloorNanos,
         listInputIds().stream()
             .map(id -> marksByInputId.getOrDefault(id, Mark.START).getHeldTimes())
-            .reduce(sender.getPendingTimes(), HeldTimes::addAll));
+            .reduce(sender.getPendingTimes(), HeldTimes::addAll),
+        publishedHeldRevision);
   }
 
   @Override
@@ -288,7 +326,13 @@ final class RelayStream implements ShuffleMember {
   public void onGroupChanged() {
     appendDueBarriers();
     log.publishActiveRevision(log.getLogId(), group.getSummary().activeRevision());
-    if (isHeartbeatRequested && group.tryAppendHeartbeat(this)) {
+    if ((isHeartbeatRequested
+            || getStream()
+                .head()
+                .holdsRowsBefore(
+                    Math.min(
+                        group.getSummary().oldestHeldRevision(), getStream().barrierRevision())))
+        && group.tryAppendHeartbeat(this)) {
       isHeartbeatRequested = false;
     }
     if (!awaitedBarriersByInputId.isEmpty()) {
@@ -315,6 +359,47 @@ final class RelayStream implements ShuffleMember {
     return summary.readyRevision() < Math.max(connectingRevision, getStream().barrierRevision())
         ? 0
         : summary.floorNanos();
+  }
+
+  /** Returns a lower bound on the revisions of the rows that the lanes have yet to commit. */
+  private long computeOldestHeldRevision() {
+    long revision =
+        Math.min(
+            Math.max(readyRevision, getStream().barrierRevision()), sender.getOldestHeldRevision());
+    List<Long> arrivedIds = alignment.listHoldingInputIds(readyRevision);
+    for (StateUpdate.StreamState input : state.getStreams()) {
+      long id = input.partitionId();
+      long awaitedRevision = arrivedIds.contains(id) ? readyRevision : input.requiredRevision();
+      // An input is drained before it is disconnected.
+      if (id != log.getLogId() && input.openRevision() > 0) {
+        RevisionRange revisions = marksByInputId.getOrDefault(id, input.head()).revisions();
+        if (revisions != null && revisions.oldestHeldRevision() < awaitedRevision) {
+          revision = Math.min(revision, revisions.oldestHeldRevision());
+        }
+      }
+    }
+    return revision;
+  }
+
+  /** Publishes the progress of held rows, and repeats that until none is left. */
+  private void checkHeldRows() {
+    if (heldRowTimer != null || !getStream().holdsOlderRows()) {
+      return;
+    }
+    if (computeOldestHeldRevision() != publishedHeldRevision) {
+      group.publishStatuses();
+    }
+    // After a failover, the cursor of a lane can be behind the last entry of its input.
+    lanes.stream()
+        .filter(lane -> !marksByInputId.containsKey(lane.getPartitionId()))
+        .forEach(Lane::requestHeartbeat);
+    heldRowTimer =
+        loop.schedule(
+            HELD_ROW_CHECK_NANOS,
+            () -> {
+              heldRowTimer = null;
+              checkHeldRows();
+            });
   }
 
   private void onRowsCommitted() {

@@ -144,6 +144,11 @@ final class SegmentReader {
         && inputs.getPassedMark().holdsRowsBefore(key.openRevision());
   }
 
+  boolean hasPendingPredecessors() {
+    SliceItem.Segment known = findSliceSegment();
+    return known != null && !gate.isOpen() && !known.predecessorKeys().isEmpty();
+  }
+
   @Nullable String getError() {
     return error != null ? error : context.server().programs().findError(signature);
   }

@@ -14,7 +14,6 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Rekeying;
 import dev.penstock.engine.protocol.LogRequest;
-import dev.penstock.engine.shuffle.ShuffleSender;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem;
@@ -193,16 +192,14 @@ final class ShuffleOutput implements TaskOutput {
     boolean isSent = records.getRowCount() > 0 || step.hasDiscardedRows();
     if (isSent) {
       long sizeBytes = records.getSizeBytes();
-      long minRevision = state.getStream(header.origin().partitionId()).openRevision();
       usage.addBytes(sizeBytes);
-      stream
-          .getSender()
-          .sendRows(
-              new ShuffleSender.Rows(header, records, minRevision, step.hasDiscardedRows()),
-              () -> {
-                usage.releaseBytes(sizeBytes);
-                onCommitted.run();
-              });
+      stream.sendRows(
+          step,
+          records,
+          () -> {
+            usage.releaseBytes(sizeBytes);
+            onCommitted.run();
+          });
     }
     stream.advanceTime(header);
     return isSent;

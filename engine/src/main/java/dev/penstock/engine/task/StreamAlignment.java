@@ -126,6 +126,17 @@ final class StreamAlignment {
         .toList();
   }
 
+  /**
+   * Returns the connected partitions that hold older rows across the barrier of {@code revision}.
+   */
+  List<Long> listHoldingInputIds(long revision) {
+    return listArrivals(revision).stream()
+        .filter(arrival -> arrival.header.mark().holdsRowsBefore(revision))
+        .map(arrival -> arrival.header.origin().partitionId())
+        .filter(id -> state.getStream(id).openRevision() > 0)
+        .toList();
+  }
+
   void removeArrivals(long revision) {
     arrivalsByPartitionId.values().removeIf(arrival -> arrival.getRevision() <= revision);
   }
@@ -290,7 +301,12 @@ final class StreamAlignment {
 
   private boolean isAligned(Lane lane, StreamBarrier next) {
     long revision = next.barrier().revision();
-    List<SliceItem.Segment> segments = lane.listUnfinishedSegments();
+    // A segment that only awaits held rows has passed its closing barrier.
+    long passedRevision = state.getStream(lane.getPartitionId()).barrierRevision();
+    List<SliceItem.Segment> segments =
+        lane.listUnfinishedSegments().stream()
+            .filter(segment -> !segment.closed() || segment.closeRevision() > passedRevision)
+            .toList();
     if (segments.isEmpty()) {
       return false;
     }

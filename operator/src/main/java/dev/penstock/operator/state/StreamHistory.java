@@ -1,9 +1,12 @@
 package dev.penstock.operator.state;
 
 import com.google.common.primitives.Longs;
+import dev.penstock.core.data.Origin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +17,8 @@ public final class StreamHistory {
   /** The table outlasts every step, because a new step needs the input changes before it. */
   static final String TABLE_NAME = "stream";
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int VERSION_WITHOUT_HELD_INPUTS = 2;
   private static final int VERSION_WITHOUT_OFFSET = 1;
   private static final byte[] HISTORY_KEY = {0};
 
@@ -27,7 +31,16 @@ public final class StreamHistory {
    */
   public record ClosedRange(long closeRevision, long lastRevision, long logicHash, long logicId) {}
 
+  /**
+   * An input partition that holds rows across a barrier of this stream.
+   *
+   * @param oldestRevision the lowest revision that its further rows have in this stream
+   * @param endRevision the last such barrier
+   */
+  private record HeldInput(long oldestRevision, long endRevision) {}
+
   private final PagedStateStore store;
+  private final Map<Long, HeldInput> heldInputsById = new TreeMap<>();
   private final List<ClosedRange> ranges = new ArrayList<>(0);
   private long firstRevision;
   private long inputChangeCount;
@@ -82,6 +95,43 @@ public final class StreamHistory {
   public void addGap(long ingestTimeNanos) {
     gapNanos = Math.max(gapNanos, ingestTimeNanos);
     writeEntry();
+  }
+
+  public void addHeldInput(long partitionId, long streamRevision, long barrierRevision) {
+    HeldInput known = heldInputsById.get(partitionId);
+    heldInputsById.put(
+        partitionId,
+        new HeldInput(known == null ? streamRevision : known.oldestRevision, barrierRevision));
+    writeEntry();
+  }
+
+  public void advanceHeldInputs(Map<Long, Long> revisionsByPartitionId) {
+    Map<Long, HeldInput> previous = Map.copyOf(heldInputsById);
+    heldInputsById.replaceAll((id, input) ->
+        new HeldInput(
+            Math.max(input.oldestRevision, revisionsByPartitionId.getOrDefault(id, 0L)),
+            input.endRevision));
+    heldInputsById.values().removeIf(input -> input.oldestRevision >= input.endRevision);
+    if (!heldInputsById.equals(previous)) {
+      writeEntry();
+    }
+  }
+
+  /** Returns the lowest revision of a row that an input holds, or {@link Long#MAX_VALUE}. */
+  public long getOldestInputRevision() {
+    long revision = Long.MAX_VALUE;
+    for (HeldInput input : heldInputsById.values()) {
+      revision = Math.min(revision, input.oldestRevision);
+    }
+    return revision;
+  }
+
+  /** Returns the revision of this stream to which the rows of the entry {@code input} belong. */
+  public long getArrivalRevision(Origin input, long streamRevision) {
+    HeldInput held = heldInputsById.get(input.partitionId());
+    return held == null || input.revision() >= held.endRevision
+        ? streamRevision
+        : Math.max(input.revision(), held.oldestRevision);
   }
 
   public TimeOffset getTimeOffset() {
@@ -154,7 +204,7 @@ public final class StreamHistory {
 
   private void readEntry(ByteReader input) {
     int version = input.readByte();
-    if (version != VERSION && version != VERSION_WITHOUT_OFFSET) {
+    if (version < VERSION_WITHOUT_OFFSET || version > VERSION) {
       throw new IllegalStateException("Unsupported stream history: version=" + version);
     }
     firstRevision = input.readVarint();
@@ -162,11 +212,17 @@ public final class StreamHistory {
     inputChangeRevision = input.readVarint();
     inputChangeNanos = input.readLong();
     gapNanos = input.readLong();
-    timeOffset = version == VERSION ? TimeOffset.readOffset(input) : TimeOffset.UNKNOWN;
+    timeOffset =
+        version > VERSION_WITHOUT_OFFSET ? TimeOffset.readOffset(input) : TimeOffset.UNKNOWN;
     for (int count = input.readLength(); count > 0; count--) {
       ranges.add(
           new ClosedRange(
               input.readVarint(), input.readVarint(), input.readLong(), input.readLong()));
+    }
+    for (int count = version > VERSION_WITHOUT_HELD_INPUTS ? input.readLength() : 0;
+        count > 0;
+        count--) {
+      heldInputsById.put(input.readLong(), new HeldInput(input.readVarint(), input.readVarint()));
     }
   }
 
@@ -186,6 +242,12 @@ public final class StreamHistory {
       output.writeLong(range.logicHash);
       output.writeLong(range.logicId);
     }
+    output.writeVarint(heldInputsById.size());
+    heldInputsById.forEach((id, input) -> {
+      output.writeLong(id);
+      output.writeVarint(input.oldestRevision);
+      output.writeVarint(input.endRevision);
+    });
     StateTable table = store.openTable(TABLE_NAME);
     table.putEntry(table.findAddress(HISTORY_KEY), HISTORY_KEY, 0, output);
   }

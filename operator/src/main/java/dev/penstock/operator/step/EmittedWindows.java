@@ -90,6 +90,9 @@ final class EmittedWindows {
     // A missing record up to one gap before a session would belong to it.
     long marginNanos = window.isSession ? step.timing().sizeNanos() : 0;
     window.partial |= isLate || window.startNanos - marginNanos < incompleteUntilNanos;
+    if (window.isEarly) {
+      window.arrivalNanos = Math.max(window.arrivalNanos, entry.findLatestRecordNanos());
+    }
     if (!isLate) {
       window.version++;
       if (entry.retained != null) {
@@ -151,7 +154,8 @@ final class EmittedWindows {
               window.laggingInputNanos,
               row.incompleteUntilNanos,
               step.timing().boundaries() == null ? window.isPartialRecord : isPartial,
-              // A drain has the time of its input stream, which can precede that of a re-keyed row.
+              // A drain or split has the time of its input stream, which can precede a re-keyed
+              // row.
               Math.max(nowNanos, window.arrivalNanos),
               getKind(),
               step.timing().isSort() ? window.startNanos : numbers[END][index]));

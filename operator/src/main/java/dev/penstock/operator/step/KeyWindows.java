@@ -49,6 +49,9 @@ final class KeyWindows {
   /** The size of a sort's records, which {@link WindowBatch} maintains. Not stored. */
   long heldBytes;
 
+  /** The ingest time of the key's latest record when the entry was read. The table stores it. */
+  long lastNanos;
+
   /**
    * Accounts for the input changes since the key's latest record. Unless it had one between the
    * last two, it may have been elsewhere, with any event time that was acceptable there.
@@ -91,6 +94,16 @@ final class KeyWindows {
         ? 0
         : retained.archive.flushPages(
             step.declaration().openHistoryTable(state), key.get(), nowNanos);
+  }
+
+  /** Returns the greatest ingest time of the key's records, of which the last can have lagged. */
+  long findLatestRecordNanos() {
+    long latestNanos = lastNanos;
+    for (KeyProgress.Source source :
+        progress == null ? List.<KeyProgress.Source>of() : progress.sources) {
+      latestNanos = Math.max(latestNanos, source.lastNanos);
+    }
+    return latestNanos;
   }
 
   boolean mayHaveEmitted() {
@@ -190,6 +203,11 @@ final class KeyWindows {
       window.isEarly = true;
       splitUntilNanos = Math.max(splitUntilNanos, timing.getSplitUntilNanos(window));
     }
+  }
+
+  /** Marks the open windows that start before the end of a part that has left since they opened. */
+  void markOpenWindowsSplit() {
+    windows.forEach(window -> window.partial |= window.startNanos < splitUntilNanos);
   }
 
   /** As {@link #removeWindows}, for held records whose release makes no other one fail. */

@@ -48,7 +48,9 @@ final class KeyWindowsCodec {
     if (version != VERSION && version != OpenWindowCounts.VERSION_WITHOUT_TIMES) {
       throw new IllegalStateException("Unsupported window state: version=" + version);
     }
-    return readFields(input, version);
+    KeyWindows entry = readFields(input, version);
+    entry.lastNanos = table.getTimeNanos(address);
+    return entry;
   }
 
   /** Reads a value that this release has written. */

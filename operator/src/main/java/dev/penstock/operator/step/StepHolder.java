@@ -93,13 +93,18 @@ final class StepHolder implements Holder {
   public void passBarrier(StateContext state, long revision, boolean splits) {
     boolean isSort = window.timing().isSort();
     StreamHistory history = StreamHistory.read(state.store());
-    if (!(splits || isSort) || !holdsRecords(state) || history.findRange(revision - 1) != null) {
+    if (!(splits || isSort)
+        || !(holdsRecords(state) || history.getOldestInputRevision() < revision)
+        || history.findRange(revision - 1) != null) {
       return;
     }
     List<ClosedRange> ranges = new ArrayList<>();
     long openRevision = 0;
     for (ClosedRange range : history.getRanges()) {
-      if (getCounts(state).getOldestRevisionFrom(openRevision) < range.closeRevision()) {
+      if (Math.min(
+              getCounts(state).getOldestRevisionFrom(openRevision),
+              history.getOldestInputRevision())
+          < range.closeRevision()) {
         ranges.add(range);
       }
       openRevision = range.closeRevision();
@@ -114,8 +119,11 @@ final class StepHolder implements Holder {
 
   @Override
   public long getOldestHeldRevision(StateContext state) {
+    StreamHistory history = StreamHistory.read(state.store());
     return window.getEmissionRevision(
-        getCounts(state).getOldestRevision(), StreamHistory.read(state.store()), state);
+        Math.min(getCounts(state).getOldestRevision(), history.getOldestInputRevision()),
+        history,
+        state);
   }
 
   @Override

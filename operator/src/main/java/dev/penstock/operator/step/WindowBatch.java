@@ -33,6 +33,14 @@ final class WindowBatch {
   private final long nowNanos;
   private final long expiredUntilNanos;
   private final boolean isRekeyed;
+  private final long arrivalRevision;
+
+  /**
+   * Whether an input has held the rows across a split. They form old parts of their own, and this
+   * version of the step neither completes nor emits a later window.
+   */
+  private final boolean precedesSplit;
+
   private final WindowCloser closer;
   private final KeyIndex keys;
   private final StateTable table;
@@ -56,6 +64,9 @@ final class WindowBatch {
     timing = step.timing();
     aggregates = step.layout().aggregates();
     history = StreamHistory.read(attempt.getState().store());
+    arrivalRevision =
+        history.getArrivalRevision(input.origin(), attempt.getState().streamRevision());
+    precedesSplit = rowCount > 0 && !timing.isSort() && history.findRange(arrivalRevision) != null;
     emitted = new EmittedWindows(step, attempt.getState(), history);
     isRekeyed = rowCount > 0 && input.provenance() != null && input.provenance().isRekeyed(0);
     // The relay's time was confirmed before these rows, even if their ingestor's clock is behind
@@ -96,8 +107,21 @@ final class WindowBatch {
       }
       addRow(entries[group], row);
     }
+    if (precedesSplit && attempt.getErrors().isEmpty()) {
+      emitOldParts();
+    }
     attempt.deferWrite(this::storeEntries);
     return emitted.buildRows(input.origin(), nowNanos);
+  }
+
+  private void emitOldParts() {
+    int originRow = input.originRows()[input.getRowCount() - 1];
+    for (int group = 0; group < entries.length; group++) {
+      for (OpenWindow part : closer.removeOldParts(entries[group])) {
+        emitted.addWindow(part, entries[group], keys.copyKey(group), originRow, false);
+      }
+      entries[group].markOpenWindowsSplit();
+    }
   }
 
   private TimeOffset computeTimeOffset() {
@@ -122,7 +146,9 @@ final class WindowBatch {
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
     RetainedWindows.prepareEntry(entry, step);
     emitWindows(entry, closer.removeOldParts(entry), row);
-    emitWindows(entry, closer.removeDueWindows(entry, lastNanos, closer.progressNanos), row);
+    if (!precedesSplit) {
+      emitWindows(entry, closer.removeDueWindows(entry, lastNanos, closer.progressNanos), row);
+    }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       entry = new KeyWindows();
       RetainedWindows.prepareEntry(entry, step);
@@ -178,6 +204,9 @@ final class WindowBatch {
       failRow(row, "before that of a record which the sort has already released for this key");
     } else {
       holdRecord(entry, row, timeNanos);
+    }
+    if (precedesSplit) {
+      return;
     }
     long laggingInputNanos = provenance == null ? 0 : provenance.getLaggingInputNanos(row);
     if (!isLate && laggingInputNanos != Provenance.NO_PROGRESS) {
@@ -238,6 +267,9 @@ final class WindowBatch {
       boolean isPassed = endNanos <= entry.watermarkNanos;
       boolean late = isSkewed || (isPassed && !timing.hasCorrections());
       OpenWindow window = late ? null : entry.findWindow(step.logicHash(), boundaries[i]);
+      if (window != null && precedesSplit && window.streamRevision != arrivalRevision) {
+        window = null;
+      }
       boolean isOpen = window != null;
       if (!isOpen && !late && timing.hasCorrections()) {
         RetainedWindows retained = Objects.requireNonNull(entry.retained);
@@ -418,8 +450,7 @@ final class WindowBatch {
 
   private OpenWindow createWindow(
       KeyWindows entry, int row, long startNanos, long endNanos, byte[] fields) {
-    OpenWindow window =
-        new OpenWindow(step.logicHash(), attempt.getState().streamRevision(), startNanos, endNanos);
+    OpenWindow window = new OpenWindow(step.logicHash(), arrivalRevision, startNanos, endNanos);
     window.isSession = timing.kind() == WindowTiming.Kind.SESSION;
     window.encodedFields = fields;
     window.setId(input, row, attempt);

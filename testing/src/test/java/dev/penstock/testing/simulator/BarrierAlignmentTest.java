@@ -599,7 +599,7 @@ final class BarrierAlignmentTest {
   private void startDrainedSort() {
     startGraph(SORT);
     applyChange(
-        createJunction("totals", "'junction'", "{'window': {'time': 'time', 'size': '1h'}}"));
+        createJunction("totals", "'junction'", "{'window': {'time': 'time', 'gap': '1h'}}"));
   }
 
   private void applyChange(Operation... operations) {

@@ -222,6 +222,32 @@ final class JunctionStreamTest {
     assertRetired();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersTheLaterRowsOfBothEmittersOfASinkInACycleOfWaits(boolean failsOver) {
+    String sibling = "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'destination': 1}";
+    applyChange(
+        createFilter("even", "sorted", "int(time) % 2 == 0"),
+        createFilter("odd", "sorted", "int(time) % 2 == 1"),
+        createFilter("direct", "a", "false"),
+        createEmitter("even", "json"),
+        createNode("p.sibling", "data-8", sibling.formatted("odd")));
+    cluster.appendTimes("p.a", 7);
+    applyChange(createNode("p.sibling", "data-8", sibling.formatted("direct")));
+    applyChange(createNode("p.sibling", "data-8", sibling.formatted("odd")));
+    cluster.appendTimes("p.a", 1, 2, 3, 4, 15);
+    assertThat(awaitOutputs()).isEmpty();
+    if (failsOver) {
+      cluster.simulation.getServer("data-8").kill();
+      cluster.simulation.getServer("data-9").kill();
+    }
+    cluster.appendTimes("p.a", 100);
+
+    assertThat(awaitOutputs())
+        .containsExactly("7 json", "1 json", "2 json", "3 json", "4 json", "15 json");
+    assertRetired();
+  }
+
   @Test
   void keepsTheSortOrderDuringAShortWaitForPredecessors() {
     applyChange(

@@ -38,20 +38,83 @@ final class SortRules {
                         || mayExchangeKeys(revision, sortIndex, destination)));
   }
 
+  /** Returns whether the manual has any reason to refuse a change without allowReorder. */
+  boolean mayNeedAllowReorder(long revision) {
+    StreamGraph graph = history.getGraph(revision);
+    return graph.findNodes(node -> node.hasSort() || node.isKeyedRelay()).stream()
+        .anyMatch(node ->
+            listReachedDestinations(graph, node).stream()
+                .anyMatch(destination ->
+                    addsPathAround(revision, node.index(), destination)
+                        || (node.hasSort()
+                            && mayArriveDuringDeparture(revision, node, destination))));
+  }
+
+  private static Set<String> listReachedDestinations(StreamGraph graph, StreamNode node) {
+    Set<String> names = new HashSet<>(graph.findDestinations(node.index()));
+    if (node.logic().hasCounter()) {
+      names.add(node.listDestinations().getLast());
+    }
+    return names;
+  }
+
+  private boolean addsPathAround(long revision, int nodeIndex, String destination) {
+    StreamGraph before = history.getGraph(revision - 1);
+    StreamNode old = before.nodes.get(nodeIndex);
+    return hasPathAround(history.getGraph(revision), nodeIndex, destination)
+        && (old == null
+            || !(old.hasSort() || old.isKeyedRelay())
+            || !before.findDestinations(nodeIndex).contains(destination)
+            || !hasPathAround(before, nodeIndex, destination));
+  }
+
+  /** A sort is drained before the destination, or that has had another stream than the sort's. */
+  private boolean mayArriveDuringDeparture(long revision, StreamNode sort, String destination) {
+    StreamGraph before = history.getGraph(revision - 1);
+    boolean hasDrain =
+        before.findNodes(StreamNode::hasSort).stream()
+            .filter(old ->
+                old.index() == sort.index() || before.hasSortBefore(old.index(), destination))
+            .anyMatch(old -> rules.mayDrain(revision, old.index()));
+    return hasDrain
+        || LongStream.rangeClosed(1, revision)
+            .anyMatch(
+                earlier -> hasPathWithout(history.getGraph(earlier), sort.index(), destination));
+  }
+
+  /** Returns whether records reach {@code destination} with another last holder than the sort. */
+  private static boolean hasPathWithout(StreamGraph graph, int sortIndex, String destination) {
+    return listPaths(graph, destination).stream()
+        .anyMatch(path -> path.streamIndex != sortIndex || !graph.nodes.get(sortIndex).hasSort());
+  }
+
   /**
-   * A destination that returns to a sort first gets what was held when it left, if that was drained
-   * or the records of another path come between.
+   * A destination that returns to a sort first gets what was held when it left, if that was
+   * drained. If the records of another path come between, its return needs allowReorder, unless the
+   * sort has released everything.
    */
   private boolean mayLeaveSort(long revision, int sortIndex, String destination) {
+    long returnRevision =
+        LongStream.rangeClosed(revision, history.getLastRevision())
+            .filter(next -> history.getGraph(next).hasSortBefore(sortIndex, destination))
+            .findFirst()
+            .orElse(0);
     return rules.mayDrain(revision, sortIndex)
-        || !listPaths(history.getGraph(revision), destination).isEmpty();
+        || (!listPaths(history.getGraph(revision), destination).isEmpty()
+            && (returnRevision == 0 || history.reorderingRevisions.contains(returnRevision)));
   }
 
   /**
    * Returns whether the sort can gain keys at the change, and another stream can have gained any.
    */
   private boolean mayExchangeKeys(long revision, int sortIndex, String destination) {
-    return streamWidenedStreams(revision, destination).anyMatch(index -> index == sortIndex)
+    // The keys of a bypass that ends count as moved, and a cycle then needs allowReorder.
+    boolean endsBypass =
+        history.reorderingRevisions.contains(revision)
+            && hasPathAround(history.getGraph(revision - 1), sortIndex, destination)
+            && !hasPathAround(history.getGraph(revision), sortIndex, destination);
+    return (endsBypass
+            || streamWidenedStreams(revision, destination).anyMatch(index -> index == sortIndex))
         && LongStream.rangeClosed(2, revision)
             .anyMatch(earlier ->
                 streamWidenedStreams(earlier, destination).anyMatch(index -> index != sortIndex));

@@ -9,16 +9,21 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Without allowReorder, a sort's outputs stay in the order of event time through a change. */
 final class SortedOrderTest {
   private static final String SORT = "{'sort': {'time': 'time', 'lateness': '60s'}}";
   private static final String COUNTER =
       "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
+  private static final String WINDOW = "{'window': {'time': 'time', 'size': '60s'}}";
   private static final String FILTER = "{'filter': 'size(key) > 0'}";
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
@@ -44,6 +49,196 @@ final class SortedOrderTest {
     createSort(SORT + ", " + COUNTER);
 
     checkCountsAcross(createJunction("sort", "'a'", SORT.replace("60s", "70s") + ", " + COUNTER));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"emitter", "sort", "failover"})
+  void holdsRecordsBeforeAKeyedRelay(String edit) {
+    createSort(SORT);
+    applyChange(
+        createKeyedRelay("sort"),
+        createJunction("count", "'spread'", COUNTER),
+        createEmitter("out", "count"));
+    cluster.appendTimes("p.a", 0, 2);
+    applyChange(
+        edit.equals("sort")
+            ? createJunction("sort", "'a'", FILTER + ", " + SORT)
+            : createNode(
+                "p.out",
+                "data-2",
+                "'kind': 'emitter', 'inputs': ['count'], 'format': 'csv', 'sink': {'destination': 1}"));
+    if (edit.equals("failover")) {
+      cluster.simulation.getServer("data-8").kill();
+    }
+    cluster.appendTimes("p.a", 1, 3);
+
+    checkCounts();
+    assertThat(cluster.getOutputs())
+        .extracting(RunHistory.Output::format)
+        .isEqualTo(
+            edit.equals("sort")
+                ? Collections.nCopies(4, "json")
+                : List.of("json", "csv", "json", "csv"));
+  }
+
+  @Test
+  void holdsRecordsBeforeASecondSortWithAShorterTimeout() {
+    createSort(SORT);
+    cluster.applyChange(
+        List.of(
+            createJunction("second", "'sort'", SORT.replace("60s", "1s") + ", " + COUNTER),
+            createEmitter("out", "second")));
+
+    checkCountsAcross(createJunction("valid", "'second'", FILTER), createEmitter("out", "valid"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsHeldRecordsToWindowPartsOfTheirRevision(boolean failsOver) {
+    createSort(SORT + ", " + COUNTER);
+    String window =
+        "{'set': {'n': 'n * %d'}}, {'window': {'time': 'time', 'size': '60s', 'aggregates': {'n': {'sum': 'n'}}}}, {'set': {'version': '%<d'}}";
+    applyChange(
+        createJunction("totals", "'sort'", window.formatted(1)), createEmitter("out", "totals"));
+    cluster.appendTimes("p.a", 0, 2);
+    applyChange(
+        createJunction("totals", "'sort'", window.formatted(100)),
+        SequencedCluster.createEmitter("p.out", "data-2", "totals", 2));
+    if (failsOver) {
+      cluster
+          .simulation
+          .getServer(cluster.getNode("p.totals").instances().getFirst().primary())
+          .kill();
+    }
+    cluster.appendTimes("p.a", 1, 3);
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(cluster.getOutputs())
+        .extracting(output ->
+            "sink=%d version=%s n=%s partial=%s"
+                .formatted(
+                    output.destination(),
+                    output.fields().get("version"),
+                    output.fields().get("n"),
+                    output.fields().get("partial")))
+        .containsExactly(
+            "sink=1 version=1 n=1 partial=true",
+            "sink=1 version=1 n=3 partial=true",
+            "sink=2 version=100 n=600 partial=true");
+    assertRetired();
+  }
+
+  @Test
+  void marksAnOpenWindowPartialWhenAHeldRecordOfItsIntervalArrives() {
+    createSort(SORT + ", " + COUNTER);
+    applyChange(createJunction("totals", "'sort'", WINDOW), createEmitter("out", "totals"));
+    cluster.appendTimes("p.a", 2);
+    applyChange(SequencedCluster.createEmitter("p.out", "data-2", "totals", 2));
+    cluster.appendTimes("p.a", 1, 61, 200);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getOutputs())
+        .extracting(output -> output.destination() + " " + output.fields().get("partial"))
+        .containsExactly("1 true", "2 true");
+  }
+
+  @Test
+  void acceptsTheSplitWindowsOfAStreamWhoseTimeHasNotStarted() {
+    String window = WINDOW.replace("}}", ", 'idleTimeout': '1h'}}");
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createKeyedRelay("a"),
+        createJunction("totals", "'spread'", window),
+        createJunction("sort", "'totals'", SORT),
+        createEmitter("out", "sort"));
+    long seconds = 1_700_000_000;
+    cluster.appendTimes("p.a", seconds);
+    cluster.applyChange(List.of(createJunction("totals", "'spread'", FILTER + ", " + window)));
+
+    assertThat(awaitSeconds()).containsExactly(seconds);
+  }
+
+  @Test
+  void deliversAnIngestorThatLeavesASortAndLaterBypassesIt() {
+    createSort(SORT);
+    applyChange(
+        createNode("p.b", "data-1", INGESTOR),
+        createJunction("sort", "'a', 'b'", SORT),
+        createJunction("count", "'sort'", COUNTER),
+        createEmitter("out", "count"));
+    cluster.appendTimes("p.b", 1);
+    cluster.applyChange(List.of(createJunction("sort", "'a'", SORT)));
+    cluster.applyChange(List.of(createJunction("count", "'sort', 'b'", COUNTER)));
+    cluster.appendTimes("p.b", 2);
+    cluster.applyChange(List.of(createJunction("count", "'sort', 'b'", FILTER + ", " + COUNTER)));
+    cluster.appendTimes("p.b", 3);
+
+    assertThat(awaitSeconds()).containsExactly(1L, 2L, 3L);
+    assertRetired();
+  }
+
+  @Test
+  void refusesToReplaceAnIngestorByOneWithMorePartitions() {
+    createSort(SORT);
+
+    assertThat(
+            submitChange(
+                    Operation.delete("p.a"),
+                    createNode("p.b", "data-1", INGESTOR + ", 'partitions': 4"),
+                    createJunction("sort", "'b'", SORT),
+                    new Operation.AllowStateReset())
+                .detail())
+        .contains("drains the sort in p.sort", "allowReorder=true");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sort, 59s, true", "sort, 60s, false", "window, 59s, true", "window, 60s, false"})
+  void refusesADrainBeforeAStepWithAShorterTimeout(String type, String timeout, boolean isRefused) {
+    createSort(SORT);
+    String step =
+        (type.equals("sort") ? SORT : WINDOW).replace("}}", ", 'idleTimeout': '" + timeout + "'}}");
+    cluster.applyChange(
+        List.of(
+            createJunction("second", "'sort'", step),
+            createEmitter("out", "second"),
+            createJunction("count", "'sort'", WINDOW + ", " + COUNTER)));
+
+    assertThat(submitChange(Operation.delete("p.count"), new Operation.AllowStateReset()) != null)
+        .isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToReturnASinkOnlyIfItHasHadAnotherPath(boolean hasOtherPath) {
+    createSort(SORT);
+    cluster.appendTimes("p.a", 5);
+    applyChange(SequencedCluster.createEmitter("p.out", "data-2", "a", hasOtherPath ? 1 : 2));
+
+    if (hasOtherPath) {
+      assertThat(submitChange(createEmitter("out", "sort")).detail()).contains("allowReorder=true");
+      assertThat(awaitSeconds()).containsExactly(5L);
+    }
+    applyChange(createEmitter("out", "sort"));
+    cluster.appendTimes("p.a", 6, 7);
+    assertThat(awaitSeconds()).containsExactly(5L, 6L, 7L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToMoveAnIngestorBetweenSortsUntilItsDepartureHasRetired(boolean isOneChange) {
+    createTwoSorts();
+    cluster.appendTimes("p.border", 5);
+    Operation departure = createJunction("north", "'a'", SORT);
+    Operation arrival = createJunction("south", "'b', 'border'", SORT);
+    if (!isOneChange) {
+      applyChange(departure);
+    }
+
+    assertThat(submitChange(departure, arrival).detail())
+        .contains("the sort in p.north holds", "allowReorder=true");
+    applyChange(departure);
+    assertThat(awaitSeconds()).containsExactly(5L);
+    applyChange(arrival);
   }
 
   @Test
@@ -94,7 +289,7 @@ final class SortedOrderTest {
   }
 
   @Test
-  void refusesToReturnAnIngestorUntilItsMoveHasRetired() {
+  void refusesToReturnAnIngestorToItsFormerSort() {
     createTwoSorts();
     cluster.appendTimes("p.a", 500);
     moveBorderToSouth();
@@ -102,9 +297,8 @@ final class SortedOrderTest {
       createJunction("north", "'a', 'border'", SORT), createJunction("south", "'b'", SORT)
     };
 
-    assertThat(submitChange(revert).detail()).contains("p.north", "allowReorder=true");
+    assertThat(submitChange(revert).detail()).contains("allowReorder=true");
     assertThat(awaitSeconds()).containsExactly(500L);
-    applyChange(revert);
   }
 
   @Test
@@ -157,17 +351,36 @@ final class SortedOrderTest {
   }
 
   private void moveBorderToSouth() {
-    applyChange(
-        createJunction("north", "'a'", SORT), createJunction("south", "'b', 'border'", SORT));
+    cluster.applyChange(
+        List.of(
+            createJunction("north", "'a'", SORT), createJunction("south", "'b', 'border'", SORT)));
+  }
+
+  private static Operation createKeyedRelay(String input) {
+    return createNode(
+        "p.spread",
+        "data-8",
+        "'kind': 'relay', 'key': 'key', 'partitions': 3, 'inputs': ['%s']".formatted(input));
+  }
+
+  private void assertRetired() {
+    List<ChangeView> changes =
+        cluster.members.await(member -> member.control().getHistory(Long.MAX_VALUE, 10));
+    assertThat(changes).allMatch(change -> change.state() == ChangeView.State.RETIRED);
   }
 
   /** Sends 0 and 2 before the change and 1 and 3 after it. */
-  private void checkCountsAcross(Operation change) {
+  private void checkCountsAcross(Operation... change) {
     cluster.appendTimes("p.a", 0, 2);
     applyChange(change);
     cluster.appendTimes("p.a", 1, 3);
 
+    checkCounts();
+  }
+
+  private void checkCounts() {
     assertThat(awaitSeconds()).containsExactly(0L, 1L, 2L, 3L);
+    assertRetired();
     assertThat(listCounts()).containsExactly(1L, 2L, 3L, 4L);
     List<Long> revisions = cluster.getOutputs().stream().map(RunHistory.Output::revision).toList();
     long revision = revisions.getFirst();

@@ -8,7 +8,6 @@ import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -159,16 +158,18 @@ final class StateChangeTest {
       cluster.applyChange(List.of(createEmitter(input)));
     }
     cluster.appendTimes("p.a", 2, 6);
-    finishOutputs();
+    // Each of these releases one record, which fixes the order across sinks.
+    for (long seconds : List.of(62L, 63L, 66L, 67L)) {
+      cluster.appendTimes("p.a", seconds);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
 
-    assertThat(
-            cluster.getOutputs().stream()
-                .sorted(Comparator.comparingInt(RunHistory.Output::destination)))
+    assertThat(cluster.getOutputs())
         .extracting(output ->
             output.destination() + ":" + getSecond(output) + " " + output.fields().get("n"))
         .containsExactlyElementsOf(
             deletesState
-                ? List.of("1:1 1", "1:5 2", "2:2 null", "2:6 null")
+                ? List.of("1:1 1", "2:2 null", "1:5 2", "2:6 null")
                 : List.of("1:1 1", "1:2 2", "1:5 3", "1:6 4"));
   }
 

@@ -52,6 +52,7 @@ final class StreamChecker {
     checker.readCounters();
     checker.checkConservation();
     checker.checkRevisions();
+    checker.checkRefusals();
     StreamOrderChecker order = new StreamOrderChecker(history, checker.rules, checker.violations);
     StreamWindowChecker windows =
         new StreamWindowChecker(history, checker.rules, checker.violations);
@@ -60,6 +61,15 @@ final class StreamChecker {
       windows.checkRows(received);
     });
     return checker.violations;
+  }
+
+  private void checkRefusals() {
+    SortRules sortRules = new SortRules(history, rules);
+    history.reorderingRevisions.stream()
+        .filter(revision -> !sortRules.mayNeedAllowReorder(revision))
+        .forEach(revision ->
+            violations.putIfAbsent(
+                "P7: a change needs allowReorder without a reason", "revision=" + revision));
   }
 
   private void readSinks(List<RunHistory.Output> outputs) {

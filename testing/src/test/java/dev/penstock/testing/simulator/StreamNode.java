@@ -290,9 +290,11 @@ record StreamNode(
               : "";
       steps.add("{`sort`: {" + times + holdTime + "}}");
     } else if (hasWindow()) {
+      String onChange =
+          features.contains(StreamFeature.KEEPING_STEPS) ? ", `onChange`: `keep`" : "";
       steps.add(
           "{`window`: {%s, `size`: `%ds`, `aggregates`: {`mask`: {`sum`: `mask`}}}}"
-              .formatted(times, logic.holder.seconds));
+              .formatted(times + onChange, logic.holder.seconds));
       steps.add("{`set`: {`isPartial`: `partial`}}");
       steps.add("{`drop`: [`windowStart`, `windowEnd`, `recordCount`, `partial`]}");
     }

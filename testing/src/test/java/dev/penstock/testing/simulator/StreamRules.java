@@ -61,6 +61,9 @@ final class StreamRules {
 
   /** Returns whether a change has any reason to split the windows of a junction. */
   boolean maySplit(long revision, int windowIndex) {
+    if (history.keepingRevisions.contains(revision) && !editsHolder(revision, windowIndex)) {
+      return false;
+    }
     Set<String> formerDestinations =
         history.graphs.subList(0, (int) revision).stream()
             .flatMap(graph -> graph.nodes.values().stream())
@@ -90,7 +93,70 @@ final class StreamRules {
    */
   boolean mayDrain(long revision, int sortIndex) {
     return memoizeAnswer(
-        List.of("mayDrain", revision, sortIndex), () -> hasDrainReason(revision, sortIndex));
+        List.of("mayDrain", revision, sortIndex),
+        () -> hasDrainReason(revision, sortIndex) && !mustHold(revision, sortIndex));
+  }
+
+  /**
+   * Returns whether a change keeps all nodes but emitters with their edges and stateful steps, and
+   * each node behind the sort can take its held records.
+   */
+  private boolean mustHold(long revision, int sortIndex) {
+    StreamGraph before = history.getGraph(revision - 1);
+    StreamGraph after = history.getGraph(revision);
+    return !history.renamingRevisions.contains(revision)
+        && describeStructure(before).equals(describeStructure(after))
+        && after.findDownstream(sortIndex).stream()
+            .allMatch(node -> takesHeldRecords(revision, node, sortIndex));
+  }
+
+  /** Returns whether a sink or a counter gets the outputs of {@code source} without a holder. */
+  private static boolean hasObserver(StreamGraph graph, StreamNode source) {
+    return source.isEmitter()
+        || source.logic().hasCounter()
+        || graph.findNodes(node -> node.readsNode(source.index()) && !node.hasHolder()).stream()
+            .anyMatch(node -> hasObserver(graph, node));
+  }
+
+  private static Stream<StreamNode> streamInputStreams(StreamGraph graph, StreamNode node) {
+    return node.inputs().stream()
+        .map(input -> graph.nodes.get(input.index()))
+        .flatMap(source ->
+            source.isInner() && !source.hasHolder() && !source.isKeyedRelay()
+                ? streamInputStreams(graph, source)
+                : Stream.of(source));
+  }
+
+  private static List<List<Object>> describeStructure(StreamGraph graph) {
+    return graph.findNodes(node -> !node.isEmitter()).stream()
+        .map(node ->
+            List.of(
+                node.index(),
+                node.kind(),
+                node.inputs(),
+                node.parameter(),
+                node.logic().holder(),
+                node.logic().hasCounter()))
+        .toList();
+  }
+
+  private boolean takesHeldRecords(long revision, StreamNode node, int sortIndex) {
+    StreamGraph graph = history.getGraph(revision);
+    if ((node.hasHolder() || node.isKeyedRelay())
+        && streamInputStreams(graph, node).distinct().count() > 1) {
+      return false;
+    }
+    if (node.hasWindow()) {
+      // A sort drains if only windows would observe that.
+      return hasObserver(graph, graph.nodes.get(sortIndex))
+          && !history.keepingRevisions.contains(revision)
+          && !node.logic().hasCounter()
+          && graph.findDownstream(node.index()).stream()
+              .noneMatch(later -> later.isStateful() || later.isKeyedRelay());
+    }
+    return node.hasSort()
+        ? !isInScope(revision, node.index())
+        : !node.logic().hasCounter() || readsOnlySort(revision, node.index(), sortIndex);
   }
 
   private boolean hasDrainReason(long revision, int sortIndex) {

@@ -71,11 +71,30 @@ final class StreamWindowChecker {
           && other.output().revision() >= revision
           && !history.mayBeIdle(row)
           && !(other.output().timeNanos() <= row.output().timeNanos() && history.mayBeIdle(other))
+          && !mayBeHeldParts(row, other)
           && LongStream.rangeClosed(revision + 1, other.output().revision())
               .noneMatch(next -> rules.maySplit(next, row.windowIndex()))) {
         violations.putIfAbsent("P10: a window is split without a reason", row + " and " + other);
       }
     }
+  }
+
+  /**
+   * Returns whether both rows are parts from before one split, of which a sort upstream has held
+   * the readings of one.
+   */
+  private boolean mayBeHeldParts(Row row, Row other) {
+    long revision = row.output().revision();
+    StreamGraph graph = history.getGraph(revision);
+    StreamNode window = graph.nodes.get(row.windowIndex());
+    Row later = row.output().timeNanos() > other.output().timeNanos() ? row : other;
+    return other.output().revision() == revision
+        && graph.findNodes(StreamNode::hasSort).stream()
+            .anyMatch(sort -> graph.isUpstream(sort.index(), window))
+        && LongStream.rangeClosed(revision + 1, history.getLastRevision())
+            .anyMatch(next ->
+                rules.maySplit(next, row.windowIndex())
+                    && later.readings().stream().allMatch(reading -> reading.revision() < next));
   }
 
   /**

@@ -22,6 +22,8 @@ final class UnfinishedDrainTest {
   private static final List<String> HELD_KEYS =
       IntStream.range(0, 20).mapToObj(i -> "held" + i).toList();
 
+  private static final String COUNTER = "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}";
+
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
   @Test
@@ -57,7 +59,8 @@ final class UnfinishedDrainTest {
             createNode(
                 "p.window",
                 "data-1",
-                "'kind': 'junction', 'inputs': ['sort'], 'steps': [{'window': {'time': 'time', 'size': '1h', 'idleTimeout': '8s'}}]"),
+                "'kind': 'junction', 'inputs': ['sort'], 'steps': [{'window': {'time': 'time', 'size': '1h', 'idleTimeout': '8s'}}, %s]"
+                    .formatted(COUNTER)),
             createEmitter("p.totals", "data-2", "window", 3)));
     editUpstream();
     if (failsOver) {
@@ -89,9 +92,11 @@ final class UnfinishedDrainTest {
   @Test
   void drainsEachKeyInOrderBehindItsBacklog() {
     createGraph();
-    // The edit splits this window, and so drains the sort.
+    // The edit splits this window before its state, and so drains the sort.
     cluster.applyChange(
-        List.of(createJunction("window", "'sort'", "{'window': {'time': 'time', 'size': '1h'}}")));
+        List.of(
+            createJunction(
+                "window", "'sort'", "{'window': {'time': 'time', 'size': '1h'}}, " + COUNTER)));
     appendBulkKeys();
     appendTimes("p.a", 0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(2));
