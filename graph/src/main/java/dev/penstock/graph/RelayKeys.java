@@ -1,5 +1,9 @@
 package dev.penstock.graph;
 
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
 import dev.penstock.core.data.Field;
@@ -16,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the {@code key} of a relay, and follows it downstream. */
 final class RelayKeys {
+  /** {@code isWritten} is whether a step can have set the field before it became the key. */
+  private record KeyOrigin(Field field, boolean isWritten) {}
+
   private RelayKeys() {}
 
   /** Returns the key of the relay's outputs, or null if it has no valid {@code key}. */
@@ -63,7 +70,55 @@ final class RelayKeys {
    */
   static Map<String, Set<Field>> traceKeys(
       List<GraphNode> inputs, Function<String, GraphNode> getNode) {
-    Map<String, Set<Field>> keysByIngestor = new HashMap<>();
+    return traceSources(inputs, getNode, source -> source.keyFields().getFirst());
+  }
+
+  /**
+   * Returns whether the records of an ingestor, or of one that can replace it, leave {@code node}
+   * with other key values than they left {@code old}.
+   */
+  static boolean changesKeys(Graph oldGraph, GraphNode old, Graph graph, GraphNode node) {
+    MapDifference<String, Set<KeyOrigin>> difference =
+        Maps.difference(mapKeyOrigins(oldGraph, old), mapKeyOrigins(graph, node));
+    Set<Set<KeyOrigin>> deleted = collectOrigins(difference.entriesOnlyOnLeft(), graph);
+    Set<Set<KeyOrigin>> added = collectOrigins(difference.entriesOnlyOnRight(), oldGraph);
+    return !difference.entriesDiffering().isEmpty()
+        || (!deleted.isEmpty() && !added.isEmpty() && Sets.union(deleted, added).size() > 1);
+  }
+
+  /** Returns those of the ingestors that {@code other} lacks. */
+  private static Set<Set<KeyOrigin>> collectOrigins(
+      Map<String, Set<KeyOrigin>> originsByIngestor, Graph other) {
+    return new HashSet<>(
+        Maps.filterKeys(originsByIngestor, id -> other.findNode(id) == null).values());
+  }
+
+  private static Map<String, Set<KeyOrigin>> mapKeyOrigins(Graph graph, GraphNode node) {
+    return traceSources(
+        List.of(node),
+        graph::getNode,
+        source -> {
+          Field key = source.keyFields().getFirst();
+          return new KeyOrigin(
+              key,
+              Streams.stream(
+                      Traverser.<Flow>forGraph(Flow::getInputs)
+                          .breadthFirst(graph.getFlows(source.nodeId()).values()))
+                  .map(Flow::getNode)
+                  .filter(upstream -> upstream.kind() == NodeKind.JUNCTION)
+                  .map(FlowNode::logicJson)
+                  .distinct()
+                  .flatMap(json -> GraphJson.MAPPER.readTree(json).path("steps").valueStream())
+                  .anyMatch(step -> LogCounts.listWrittenNames(step).contains(key.name())));
+        });
+  }
+
+  /** Describes the nodes that have assigned the keys of each ingestor's records, by ingestor id. */
+  private static <T> Map<String, Set<T>> traceSources(
+      List<GraphNode> inputs,
+      Function<String, GraphNode> getNode,
+      Function<GraphNode, T> describeSource) {
+    Map<String, Set<T>> keysByIngestor = new HashMap<>();
     SuccessorsFunction<String> listInputIds =
         id -> getNode.apply(id).inputs().stream().map(edge -> edge.nodeId()).toList();
     Traverser<String> untilRelay =
@@ -73,9 +128,10 @@ final class RelayKeys {
         untilRelay.breadthFirst(inputs.stream().map(GraphNode::nodeId).toList())) {
       GraphNode source = getNode.apply(sourceId);
       if (source.isKeyedRelay() || source.kind() == NodeKind.INGESTOR) {
+        T key = describeSource.apply(source);
         for (String id : Traverser.forGraph(listInputIds).breadthFirst(sourceId)) {
           if (getNode.apply(id).kind() == NodeKind.INGESTOR) {
-            keysByIngestor.computeIfAbsent(id, _ -> new HashSet<>()).addAll(source.keyFields());
+            keysByIngestor.computeIfAbsent(id, _ -> new HashSet<>()).add(key);
           }
         }
       }

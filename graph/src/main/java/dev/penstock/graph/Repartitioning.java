@@ -1,6 +1,5 @@
 package dev.penstock.graph;
 
-import com.google.common.collect.Maps;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -140,11 +139,7 @@ final class Repartitioning {
   private boolean isRekeyedSort(Graph graph, GraphNode node, GraphNode old) {
     return node.getLogic().hasSort()
         && old.getLogic().hasSort()
-        && !Maps.difference(
-                RelayKeys.mapKeysByIngestor(oldGraph, old),
-                RelayKeys.mapKeysByIngestor(graph, node))
-            .entriesDiffering()
-            .isEmpty();
+        && RelayKeys.changesKeys(oldGraph, old, graph, node);
   }
 
   /** Returns whether the change repartitions or deletes the start of an input stream. */

@@ -216,6 +216,40 @@ class WindowEffectsTest {
   }
 
   @Test
+  void startsANewStreamWhenARenamedOrReplacedIngestorOfASortGetsAnotherKey() {
+    String ingestor = INGESTOR.replace("'time':", "'feeder':'string','time':");
+    graph.commit(put("p.c", ingestor), put("p.d", ingestor), putJunction("p.sort", SORT, "c", "d"));
+
+    assertThat(
+            commit(
+                Operation.delete("p.c"),
+                put("p.e", ingestor),
+                putJunction("p.sort", SORT, "e", "d")))
+        .containsExactly("HOLD p.sort []");
+    assertThat(
+            commit(
+                Operation.delete("p.e"),
+                put("p.f", ingestor),
+                put("p.feeders", "{'kind':'relay','inputs':['f'],'key':'feeder'}"),
+                putJunction("p.sort", SORT, "feeders", "d")))
+        .containsExactly("DRAIN p.sort []");
+  }
+
+  @Test
+  void startsANewStreamWhenARelayGivesASortAnOverwrittenKey() {
+    String relay = "{'kind':'relay','inputs':['%s'],'key':'meter'}";
+    graph.commit(put("p.c", INGESTOR), putJunction("p.sort", SORT, "c"));
+
+    assertThat(commit(put("p.spread", relay.formatted("c")), putJunction("p.sort", SORT, "spread")))
+        .containsExactly("HOLD p.sort []");
+    assertThat(
+            commit(
+                putJunction("p.twice", "'steps':[{'set':{'meter':'meter + meter'}}]", "c"),
+                put("p.spread", relay.formatted("twice"))))
+        .containsExactly("DRAIN p.sort []");
+  }
+
+  @Test
   void splitsWindowsWhoseInputsFromTwoStreamsAreReordered() {
     graph.commit(
         putJunction("p.first", SORT, "a"),
