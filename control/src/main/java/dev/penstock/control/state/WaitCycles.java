@@ -15,8 +15,13 @@ import java.util.stream.Stream;
  * interrupts the order of a sort. Valid for as long as a {@link PredecessorFinder}.
  */
 public final class WaitCycles {
-  /** The segments of {@code group} that have closed by {@code revision}. */
-  private record Wait(OrderGroup group, long revision) {}
+  /**
+   * The segments of {@code group} that have closed by {@code revision}.
+   *
+   * @param isMirrored whether it is for those that have opened by then, as {@link
+   *     PredecessorFinder#listMirroredSegments} lists them
+   */
+  private record Wait(OrderGroup group, long revision, boolean isMirrored) {}
 
   private final FlowTable flows;
   private final PredecessorFinder finder;
@@ -28,28 +33,12 @@ public final class WaitCycles {
 
   /** Returns whether {@code segment} of an emitter's {@code flow} is the newest one of a cycle. */
   public boolean closesCycle(FlowRecord flow, FlowRecord.Segment segment) {
-    if (segment.predecessors().stream().anyMatch(id -> isMirroredBy(id, segment))) {
-      return true;
-    }
     List<Wait> waits =
         streamWaits(flow, segment).filter(wait -> wait.revision == segment.openRevision()).toList();
     return Streams.stream(
             Traverser.<Wait>forGraph(wait -> listBlockingWaits(wait, segment.openRevision()))
                 .breadthFirst(waits))
         .anyMatch(wait -> wait.group.ingestorKey() == flow.id().ingestorKey());
-  }
-
-  /**
-   * A segment from before release 0.4.0 closes after the opening revision of the converted one that
-   * awaits it, and itself awaits the older rows of that stream.
-   */
-  private boolean isMirroredBy(SegmentId id, FlowRecord.Segment segment) {
-    FlowRecord stored = flows.find(id.flowId());
-    return stored != null
-        && stored.segments().stream()
-            .anyMatch(other ->
-                other.openRevision() == id.openRevision()
-                    && other.closeRevision() > segment.openRevision());
   }
 
   /**
@@ -69,7 +58,9 @@ public final class WaitCycles {
             flow.segments().stream()
                 .limit(
                     flow.countSegmentsBefore(
-                        flow.readsJunctionStream() ? maxRevision + 1 : wait.revision))
+                        flow.readsJunctionStream()
+                            ? maxRevision + 1
+                            : wait.revision + (wait.isMirrored ? 1 : 0)))
                 .filter(FlowRecord.Segment::hasPredecessors)
                 .filter(hasSameSink)
                 .flatMap(segment -> streamWaits(flow, segment)))
@@ -83,7 +74,16 @@ public final class WaitCycles {
     return segment.predecessors().stream()
         .map(id ->
             new Wait(
-                new OrderGroup(domain, id.flowId().ingestorKey()), segment.getWaitRevision(id)))
-        .filter(wait -> finder.hasPredecessors(wait.group, wait.revision));
+                new OrderGroup(domain, id.flowId().ingestorKey()),
+                segment.getWaitRevision(id),
+                segment.mirrors(id)))
+        .filter(this::isPending);
+  }
+
+  private boolean isPending(Wait wait) {
+    return finder.hasPredecessors(wait.group, wait.revision)
+        || (wait.isMirrored
+            && finder.listAliases(wait.group).stream()
+                .anyMatch(alias -> !finder.listMirroredSegments(alias, wait.revision).isEmpty()));
   }
 }
