@@ -15,4 +15,8 @@ relay was considered and not built: it would stop the time of the relay, and so 
 **Cost.** `north` still waits. The `planHash` omits these flows, because they depend on backlogs: a change between the dry run and the commit can add
 some.
 
+**Still open.** `IngestorReplacementTest.delaysNoOtherIngestorOfAStreamThatAPausedOneJoins` is an expected failure. Two more designs were considered, and neither was built.
+Delivering the rows of `north` ahead of those of `south` breaks the relay's one order for all consumers. Waiting only from the first row of `south` on keeps that order, and
+suffices while the pause also holds the new rows of `south`. It needs each segment to store the ingestors that none of its predecessors concerns.
+
 **Why no generator reached it.** No simulated run compares delays with the scope behind a stream.

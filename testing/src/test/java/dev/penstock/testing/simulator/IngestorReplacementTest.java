@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static dev.penstock.testing.simulator.SequencedCluster.renameIngestor;
@@ -83,6 +84,30 @@ final class IngestorReplacementTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(planIngestorsInScope(addition)).containsExactly("p.next");
+  }
+
+  @Test
+  void delaysNoOtherIngestorOfAStreamThatAPausedOneJoins() {
+    String relay = "'kind': 'relay', 'key': 'key', 'inputs': [%s]";
+    ScriptedCluster scripted = cluster.scripted;
+    cluster.applyChange(
+        createNode("p.north", "data-1", ScriptedCluster.INGESTOR),
+        createNode("p.south", "data-1", ScriptedCluster.INGESTOR),
+        createNode("p.clean", "data-2", "'kind': 'junction', 'inputs': ['south'], 'steps': []"),
+        createNode("p.spread", "data-3", relay.formatted("'north'")),
+        SequencedCluster.createEmitter("p.out", "data-4", "spread', 'clean", 1));
+    scripted.setPaused("p.clean", true);
+    scripted.appendRecords("p.south", List.of("south"));
+    cluster.applyChange(
+        createNode("p.spread", "data-3", relay.formatted("'north', 'clean'")),
+        SequencedCluster.createEmitter("p.out", "data-4", "spread", 1));
+    scripted.appendRecords("p.north", List.of("north"));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    int countDuringPause = scripted.getOutputs().size();
+    scripted.setPaused("p.clean", false);
+
+    assertThat(scripted.getOutputs()).hasSize(2);
+    expectFailure("audit-6", () -> assertThat(countDuringPause).isOne());
   }
 
   private void createBacklog(String consumer) {
