@@ -130,7 +130,7 @@ final class InstallationLockTest {
     assertThatThrownBy(() -> cluster.runCommand(RESUMPTION)).hasMessageContaining("it has failed");
 
     cluster.awaitResult(jobs.setReplayRunning("cancel", "operator", "r", false));
-    cluster.runCommand(RESUMPTION);
+    assertThat(isPaused()).isFalse();
     assertThat(cluster.submitChange(REPARTITIONING).refusal()).isNull();
     assertThatThrownBy(
             () -> cluster.awaitResult(jobs.setReplayRunning("resume", "operator", "r", true)))

@@ -51,9 +51,9 @@ public final class ApplyCommand extends FileChangeCommand {
     if (!force && !plan.path("deletedHistories").isEmpty()) {
       printPlan(terminal, plan);
       throw new IOException(
-          "Nothing was changed, because deleting, renaming or replacing "
+          "Nothing was changed, because after the deletion of "
               + plan.path("deletedHistories").path(0).asString()
-              + " deletes the records within its retention. Pass --force to commit anyway");
+              + " no replay reads the records within its retention. Pass --force to commit anyway");
     }
     return commitPlan(api, terminal, request, plan, options);
   }

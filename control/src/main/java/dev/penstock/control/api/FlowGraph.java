@@ -3,6 +3,7 @@ package dev.penstock.control.api;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.SliceItem;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Part of the graph as one ingestor's records pass through it.
@@ -16,8 +17,14 @@ public record FlowGraph(List<FlowNode> nodes, List<SliceItem.Location> logs, Lis
    * The ingestor's partitions between two edits of their count.
    *
    * @param lacksParent whether the previous layout has been deleted
+   * @param formerId the ingestor that {@code endRevision} has renamed, replaced or deleted; null
+   *     for a layout of the current one
    */
-  public record Layout(List<Partition> partitions, boolean lacksParent) {}
+  public record Layout(
+      List<Partition> partitions,
+      boolean lacksParent,
+      @Nullable String formerId,
+      long endRevision) {}
 
   /** One partition, and the servers that have its entries. */
   public record Partition(SliceItem.Location log, List<String> replicas) {}

@@ -13,6 +13,8 @@ import java.util.Map;
  *     or a crash has paused them
  * @param omittedIngestorIds those whose outputs the range has not affected, and which it could not
  *     repeat
+ * @param isCancelling whether it was cancelled after it had reset the live state, and so runs only
+ *     until the rebuilt state is installed
  */
 public record ReplayJob(
     String id,
@@ -29,7 +31,8 @@ public record ReplayJob(
     List<String> pausedNodeIds,
     List<WarmUpLogic> warmUpLogic,
     List<String> omittedIngestorIds,
-    List<Split> splits) {
+    List<Split> splits,
+    boolean isCancelling) {
   public static final String INSTALLATION_ID_PREFIX = "replay-";
 
   /** For each partition without the barrier of {@code revision}, the first record after it. */
@@ -74,7 +77,8 @@ public record ReplayJob(
         List.of(),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        false);
   }
 
   /** A replay that has failed or is cancelled can run again. */
@@ -143,7 +147,8 @@ public record ReplayJob(
         pausedNodeIds,
         warmUpLogic,
         omittedIngestorIds,
-        splits);
+        splits,
+        isCancelling);
   }
 
   public ReplayJob withParts(long revision, List<ReplayPart> newParts) {
@@ -162,7 +167,28 @@ public record ReplayJob(
         pausedNodeIds,
         warmUpLogic,
         omittedIngestorIds,
-        splits);
+        splits,
+        isCancelling);
+  }
+
+  public ReplayJob withCancelling(boolean newValue) {
+    return new ReplayJob(
+        id,
+        author,
+        request,
+        state,
+        startedNanos,
+        finishedNanos,
+        isExact,
+        hasState,
+        notes,
+        parts,
+        generation,
+        pausedNodeIds,
+        warmUpLogic,
+        omittedIngestorIds,
+        splits,
+        newValue);
   }
 
   public ReplayJob withPausedNodeIds(List<String> nodeIds) {
@@ -181,6 +207,7 @@ public record ReplayJob(
         nodeIds,
         warmUpLogic,
         omittedIngestorIds,
-        splits);
+        splits,
+        isCancelling);
   }
 }

@@ -79,6 +79,11 @@ final class FlowQueries {
         start = end;
       }
     }
+    // The warm-up of a replay through state does not read an ingestor's predecessors.
+    boolean isStatelessEmitter =
+        newest.definition().kind() == NodeKind.EMITTER
+            && sortUpstream(List.copyOf(state.getGraph().getFlows(nodeId).values())).stream()
+                .noneMatch(node -> node.kind() == NodeKind.JUNCTION && node.ownsLog());
     return new Result.Flows(
         new NodeFlows(
             state.getHistory().getRevision(),
@@ -88,7 +93,7 @@ final class FlowQueries {
             segments,
             inputLogIds.stream().map(id -> state.getAssignments().get(id).getLocation()).toList(),
             state.getGraph().getFlows(nodeId).values().stream()
-                .map(flow -> locateLogs(sortUpstream(List.of(flow))))
+                .map(flow -> locateLogs(sortUpstream(List.of(flow)), isStatelessEmitter))
                 .toList(),
             JunctionReprocessor.findHeldConsumers(state, newest),
             newest.definition().kind() == NodeKind.JUNCTION && !newest.definition().ownsLog()
@@ -274,7 +279,7 @@ final class FlowQueries {
       located.add(
           new CandidateFlows.Ingestor(
               ingestor.nodeId(),
-              before == null ? null : locateLogs(before.nodes()),
+              before == null ? null : locateLogs(before.nodes(), false),
               ingestor.after()));
     }
     return new CandidateFlows(
@@ -285,7 +290,7 @@ final class FlowQueries {
         candidate.flowCountsByEmitter());
   }
 
-  private FlowGraph locateLogs(List<FlowNode> nodes) {
+  private FlowGraph locateLogs(List<FlowNode> nodes, boolean includesPredecessors) {
     return new FlowGraph(
         nodes,
         nodes.stream()
@@ -293,7 +298,7 @@ final class FlowQueries {
             .flatMap(node -> state.getInstances(node.nodeKey()).stream())
             .map(Assignment::getLocation)
             .toList(),
-        RetainedParents.listLayouts(state, nodes.getFirst().nodeKey()));
+        RetainedParents.listLayouts(state, nodes.getFirst().nodeKey(), includesPredecessors));
   }
 
   /** Returns the nodes of {@code flows} and everything upstream, each after its inputs. */

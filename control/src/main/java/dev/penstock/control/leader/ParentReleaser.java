@@ -48,12 +48,22 @@ final class ParentReleaser {
   /** A parent's age counts from when this process first saw it unused, after its last record. */
   private boolean isDue(NodeRecord parent) {
     GraphNode current = RetainedParents.findDescendant(state, parent);
-    return current == null
+    return (current == null && parent.succession() == null)
         || ages.getUnusedNanos(parent.getKey())
-            >= Retention.findNanos(current.definitionJson())
+            >= Retention.findNanos(RetainedParents.getDefinitionJson(state, parent))
                 .orElse(
-                    current.formerKeys().indexOf(parent.getKey()) < BEST_EFFORT_COUNT
+                    current != null && countLaterLayouts(parent, current) < BEST_EFFORT_COUNT
                         ? BEST_EFFORT_NANOS
                         : 0);
+  }
+
+  /**
+   * Counts the former layouts of {@code current} and its predecessors that follow {@code parent}.
+   */
+  private int countLaterLayouts(NodeRecord parent, GraphNode current) {
+    return parent.succession() == null
+        ? current.formerKeys().indexOf(parent.getKey())
+        : current.formerKeys().size()
+            + RetainedParents.listPredecessors(state, current.nodeId()).reversed().indexOf(parent);
   }
 }

@@ -61,6 +61,20 @@ public final class Installations {
         : findInstallationConflict(replay, true);
   }
 
+  /** Returns false if the live junctions still have their own state. */
+  boolean mayHaveReset(ReplayJob replay) {
+    ChangeRecord reset = state.getHistory().find(replay.getInstallationId());
+    return reset == null
+        ? state.getHistory().getOldestRevision() > replay.request().revision()
+        : reset.view().refusal() == null;
+  }
+
+  /** Returns whether a change is the reset of an installation that was cancelled meanwhile. */
+  boolean isAbandonedReset(String changeId) {
+    return state.getReplays().copyAll().stream()
+        .anyMatch(replay -> replay.isAbandoned() && replay.getInstallationId().equals(changeId));
+  }
+
   /** A replay whose reset was refused has changed nothing. */
   public List<ReplayJob> listHolders() {
     return state.getReplays().listInstalling().stream()
@@ -97,6 +111,8 @@ public final class Installations {
             nodeIds,
             replay.state() == ReplayJob.State.RUNNING
                 ? "try again when it is done"
-                : "it has failed, so resume it, or cancel it to leave the state incomplete");
+                : replay.isCancelling()
+                    ? "it has failed, so resume it, or cancel it again to leave the state incomplete"
+                    : "it has failed, so resume or cancel it");
   }
 }

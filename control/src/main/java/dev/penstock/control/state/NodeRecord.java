@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param forcedBarriers an ingestor's active barriers that a partition may still lack
  * @param removedGeneration the highest generation of a task that a lower count has removed
  * @param importingKey the key of the junction's child while that copies its state; otherwise 0
+ * @param succession set for a deleted ingestor and its former partitions; see {@link
+ *     RetainedParents}
  */
 public record NodeRecord(
     GraphNode definition,
@@ -31,11 +33,20 @@ public record NodeRecord(
     List<Barrier> forcedBarriers,
     EmitterRepair repair,
     long removedGeneration,
-    long importingKey) {
+    long importingKey,
+    @Nullable Succession succession) {
+  /**
+   * Which ingestor continues a deleted one.
+   *
+   * @param successorId the ingestor that has this id, now or later; empty if none can
+   * @param revision the change that deleted it
+   * @param retentionJson an object with the {@code retention} that it had then, if any
+   */
+  public record Succession(String successorId, long revision, String retentionJson) {}
 
   static NodeRecord create(GraphNode definition, int instanceCount) {
     return new NodeRecord(
-        definition, instanceCount, Map.of(), false, 0, List.of(), EmitterRepair.NONE, 0, 0);
+        definition, instanceCount, Map.of(), false, 0, List.of(), EmitterRepair.NONE, 0, 0, null);
   }
 
   public long getKey() {
@@ -81,7 +92,8 @@ public record NodeRecord(
         forcedBarriers,
         repair,
         removedGeneration,
-        importingKey);
+        importingKey,
+        succession);
   }
 
   NodeRecord withSinks(Map<String, String> sinks) {
@@ -94,7 +106,8 @@ public record NodeRecord(
         forcedBarriers,
         repair,
         removedGeneration,
-        importingKey);
+        importingKey,
+        succession);
   }
 
   NodeRecord withRemoval() {
@@ -107,7 +120,8 @@ public record NodeRecord(
         forcedBarriers,
         repair,
         removedGeneration,
-        importingKey);
+        importingKey,
+        succession);
   }
 
   /** A barrier that is not forced is in every partition, and so are all before it. */
@@ -123,7 +137,8 @@ public record NodeRecord(
         barriers,
         repair,
         removedGeneration,
-        importingKey);
+        importingKey,
+        succession);
   }
 
   NodeRecord withInstanceCount(int count, long newRemovedGeneration) {
@@ -136,7 +151,8 @@ public record NodeRecord(
         forcedBarriers,
         repair,
         newRemovedGeneration,
-        importingKey);
+        importingKey,
+        succession);
   }
 
   NodeRecord withImportingKey(long childKey) {
@@ -149,7 +165,22 @@ public record NodeRecord(
         forcedBarriers,
         repair,
         removedGeneration,
-        childKey);
+        childKey,
+        succession);
+  }
+
+  NodeRecord withSuccession(Succession newSuccession) {
+    return new NodeRecord(
+        definition,
+        instanceCount,
+        sinkJsonByDestination,
+        removed,
+        activeRevision,
+        forcedBarriers,
+        repair,
+        removedGeneration,
+        importingKey,
+        newSuccession);
   }
 
   NodeRecord withRepair(EmitterRepair newRepair) {
@@ -162,6 +193,7 @@ public record NodeRecord(
         forcedBarriers,
         newRepair,
         removedGeneration,
-        importingKey);
+        importingKey,
+        succession);
   }
 }

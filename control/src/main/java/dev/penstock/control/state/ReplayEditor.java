@@ -30,7 +30,13 @@ final class ReplayEditor {
         || new Installations(state).findSwitchConflict(replay, command.isRunning()) != null) {
       return;
     }
-    state.replays.switchReplay(command, state.history.getRevision());
+    boolean mayHaveReset = new Installations(state).mayHaveReset(replay);
+    state.replays.switchReplay(command, state.history.getRevision(), mayHaveReset);
+    if (Objects.requireNonNull(state.replays.findReplay(replay.id())).isAbandoned()
+        && !replay.isAbandoned()
+        && !mayHaveReset) {
+      setHold(replay, false);
+    }
     state.access.addAuditRecord(
         command.commandId(),
         new AuditRecord(
@@ -84,11 +90,15 @@ final class ReplayEditor {
     if (!before.isInstalling()) {
       setPausedNodeIds(replay, Sets.filter(junctionIds, this::isPaused));
     }
-    for (String nodeId : junctionIds) {
-      if (replay.isInstalling()
+    setHold(replay, replay.isInstalling());
+  }
+
+  private void setHold(ReplayJob replay, boolean isHeld) {
+    for (String nodeId : new Installations(state).listJunctionIds(replay)) {
+      if (isHeld
           ? !isPaused(nodeId)
           : isPaused(nodeId) && !replay.pausedNodeIds().contains(nodeId)) {
-        backlogs.runCommand(new AdminCommand.PauseEmitter(nodeId, replay.isInstalling()));
+        backlogs.runCommand(new AdminCommand.PauseEmitter(nodeId, isHeld));
       }
     }
   }

@@ -65,37 +65,48 @@ public final class ReplayTable {
 
   /**
    * A replay continues under {@code currentRevision}, unless it has state, whose warm-up was
-   * planned for one revision.
+   * planned for one revision. The first cancellation of a failed installation that {@code
+   * mayHaveReset} the live state lets it finish the installation.
    */
-  void switchReplay(Command.SwitchReplay command, long currentRevision) {
+  void switchReplay(Command.SwitchReplay command, long currentRevision, boolean mayHaveReset) {
     ReplayJob replay = replaysById.get(command.replayId());
     if (replay == null || replay.state() == ReplayJob.State.DONE || replay.isAbandoned()) {
       return;
     }
     if (replay.isInstalling() && replay.state() == ReplayJob.State.FAILED && !command.isRunning()) {
-      setReplay(replay.id(), replay.withState(ReplayJob.State.CANCELLED, command.epochNanos()));
+      setReplay(
+          replay.id(),
+          mayHaveReset && !replay.isCancelling()
+              ? restartReplay(replay, currentRevision, command.epochNanos()).withCancelling(true)
+              : replay.withState(ReplayJob.State.CANCELLED, command.epochNanos()));
       return;
     }
     if (command.isRunning() == (replay.state() == ReplayJob.State.RUNNING)) {
       return;
     }
     if (command.isRunning()) {
-      long revision = replay.hasState() ? replay.request().revision() : currentRevision;
       setReplay(
           replay.id(),
-          replay
-              .withParts(
-                  revision, replay.parts().stream().map(part -> part.withError(null)).toList())
-              .withState(ReplayJob.State.RUNNING, command.epochNanos()));
+          restartReplay(replay, currentRevision, command.epochNanos()).withCancelling(false));
     } else if (!replay.isInstalling()) {
       setReplay(replay.id(), replay.withState(ReplayJob.State.CANCELLED, command.epochNanos()));
     }
   }
 
+  private static ReplayJob restartReplay(ReplayJob replay, long currentRevision, long epochNanos) {
+    return replay
+        .withParts(
+            replay.hasState() ? replay.request().revision() : currentRevision,
+            replay.parts().stream().map(part -> part.withError(null)).toList())
+        .withState(ReplayJob.State.RUNNING, epochNanos);
+  }
+
   /** Returns the running replay of {@code job} after its report of {@code part}. */
   ReplayJob advanceReplay(Job.RunReplay job, ReplayPart part, long epochNanos) {
     ReplayJob replay = setPart(job, part);
-    if (part.error() != null) {
+    if (replay.isCancelling() && !replay.isInstalling()) {
+      setReplay(replay.id(), replay.withState(ReplayJob.State.CANCELLED, epochNanos));
+    } else if (part.error() != null) {
       setReplay(replay.id(), replay.withState(ReplayJob.State.FAILED, epochNanos));
     } else if (replay.parts().stream().allMatch(other -> other.phase() == ReplayPart.Phase.DONE)) {
       setReplay(replay.id(), replay.withState(ReplayJob.State.DONE, epochNanos));

@@ -64,6 +64,9 @@ final class RevisionEditor {
     if (suffixes.findConflict() != null && commit.change().endedIdPeriods() != null) {
       return;
     }
+    if (new Installations(state).isAbandonedReset(view.id())) {
+      return;
+    }
     Guards.endAffectedGuards(state.history, view);
     state.history.add(commit.change());
     state.editGraph(planned);
@@ -76,6 +79,9 @@ final class RevisionEditor {
       updateAnchors(node);
     }
     edit.removedNodeKeys().forEach(key -> putNode(state.getNode(key).withRemoval()));
+    RetainedParents.applyChange(
+            state, edit.removedNodeKeys(), Objects.requireNonNull(view.plan()).renames(), revision)
+        .forEach(this::putNode);
     edit.nodes().forEach(node -> retainParentState(node.node(), edit));
     if (commit.sharesSettings()) {
       Map<String, String> formerIds = Objects.requireNonNull(view.plan()).renames();
@@ -363,6 +369,10 @@ final class RevisionEditor {
 
   private void editNode(GraphEdit.NodeEdit edit, boolean retainsHeaders) {
     // Parents have the retention of their descendant.
+    if (edit.node().kind() == NodeKind.INGESTOR) {
+      RetainedParents.listPredecessors(state, edit.node().nodeId())
+          .forEach(predecessor -> delta.nodeKeys().add(predecessor.getKey()));
+    }
     edit.node().formerKeys().stream()
         .filter(key -> state.findNode(key) != null)
         .forEach(delta.nodeKeys()::add);
@@ -424,8 +434,7 @@ final class RevisionEditor {
       return;
     }
     releaseUnusedParent(node);
-    if (state.isUnused(node)
-        && (endsRetention || RetainedParents.findDescendant(state, node) == null)) {
+    if (state.isUnused(node) && (endsRetention || !RetainedParents.isRetained(state, node))) {
       if (node.repair().paused()) {
         delta.flowIds().addAll(state.findFlowsUsingNode(nodeKey));
       }

@@ -95,7 +95,7 @@ class FirstReleaseReplayTest {
             List.of());
     state.putNode(
         new NodeRecord(
-            emitter, 1, Map.of("url", "{}"), false, 0, List.of(), EmitterRepair.NONE, 0, 0));
+            emitter, 1, Map.of("url", "{}"), false, 0, List.of(), EmitterRepair.NONE, 0, 0, null));
     state.assignments.put(EMITTER_KEY, Assignment.create(EMITTER_KEY, "d1", List.of(), null, 0));
     return state;
   }

@@ -66,7 +66,8 @@ final class ChangeEndpoints {
             control,
             inspector,
             request.operations(),
-            change.plan() == null ? List.of() : change.plan().diff());
+            change.plan() == null ? List.of() : change.plan().diff(),
+            change.plan() == null ? List.of() : change.plan().renames().values());
         call.sendJson(document);
       }
       case ACTIVE, RETIRED -> call.sendJson(ChangeDocuments.renderChange(change));

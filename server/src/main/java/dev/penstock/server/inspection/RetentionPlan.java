@@ -8,6 +8,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Retention;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +26,8 @@ public final class RetentionPlan {
       ControlClient control,
       Inspector inspector,
       List<Operation> operations,
-      List<PlanSummary.NodeDiff> diff) {
+      List<PlanSummary.NodeDiff> diff,
+      Collection<String> renamedIds) {
     Map<String, Long> nanosByNode = new TreeMap<>();
     for (Operation operation : operations) {
       if (operation instanceof Operation.Put put) {
@@ -33,6 +35,7 @@ public final class RetentionPlan {
       }
     }
     Map<String, Long> nanosByDeletedNode = findDeletedIngestors(diff);
+    nanosByDeletedNode.keySet().removeAll(renamedIds);
     ArrayNode warnings = document.putArray("warnings");
     ArrayNode deletedHistories = document.putArray("deletedHistories");
     if (nanosByDeletedNode.isEmpty()
@@ -59,13 +62,15 @@ public final class RetentionPlan {
     return new ClusterSample(inspector, servers, List.of());
   }
 
-  /** Returns the {@code retention}, or -1, of each ingestor whose logs the change deletes. */
+  /**
+   * Returns the {@code retention}, or -1, of each ingestor whose id the change leaves without one.
+   */
   private static Map<String, Long> findDeletedIngestors(List<PlanSummary.NodeDiff> diff) {
     Map<String, Long> nanosByNode = new TreeMap<>();
     for (PlanSummary.NodeDiff node : diff) {
       String beforeJson = node.beforeJson();
       if (beforeJson != null
-          && node.action() != PlanSummary.Action.EDIT
+          && (node.afterJson() == null || !Retention.isIngestor(node.afterJson()))
           && Retention.isIngestor(beforeJson)) {
         nanosByNode.put(node.node(), Retention.findNanos(beforeJson).orElse(-1));
       }

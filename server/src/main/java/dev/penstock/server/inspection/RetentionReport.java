@@ -118,7 +118,7 @@ public final class RetentionReport {
     return reachNanos == 0
         ? Optional.empty()
         : Optional.of(
-            "%s reaches back %s, and deleting, renaming or replacing it deletes its delivered records. A revert does not restore them"
+            "%s reaches back %s, and a replay reads those records only once an ingestor has its id again, or names it in renamedFrom in this change"
                 .formatted(nodeId, formatDuration(reachNanos)));
   }
 

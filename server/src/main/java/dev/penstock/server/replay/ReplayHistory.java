@@ -19,8 +19,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the ingestors that have records in a replay's range and that the current revision does not
- * read: those that were deleted, renamed, replaced or disconnected. It reads the changes from the
- * newest to the start of the range. Blocks; confined to one thread.
+ * read: those that were deleted, renamed, replaced or disconnected, unless the flows have their
+ * layouts. It reads the changes from the newest to the start of the range. Blocks; confined to one
+ * thread.
  */
 final class ReplayHistory {
   private static final int PAGE_SIZE = 100;
@@ -117,6 +118,14 @@ final class ReplayHistory {
     return 0;
   }
 
+  /** Returns whether the replay reads the ingestor that {@code revision} has deleted. */
+  private boolean isRetained(String ingestorId, long revision) {
+    return flows.flows().stream()
+        .flatMap(flow -> flow.layouts().stream())
+        .anyMatch(
+            layout -> layout.endRevision() == revision && ingestorId.equals(layout.formerId()));
+  }
+
   private void readChange(long revision, PlanSummary plan) {
     plan.renames()
         .forEach((newId, oldId) -> {
@@ -146,7 +155,9 @@ final class ReplayHistory {
     });
     for (String ingestorId : ingestorIds) {
       PlanSummary.Action action = actions.getOrDefault(ingestorId, PlanSummary.Action.EDIT);
-      if (action != PlanSummary.Action.ADD
+      if (isRetained(ingestorId, revision)) {
+        currentIngestorIds.add(ingestorId);
+      } else if (action != PlanSummary.Action.ADD
           && !currentIngestorIds.contains(ingestorId)
           && !departuresById.containsKey(ingestorId)) {
         String cause =

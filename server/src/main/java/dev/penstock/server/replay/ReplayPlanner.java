@@ -80,7 +80,8 @@ public final class ReplayPlanner {
         List.of(),
         plan.warmUpLogic(),
         plan.omittedIngestorIds(),
-        plan.splits());
+        plan.splits(),
+        false);
   }
 
   /**

@@ -349,7 +349,7 @@ class RepairEndpointsTest {
         new FlowGraph(
             List.of(ingestor),
             List.of(log),
-            List.of(new FlowGraph.Layout(List.of(partition), false)));
+            List.of(new FlowGraph.Layout(List.of(partition), false, null, 0)));
     return new NodeFlows(
         10,
         emitter,

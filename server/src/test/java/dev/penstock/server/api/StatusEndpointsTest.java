@@ -110,7 +110,7 @@ class StatusEndpointsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"REPLACE, 48h, 1, 1", "REMOVE, '', 1, 0", "EDIT, 48h, 0, 0"})
+  @CsvSource({"REMOVE, 48h, 1, 1", "REMOVE, '', 1, 0", "REPLACE, 48h, 0, 0", "EDIT, 48h, 0, 0"})
   void reportsTheHistoryOfADeletedIngestor(
       PlanSummary.Action action, String retention, int warningCount, int historyCount) {
     answerCluster();
@@ -123,7 +123,15 @@ class StatusEndpointsTest {
         api.createProxy(ControlClient.class),
         api.createProxy(Inspector.class),
         List.of(),
-        List.of(new PlanSummary.NodeDiff("p.in", action, beforeJson, null, false, 0)));
+        List.of(
+            new PlanSummary.NodeDiff(
+                "p.in",
+                action,
+                beforeJson,
+                action == PlanSummary.Action.REMOVE ? null : beforeJson,
+                false,
+                0)),
+        List.of());
 
     assertThat(document.path("warnings").size()).isEqualTo(warningCount);
     assertThat(document.path("deletedHistories").size()).isEqualTo(historyCount);

@@ -1,12 +1,14 @@
 package dev.penstock.testing.repair;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Replays of records that are stored in several letters, or by a former ingestor. */
 final class RetainedRecordsTest extends RepairFixture {
@@ -55,32 +57,77 @@ final class RetainedRecordsTest extends RepairFixture {
         .containsExactly(textLength);
   }
 
-  @Test
-  void replaysTheRetainedRecordsOfARenamedIngestor() throws IOException {
-    Pipeline pipeline = createPipeline("renamed");
-    String graph =
-        """
-        pipelines:
-          renamed:
-            nodes:
-              %s: {kind: ingestor, key: key, %s schema: {key: string, value: int}}
-              step: {kind: junction, inputs: [%1$s], steps: [{filter: value > %d}]}
-              out: {kind: emitter, inputs: [step], sink: {type: http, url: '%s'}}
-        """;
-    String url = sink.getUrl("renamed");
-    String badRevision = pipeline.applyText(graph.formatted("source", "", 1, url));
+  /** The changes give the ingestor the names and properties between the semicolons, in turn. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "renamed | meters: {renamedFrom: source, key: key",
+        "chained | meters: {renamedFrom: source, key: key; meters: {key: key, partitions: 2; last: {renamedFrom: meters, key: key",
+        "restored | other: {key: key; source: {key: key"
+      })
+  void replaysTheRetainedRecordsOfAFormerIngestor(String name, String changes) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String badRevision = pipeline.applyText(formatGraph(name, "source: {key: key", 1));
     pipeline.sendValues(1, 2);
-    waitUntil(() -> assertThat(sink.getValues("renamed", "value")).containsExactly(2L));
-    pipeline.applyText(graph.formatted("meters", "renamedFrom: source,", 0, url));
+    waitUntil(() -> assertThat(sink.getValues(name, "value")).containsExactly(2L));
+    for (String ingestor : changes.split("; ", -1)) {
+      pipeline.applyText(formatGraph(name, ingestor, 0));
+    }
 
-    Pipeline.Result result =
-        pipeline.runCommand("replay", "renamed.out", "--from-revision", badRevision, "--yes");
+    replayRevision(pipeline, name, badRevision);
+  }
 
-    expectFailure(
-        "J7",
-        () ->
-            assertThat(sink.getValues("renamed", "value"))
-                .as(result.err())
-                .containsExactlyInAnyOrder(1L, 2L));
+  @Test
+  void replaysTheRetainedRecordsOfAReplacedIngestor() throws IOException {
+    Pipeline pipeline = createPipeline("replaced");
+    String badRevision =
+        pipeline.applyText(formatGraph("replaced", "source: {key: key, retention: 1h", 1));
+    pipeline.sendValues(1, 2);
+    waitUntil(() -> assertThat(sink.getValues("replaced", "value")).containsExactly(2L));
+    api.post(
+        "/v1/changes",
+        JsonMapper.shared()
+            .readTree(
+                """
+                {"id": "replacement", "operations": [
+                  {"op": "delete", "node": "replaced.source"},
+                  {"op": "put", "node": "replaced.source", "definition":
+                    {"kind": "ingestor", "key": "key", "schema": {"key": "string", "value": "int"}}}]}
+                """));
+    pipeline.applyText(formatGraph("replaced", "source: {key: key", 0));
+
+    replayRevision(pipeline, "replaced", badRevision);
+  }
+
+  /** The sink counts each id once, so the value 2 must keep its id. */
+  private void replayRevision(Pipeline pipeline, String name, String revision) throws IOException {
+    pipeline.runJson(
+        "replay",
+        name + ".out",
+        "--from-revision",
+        revision,
+        "--before-revision",
+        Long.toString(Long.parseLong(revision) + 1),
+        "--yes");
+
+    assertThat(sink.getValues(name, "value")).containsExactly(2L, 1L);
+  }
+
+  private String formatGraph(String name, String ingestor, int minValue) {
+    return """
+    pipelines:
+      %s:
+        nodes:
+          %s, kind: ingestor, schema: {key: string, value: int}}
+          step: {kind: junction, inputs: [%s], steps: [{filter: value > %d}]}
+          out: {kind: emitter, inputs: [step], sink: {type: http, url: '%s'}}
+    """
+        .formatted(
+            name,
+            ingestor,
+            ingestor.substring(0, ingestor.indexOf(':')),
+            minValue,
+            sink.getUrl(name));
   }
 }

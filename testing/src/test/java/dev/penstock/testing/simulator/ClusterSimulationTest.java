@@ -59,6 +59,11 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void judgesGuardedChangesThroughLaterEditsAndFaults() throws InterruptedException {
+    checkSeeds(GuardRun::runSeed, 24);
+  }
+
+  @Test
   void raisesNoFalseAlertThroughEditsAndFaults() throws InterruptedException {
     checkSeeds(RepartitionRun::runSeedWithOutages, 6);
   }

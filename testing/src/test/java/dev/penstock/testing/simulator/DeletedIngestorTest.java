@@ -37,6 +37,13 @@ final class DeletedIngestorTest {
     cluster.applyChange(List.of(createIngestor("p.in")));
 
     assertThat(sendRequest(7)).isInstanceOf(AppendResult.Accepted.class).isEqualTo(receipt);
+    assertThat(listLogNames()).as("with the log for replays").containsExactly("p.in", "p.in");
+    cluster.applyChange(
+        List.of(
+            Operation.put(
+                "p.in",
+                "{%s, 'retention': '1s'}".formatted(ScriptedCluster.INGESTOR).replace('\'', '"'))));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
     assertThat(listLogNames()).containsExactly("p.in");
   }
 

@@ -1,7 +1,6 @@
 package dev.penstock.testing.simulator;
 
 import static dev.penstock.server.response.Futures.awaitResult;
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -65,8 +63,9 @@ final class ReplayLeaseTest {
     assertThat(getLatestValues().values()).hasSize(RECORD_COUNT).containsOnly(3L);
   }
 
-  @Test
-  void continuesWithTheWholeStateAfterAFailedInstallationIsCancelled() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void continuesWithTheWholeStateAfterAFailedInstallationIsCancelled(boolean awaitsReset) {
     cluster.applyChange(
         List.of(
             createNode("p.in", "data-1", INGESTOR),
@@ -85,6 +84,9 @@ final class ReplayLeaseTest {
     for (int count = 0; !getReplay("install").isInstalling(); count++) {
       assertThat(count).isLessThan(10_000);
     }
+    for (int count = 0; awaitsReset && getRevision() == 1; count++) {
+      assertThat(count).isLessThan(10_000);
+    }
     stateServers.forEach(name -> cluster.simulation.getServer(name).kill());
     cluster.simulation.runFor(Duration.ofMinutes(2));
     cluster.simulation.startAll();
@@ -96,9 +98,16 @@ final class ReplayLeaseTest {
     cluster.appendRecords("p.in", List.of("k"));
     cluster.simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(getReplay("install").isAbandoned()).isTrue();
-    expectFailure(
-        "J37", () -> assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L));
+    assertThat(getReplay("install").state()).isEqualTo(ReplayJob.State.CANCELLED);
+    assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L);
+    assertThat(cluster.getOutputs()).hasSize(3);
+  }
+
+  private long getRevision() {
+    return cluster
+        .members
+        .awaitAt(() -> "data-1", member -> member.control().getNodeFlows("p.out"))
+        .revision();
   }
 
   private ReplayJob getReplay(String replayId) {
