@@ -4,12 +4,10 @@ The causes are from reading the code, and the fixes are untried.
 
 | Id | In 0.4.0 | Cause | Possible fix |
 | --- | --- | --- | --- |
-| replay5-10 | Yes | `FlowTally` counts the route `late` as a window's output | Exclude that route |
-| replay5-11 | Yes | `FlowComparison.laterLogicIds` omits later edits upstream | Include them |
 
 **Checks that reviews found looser.** `RepartitionRun` accepts restore tags in any run that ever had an unkeyed `deduplicate`.
-`ReprocessChecker` accepts one id at two emitters after a reprocess.
-`MessageFilterTest` does not check the letter for a new address, and `SilenceReferenceTest` does not derive outages.
+
+`SilenceReferenceTest` does not derive outages.
 
 **Leads.** `pollDiskFull` asks only the first shard.
 Seed 70170 of `streams` timed out once after its faults.
