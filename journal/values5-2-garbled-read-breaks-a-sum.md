@@ -14,7 +14,7 @@
 
 **A version that fails on its own values** was still missing from the sum. The key's entry now stores its `change`, and the interval's next version includes it (`UndeliveredChanges`).
 So the sum equals the last delivered versions. Tests: `CorrectionsTest.addsTheChangeOfAFailedVersionToTheNext`, `keepsTheChangeOfAFailedVersionAfterTheFailingStepIsRemoved` and
-`StepKnownBugsTest.keepsASumOfChangesRightIfAVersionFailsInALaterStep`. A batch with two versions of one interval passes the later steps in parts.
+`StepKnownBugsTest.keepsASumOfChangesRightIfAVersionFailsInALaterStep`. The later steps run in attempts, as stateful ones do.
 No generator reached it, because the reference evaluator had the product's rule. It now keeps each interval's last delivered value.
 
 **In a later junction**, the `resample` cannot learn of the failure, and no version retracts one that passed. As for the filter of suspects-4, the plan is refused if an unguarded expression

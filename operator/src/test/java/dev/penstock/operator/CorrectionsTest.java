@@ -278,6 +278,21 @@ class CorrectionsTest {
     assertThat(fixture.failures).extracting(RecordFailure::id).containsExactly("1-1/0", "1-3/0");
   }
 
+  /** Each corrected read repeats the interval of the previous one. */
+  @Test
+  void writesALaterSortOnceForABatchOfCorrections() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', correctFor: '1d'")
+                .replace("]", ", {sort: {time: 'intervalStart', lateness: '1d'}}]"));
+    for (long factor : new long[] {1, 2}) {
+      fixture.processRows(
+          IntStream.range(0, 500).mapToObj(i -> createReading("m", 10L * i, factor * i)).toList());
+    }
+    assertThat(fixture.maxDeltaBytes).isLessThan(500_000);
+    assertThat(fixture.drain(4096)).hasSize(499 + 997);
+  }
+
   @Test
   void keepsTheChangeOfAFailedVersionAfterTheFailingStepIsRemoved() {
     String definition = defineResample("counter: 'value', correctFor: '1h'");

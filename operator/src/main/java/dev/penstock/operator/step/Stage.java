@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,20 +54,28 @@ final class Stage {
 
   private final @Nullable Stage nextStage;
 
-  /** The {@code resample} of this stage, if it has {@code correctFor}. */
+  /** The {@code resample} that ends the previous stage, if it has {@code correctFor}. */
   private final @Nullable ResampleStep correctingStep;
 
   Stage(List<Step> allSteps) {
+    this(allSteps, null);
+  }
+
+  private Stage(List<Step> allSteps, @Nullable ResampleStep correctingStep) {
+    this.correctingStep = correctingStep;
     int end = findStageEnd(allSteps);
-    nextStage = end == allSteps.size() ? null : new Stage(allSteps.subList(end, allSteps.size()));
     steps = List.copyOf(allSteps.subList(0, end));
-    correctingStep =
+    ResampleStep ownStep =
         steps.stream()
             .filter(ResampleStep.class::isInstance)
             .map(ResampleStep.class::cast)
             .filter(step -> step.correctionNanos() != 0)
             .findFirst()
             .orElse(null);
+    nextStage =
+        end == allSteps.size() && ownStep == null
+            ? null
+            : new Stage(allSteps.subList(end, allSteps.size()), ownStep);
     stateCount = steps.stream().mapToInt(step -> step.getStateDeclarations().size()).sum();
     int statelessCount = 0;
     while (statelessCount < steps.size()
@@ -99,32 +106,7 @@ final class Stage {
       Junction.@Nullable StateContext state,
       long evictionTimeNanos,
       List<FailedRecords.Chunk> failures) {
-    Records output = runOwnSteps(input, state, evictionTimeNanos, failures, new TreeMap<>());
-    BiFunction<Records, NavigableMap<Integer, String>, Records> laterSteps =
-        (rows, errors) ->
-            nextStage == null
-                ? rows
-                : nextStage.runOwnSteps(rows, state, evictionTimeNanos, failures, errors);
-    if (correctingStep == null) {
-      return laterSteps.apply(output, new TreeMap<>());
-    }
-    Records result =
-        new UndeliveredChanges(correctingStep, output, Objects.requireNonNull(state))
-            .runSteps(laterSteps);
-    BatchLimit limit = BatchLimit.findCurrent();
-    if (limit != null) {
-      limit.checkSize(result.getRowCount(), result.getSizeBytes());
-    }
-    return result;
-  }
-
-  /** As {@link #evaluateRows}, and also adds the failed rows to {@code failures}. */
-  private Records runOwnSteps(
-      Records input,
-      Junction.@Nullable StateContext state,
-      long evictionTimeNanos,
-      List<FailedRecords.Chunk> failures,
-      NavigableMap<Integer, String> errors) {
+    NavigableMap<Integer, String> errors = new TreeMap<>();
     Records output = evaluateRows(input, state, evictionTimeNanos, errors);
     if (!errors.isEmpty()) {
       List<Field> fields = new ArrayList<>(input.batch().schema().fields());
@@ -133,7 +115,9 @@ final class Stage {
       failures.addAll(
           FailedRecords.createChunks(input.withBatch(input.batch().project(reported)), errors));
     }
-    return output;
+    return nextStage == null
+        ? output
+        : nextStage.runSteps(output, state, evictionTimeNanos, failures);
   }
 
   /** Returns the error of each row on which these steps, which must be stateless, fail. */
@@ -152,8 +136,17 @@ final class Stage {
     int[] indexes = createRange(0, input.getRowCount());
     Records records = input.withOriginRows(indexes);
     BatchLimit limit = BatchLimit.findCurrent();
-    Records prefix = runStatelessSteps(records, limit, errors);
     Supplier<Attempt> attempts = () -> new Attempt(state, evictionTimeNanos, input);
+    if (correctingStep != null) {
+      UndeliveredChanges changes =
+          new UndeliveredChanges(correctingStep, input, Objects.requireNonNull(state), errors);
+      List<Step> allSteps = new ArrayList<>(steps);
+      allSteps.addFirst(changes);
+      records = runTransactions(allSteps, records, state, attempts, limit, errors);
+      changes.storeEntries();
+      return attempts.get().restoreOriginRows(records);
+    }
+    Records prefix = runStatelessSteps(records, limit, errors);
     if (prefix == null) {
       errors.clear();
       records = runTransactions(steps, records, state, attempts, limit, errors);

@@ -3,103 +3,92 @@ package dev.penstock.operator.step;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Records;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.RecordMerger;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.KeyIndex;
 import dev.penstock.operator.state.StateTable;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the intervals of one batch to the steps after their {@code resample}. If those fail on a
- * version, its {@code change} is stored and added to that of the interval's next version. Used
- * once.
+ * Precedes the steps after a {@code resample}, for one batch. If those fail on a version, its
+ * {@code change} is stored and added to that of the interval's next version. It must be the first
+ * step of each attempt, because a failure is final only before the next one. Used once.
  */
-final class UndeliveredChanges {
+final class UndeliveredChanges implements Step {
   private record IntervalId(int keyGroup, long index) {}
 
   private final ResampleStep step;
   private final Records intervals;
   private final StateTable table;
   private final KeyIndex keys;
+  private final NavigableMap<Integer, String> errors;
   private final Map<Integer, KeyReads> entriesByGroup = new HashMap<>();
   private final Set<Integer> modifiedGroups = new TreeSet<>();
+  private int lastFailedRow = -1;
 
-  UndeliveredChanges(ResampleStep step, Records intervals, Junction.StateContext state) {
+  /** The stage puts each row of {@code intervals} that has failed in {@code errors}, in order. */
+  UndeliveredChanges(
+      ResampleStep step,
+      Records intervals,
+      Junction.StateContext state,
+      NavigableMap<Integer, String> errors) {
     this.step = step;
     this.intervals = intervals;
+    this.errors = errors;
     table = step.declaration().openTable(state);
     keys = new KeyIndex(intervals.keys(), intervals.getRowCount());
   }
 
-  /**
-   * Returns the output of {@code laterSteps}, which puts the error of each failed row in its second
-   * argument. No call has two versions of one interval.
-   */
-  Records runSteps(BiFunction<Records, NavigableMap<Integer, String>, Records> laterSteps) {
-    List<Records> outputs = new ArrayList<>(1);
-    int start = 0;
-    do {
-      int end = findPartEnd(start);
-      long[] changes = Arrays.copyOfRange(getValues(ResampleStep.CHANGE), start, end);
-      for (int row = start; row < end; row++) {
-        changes[row - start] = addUndeliveredChange(row, changes[row - start]);
+  @Override
+  public Records applyStep(Records input, Attempt attempt) {
+    addFailedChanges();
+    Set<IntervalId> deliveredIds = new HashSet<>();
+    long[] changes = new long[input.getRowCount()];
+    for (int index = 0; index < changes.length; index++) {
+      int row = input.originRows()[index];
+      Long undelivered = findUndeliveredChange(row);
+      changes[index] = getValues(ResampleStep.CHANGE)[row];
+      if (undelivered != null && deliveredIds.add(getId(row))) {
+        changes[index] = step.arithmetic().addChanges(undelivered, changes[index]);
       }
-      Records part =
-          Rows.putColumns(
-              Rows.retainRows(intervals, IntStream.range(start, end).toArray(), end - start),
-              step.outputSchema(),
-              new int[] {step.outputIndexes()[ResampleStep.CHANGE]},
-              List.of(new LongColumn(changes, null)));
-      NavigableMap<Integer, String> errors = new TreeMap<>();
-      outputs.add(laterSteps.apply(part, errors));
-      for (int index : errors.keySet()) {
-        IntervalId id = getId(start + index);
-        loadEntry(id.keyGroup).undeliveredChanges.put(id.index, changes[index]);
+    }
+    attempt.deferWrite(() -> {
+      for (IntervalId id : deliveredIds) {
+        loadEntry(id.keyGroup).undeliveredChanges.remove(id.index);
         modifiedGroups.add(id.keyGroup);
       }
-      start = end;
-    } while (start < intervals.getRowCount());
-    storeEntries();
-    return RecordMerger.merge(outputs);
+    });
+    return Rows.putColumns(
+        input,
+        step.outputSchema(),
+        new int[] {step.outputIndexes()[ResampleStep.CHANGE]},
+        List.of(new LongColumn(changes, null)));
   }
 
-  /** Returns the first row after {@code start} that repeats an interval, or the row count. */
-  private int findPartEnd(int start) {
-    long[] versions = getValues(ResampleStep.VERSION);
-    if (Arrays.stream(versions, start, intervals.getRowCount()).allMatch(value -> value == 1)) {
-      return intervals.getRowCount();
-    }
-    Set<IntervalId> ids = new HashSet<>();
-    int end = start;
-    while (end < intervals.getRowCount() && ids.add(getId(end))) {
-      end++;
-    }
-    return end;
-  }
-
-  private long addUndeliveredChange(int row, long change) {
+  private @Nullable Long findUndeliveredChange(int row) {
     if (getValues(ResampleStep.VERSION)[row] == 1) {
-      return change;
+      return null;
     }
     IntervalId id = getId(row);
-    Long undelivered = loadEntry(id.keyGroup).undeliveredChanges.remove(id.index);
-    if (undelivered == null) {
-      return change;
+    return loadEntry(id.keyGroup).undeliveredChanges.get(id.index);
+  }
+
+  private void addFailedChanges() {
+    for (int row : errors.tailMap(lastFailedRow, false).keySet()) {
+      IntervalId id = getId(row);
+      loadEntry(id.keyGroup)
+          .undeliveredChanges
+          .merge(id.index, getValues(ResampleStep.CHANGE)[row], step.arithmetic()::addChanges);
+      modifiedGroups.add(id.keyGroup);
+      lastFailedRow = row;
     }
-    modifiedGroups.add(id.keyGroup);
-    return step.arithmetic().addChanges(undelivered, change);
   }
 
   private IntervalId getId(int row) {
@@ -125,7 +114,9 @@ final class UndeliveredChanges {
         });
   }
 
-  private void storeEntries() {
+  /** Call it after the last attempt. */
+  void storeEntries() {
+    addFailedChanges();
     for (int keyGroup : modifiedGroups) {
       int address = table.findAddress(keys.copyKey(keyGroup));
       if (address != StateTable.ABSENT) {
