@@ -7,7 +7,5 @@ The causes are from reading the code, and the fixes are untried.
 
 **Checks that reviews found looser.** `RepartitionRun` accepts restore tags in any run that ever had an unkeyed `deduplicate`.
 
-`SilenceReferenceTest` does not derive outages.
-
 **Leads.** `pollDiskFull` asks only the first shard.
 Seed 70170 of `streams` timed out once after its faults.

@@ -10,4 +10,5 @@ An independent test of the fixes of windows found it with 60,000 samples of one 
 
 **Cost.** A key is drained, and its later records are reordered, from about 15,000 small records. Storing a key's records in pages would remove the limit.
 
-**Open.** Up to 4,096 records of 1 to 2 KiB still exceed the size of a batch, as in 0.4.0.
+**Large records.** Their fields are stored beside the entry, but each batch was charged for all of them, and so was divided at the limit of 8 MiB. It is now charged only for those that it emits.
+Test: `KeyLimitTest.processesWholeBatchesAtTheSizeLimitOfLargeRecords`.

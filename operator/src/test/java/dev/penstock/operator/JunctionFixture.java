@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -58,6 +59,10 @@ final class JunctionFixture {
   RestoreContext restores = RestoreContext.NONE;
   Set<Long> inputPartitionIds = Set.of();
   boolean stopsCalls;
+
+  /** The limit of each call, or null if it cannot be divided. */
+  @Nullable BatchLimit batchLimit;
+
   int stoppedCallCount;
   int reorderedCount;
   int maxDeltaBytes;
@@ -178,7 +183,9 @@ final class JunctionFixture {
     for (long maxCost = stopsCalls ? 1000 : Long.MAX_VALUE; ; maxCost *= 2) {
       try {
         return new WorkMeter(_ -> true, maxCost)
-            .runMetered(() -> store.runWithUndoLog(new UndoLog(0), call));
+            .runMetered(() ->
+                store.runWithUndoLog(
+                    new UndoLog(0), () -> BatchLimit.runLimited(batchLimit, call)));
       } catch (WorkMeter.StoppedException _) {
         stoppedCallCount++;
       }

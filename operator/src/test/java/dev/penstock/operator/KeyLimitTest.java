@@ -65,6 +65,45 @@ final class KeyLimitTest {
     assertThat(lines).hasSize(40_000);
   }
 
+  /** The outputs have at least 50 MB. */
+  @ParameterizedTest
+  @CsvSource({"12000, 0, false", "12000, 0, true", "4000, 1500, false"})
+  void releasesALargeKeyInSeveralCalls(int recordCount, int statusLength, boolean isDrained) {
+    JunctionFixture sort =
+        new JunctionFixture(
+            SORT.replace("]}", ", {set: {a: NOTE, b: NOTE, c: NOTE, d: NOTE, e: NOTE}}]}")
+                .replace("NOTE", "\"status + '" + "x".repeat(1000) + "'\""));
+    processRange(sort, 0, recordCount, "x".repeat(statusLength));
+    sort.stopsCalls = true;
+    List<String> lines = processRange(sort, 900_000, 900_001, "");
+    assertThat(lines.size()).isBetween(1, recordCount - 1);
+    sort.promoteFollower();
+    sort.passBarrier(false);
+    assertThat(sort.getOldestHeldRevision()).isEqualTo(1);
+
+    if (isDrained) {
+      lines.addAll(sort.drain(1000, "value"));
+      assertThat(lines.removeLast()).endsWith(" 900000");
+    }
+    for (long second = 900_001; second < 900_004; second++) {
+      lines.addAll(processRange(sort, second, second + 1, ""));
+    }
+    assertThat(sort.failures).isEmpty();
+    assertThat(sort.reorderedCount).isZero();
+    assertThat(lines)
+        .isEqualTo(
+            LongStream.range(0, recordCount).mapToObj(n -> "1-" + n + " default " + n).toList());
+  }
+
+  @Test
+  void processesWholeBatchesAtTheSizeLimitOfLargeRecords() {
+    JunctionFixture sort = new JunctionFixture(SORT);
+    sort.batchLimit = BatchLimit.DEFAULT;
+
+    assertThat(processRange(sort, 0, 6000, "x".repeat(2500))).hasSizeBetween(2500, 3000);
+    assertThat(sort.failures).isEmpty();
+  }
+
   @Test
   void keepsTheWatermarkAtTheWindowLimit() {
     JunctionFixture window = new JunctionFixture("{steps: [{window: {time: 'time', size: '1s'}}]}");

@@ -100,7 +100,7 @@ final class EmittedWindows {
       }
     }
     fixedWidthKey = entry.fixedWidthKey;
-    rows.add(new Row(window, key, incompleteUntilNanos, isLate));
+    rows.add(new Row(window, key, incompleteUntilNanos, isLate || window.isReordered));
     originRows.add(originRow);
   }
 

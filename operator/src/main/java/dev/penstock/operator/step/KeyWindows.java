@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * change, and so that the part of a window after a split is known to be partial.
  */
 final class KeyWindows {
-  /** Ordered by start. */
+  /** Ordered by start, after any {@link ReleasedRecords}. */
   final List<OpenWindow> windows = new ArrayList<>(2);
 
   /** A record is late for a window that ends at or before this. */
@@ -191,6 +191,13 @@ final class KeyWindows {
     return removed;
   }
 
+  /** Removes and returns the {@link ReleasedRecords}. */
+  List<OpenWindow> removeReleasedRecords() {
+    return windows.isEmpty() || !windows.getFirst().isReleased
+        ? new ArrayList<>(0)
+        : removeWindows(window -> window.isReleased);
+  }
+
   /** As {@link #removeWindows}, for windows that are not complete. */
   List<OpenWindow> splitWindows(Predicate<OpenWindow> predicate, WindowTiming timing) {
     List<OpenWindow> removed = removeWindows(predicate);
@@ -218,7 +225,7 @@ final class KeyWindows {
   }
 
   void markDrained(List<OpenWindow> removed) {
-    if (!removed.isEmpty()) {
+    if (!removed.isEmpty() && !removed.getLast().isReleased) {
       drainedUntilNanos = Math.max(drainedUntilNanos, removed.getLast().startNanos);
     }
   }

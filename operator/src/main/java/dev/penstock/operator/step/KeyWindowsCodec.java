@@ -35,6 +35,9 @@ final class KeyWindowsCodec {
   /** The window's size is stored in nanoseconds. */
   private static final int SESSION_WINDOW_FLAG = 16;
 
+  private static final int RELEASED_RECORD_FLAG = 32;
+  private static final int REORDERED_RECORD_FLAG = 64;
+
   private KeyWindowsCodec() {}
 
   /** {@code step} may be null unless it is a sort. */
@@ -277,6 +280,11 @@ final class KeyWindowsCodec {
     if (isSort) {
       window.recordRevision = input.readVarint();
       window.arrivalNanos = input.readLong();
+      window.isReleased = (flags & RELEASED_RECORD_FLAG) != 0;
+      window.isReordered = (flags & REORDERED_RECORD_FLAG) != 0;
+      if (window.isReleased) {
+        window.laggingInputNanos = input.readVarint();
+      }
     } else {
       window.slideIndex = input.readLength();
       window.recordCount = input.readVarint();
@@ -297,6 +305,8 @@ final class KeyWindowsCodec {
             | (reference != null ? REFERENCE_WINDOW_FLAG : 0)
             | (window.isSession ? SESSION_WINDOW_FLAG : 0)
             | (window.version != 0 ? VERSION_WINDOW_FLAG : 0)
+            | (window.isReleased ? RELEASED_RECORD_FLAG : 0)
+            | (window.isReordered ? REORDERED_RECORD_FLAG : 0)
             | (window.isPartialRecord ? PARTIAL_RECORD_FLAG : 0));
     output.writeLong(window.logicHash);
     output.writeVarint(window.streamRevision);
@@ -320,6 +330,9 @@ final class KeyWindowsCodec {
     if (isSort) {
       output.writeVarint(window.recordRevision);
       output.writeLong(window.arrivalNanos);
+      if (window.isReleased) {
+        output.writeVarint(window.laggingInputNanos);
+      }
     } else {
       output.writeVarint(window.slideIndex);
       output.writeVarint(window.recordCount);

@@ -56,7 +56,13 @@ final class OpenWindow {
   /** Whether a held record is a partial window of an earlier step. */
   boolean isPartialRecord;
 
-  /** See {@link Provenance.Row#laggingInputNanos}. Set at the emission, and not stored. */
+  /** Whether it is one of the {@link ReleasedRecords}. */
+  boolean isReleased;
+
+  /** Whether such a record has followed a newer one of its key. */
+  boolean isReordered;
+
+  /** See {@link Provenance.Row#laggingInputNanos}. Stored only if {@link #isReleased}. */
   long laggingInputNanos = Provenance.NO_PROGRESS;
 
   /** The ingest time from which a {@link WindowCloser} may complete the window, or 0. */

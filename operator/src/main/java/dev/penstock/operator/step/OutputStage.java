@@ -19,7 +19,11 @@ record OutputStage(Stage stage, List<String> routeNames, DropStep projection) {
       Junction.@Nullable StateContext state,
       long evictionTimeNanos,
       List<FailedRecords.Chunk> failures) {
-    Records records = stage.runSteps(input, state, evictionTimeNanos, failures);
+    return finishOutput(stage.runSteps(input, state, evictionTimeNanos, failures));
+  }
+
+  /** Returns the output for a result of {@link #stage}. */
+  Junction.Output finishOutput(Records records) {
     byte[] routes = null;
     if (routeNames.size() > 1) {
       long[] indexes = ((LongColumn) records.batch().columns().getLast()).values();

@@ -137,10 +137,10 @@ final class StepHolder implements Holder {
   }
 
   /**
-   * Returns the input of the output stage for a store that has passed no barrier. Each row has an
-   * origin row of its own, after those of {@code input}.
+   * Returns the output for a store that has passed no barrier. Each emitted row has an origin row
+   * of its own, after those of {@code input}.
    */
-  Records emitWithSweep(
+  Output emitWithSweep(
       Records input,
       StateContext state,
       long evictionTimeNanos,
@@ -153,7 +153,13 @@ final class StepHolder implements Holder {
       Records due = window.emitDueWindows(request, Integer.MAX_VALUE, state, evictionTimeNanos);
       emitted = RecordMerger.merge(List.of(emitted, numberRows(due, nextOriginRow)));
     }
-    return numberRows(window.layout().decodeRows(emitted), nextOriginRow);
+    ReleaseEvaluation evaluation =
+        new ReleaseEvaluation(window, state, evictionTimeNanos, failures);
+    Output output =
+        evaluation.createOutput(
+            emitted, numberRows(window.layout().decodeRows(emitted), nextOriginRow), outputStage);
+    evaluation.storeRemainingRows();
+    return output;
   }
 
   private static Records numberRows(Records records, int firstOriginRow) {
@@ -185,6 +191,8 @@ final class StepHolder implements Holder {
       List<FailedRecords.Chunk> failures,
       boolean isIdle) {
     List<Output> outputs = new ArrayList<>(1);
+    ReleaseEvaluation evaluation =
+        new ReleaseEvaluation(window, state, evictionTimeNanos, failures);
     for (Records run : RevisionRuns.divideRows(emitted)) {
       long revision = RevisionRuns.getRevision(run);
       StepHolder version = resolveVersion(revision, StreamHistory.read(state.store()));
@@ -196,17 +204,19 @@ final class StepHolder implements Holder {
               .withOrigin(
                   new Origin(
                       state.streamPartitionId(), 0, revision, emitted.origin().ingestTimeNanos()));
-      Output output =
-          version.outputStage.createOutput(
-              numberRows(windows, 0), state, evictionTimeNanos, failures);
+      Output output = evaluation.createOutput(run, numberRows(windows, 0), version.outputStage);
       if (output.records().getRowCount() > 0) {
         outputs.add(new Output(numberRows(output.records(), 0), output.routes(), List.of()));
       }
     }
+    int reorderedCount = window.timing().isSort() ? countLateRows(emitted) : 0;
+    reorderedCount -=
+        evaluation.getRemainingRows().stream().mapToInt(StepHolder::countLateRows).sum();
+    evaluation.storeRemainingRows();
     return new Emission(
         outputs,
         failures.isEmpty() ? List.of() : new FailedRecords(failures),
-        window.timing().isSort() ? countLateRows(emitted) : 0,
+        reorderedCount,
         getOldestHeldRevision(state),
         captureHeldTimes(state, EmittedWindows.getTimes(emitted), isIdle));
   }

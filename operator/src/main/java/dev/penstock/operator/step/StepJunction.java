@@ -142,12 +142,11 @@ final class StepJunction implements Junction {
     long evictionTimeNanos =
         state == null ? 0 : StateDeclaration.advanceEvictionTime(input.origin(), state);
     List<FailedRecords.Chunk> failures = new ArrayList<>(0);
-    Records records =
+    Output output =
         holder == null
-            ? input
+            ? outputStage.createOutput(input, state, evictionTimeNanos, failures)
             : holder.emitWithSweep(
                 input, Objects.requireNonNull(state), evictionTimeNanos, failures);
-    Output output = outputStage.createOutput(records, state, evictionTimeNanos, failures);
     return failures.isEmpty()
         ? output
         : new Output(output.records(), output.routes(), new FailedRecords(failures));

@@ -141,8 +141,8 @@ final class WindowBatch {
         address == StateTable.ABSENT
             ? new KeyWindows()
             : KeyWindowsCodec.readEntry(step, table, address, attempt.getState());
-    // One call may emit all of a key's windows, so their size must stay bounded.
-    AllocationBudget.chargeBytes(entry.countReferencedBytes());
+    // One call may emit all of a key's windows. A sort bounds their size itself.
+    AllocationBudget.chargeBytes(timing.isSort() ? 0 : entry.countReferencedBytes());
     long lastNanos = address == StateTable.ABSENT ? nowNanos : table.getTimeNanos(address);
     RetainedWindows.prepareEntry(entry, step);
     emitWindows(entry, closer.removeOldParts(entry), row);
@@ -477,6 +477,7 @@ final class WindowBatch {
   private void emitWindow(KeyWindows entry, OpenWindow window, int row, boolean isLate) {
     if (timing.isSort()) {
       entry.heldBytes -= WindowCloser.getHeldBytes(window);
+      AllocationBudget.chargeBytes(window.fieldsReference == null ? 0 : window.getFieldBytes());
     }
     emitted.addWindow(
         window, entry, keys.copyKey(keys.getGroup(row)), input.originRows()[row], isLate);

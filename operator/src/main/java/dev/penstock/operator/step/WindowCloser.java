@@ -25,12 +25,12 @@ final class WindowCloser {
   /** Beyond this many open windows, a key's oldest ones leave early, as partial. */
   private static final int MAX_WINDOW_COUNT = 4096;
 
-  /** Beyond this size, a sort drains a key's oldest records. One call must be able to emit all. */
+  /** Beyond this size, a sort drains a key's oldest records. One call must be able to load all. */
   private static final long MAX_HELD_BYTES = 8 << 20;
 
   /**
    * The same for more than {@link #MAX_WINDOW_COUNT} records. An entry near the size limit of a
-   * batch is rewritten for each record, and later steps can enlarge each record that is released.
+   * batch would be rewritten for each record.
    */
   private static final long MAX_SMALL_RECORD_BYTES = 2 << 20;
 
@@ -313,10 +313,11 @@ final class WindowCloser {
   List<OpenWindow> removeDueWindows(KeyWindows entry, long lastNanos, long untilNanos) {
     WindowTiming timing = step.timing();
     long idleFromNanos = getIdleFromNanos(lastNanos);
+    List<OpenWindow> removed = entry.removeReleasedRecords();
     if (entry.progress == null && untilNanos < idleFromNanos) {
-      return List.of();
+      return removed;
     }
-    List<OpenWindow> removed = removeCompleteWindows(entry, untilNanos);
+    removed.addAll(removeCompleteWindows(entry, untilNanos));
     if (timing.isSort()) {
       removed.addAll(
           removeOverdueRecords(
@@ -423,7 +424,7 @@ final class WindowCloser {
   void deferCompletion(KeyWindows entry, DeferredKeys deferred, Supplier<byte[]> key) {
     for (OpenWindow window : entry.windows) {
       if (isEmittable(window)) {
-        long dueNanos = getCompletionNanos(entry, window);
+        long dueNanos = window.isReleased ? window.arrivalNanos : getCompletionNanos(entry, window);
         if (dueNanos != Long.MAX_VALUE && upstreamHolds.blocksWindow(entry, window)) {
           dueNanos = Math.min(dueNanos, getPollNanos(window));
         }
