@@ -8,6 +8,6 @@ Fix: The discard of a paused junction stores the range of each partition (`Disca
 
 Test: `ReplayHistoryTest.skipsADiscardBeforeTheRange`, `restoresADiscardInTheRangeAlsoForLaterReplays`.
 
-Cost: Such a discard waits up to 2 s for the cursors to reach the stopped lanes.
+Cost: Such a discard waits up to 5 s for the cursors to reach the stopped lanes.
 
 Generator: `ReplayRun` has no backlog repairs. That gap remains.

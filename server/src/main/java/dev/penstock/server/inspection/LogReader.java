@@ -8,6 +8,7 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.engine.entry.StreamHeader;
 import dev.penstock.engine.feed.EntrySlices;
 import dev.penstock.operator.Junction;
+import dev.penstock.server.response.HttpProblem;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,6 +64,14 @@ public final class LogReader {
     return page.payloads().stream()
         .map(payload -> new Entry(EntryFormat.readHeader(payload), payload))
         .toList();
+  }
+
+  /** Throws a 503 if the entries that this reader has missed can be on an unreachable replica. */
+  public void requireReplicas() {
+    if (pages.hasSilentReplica()) {
+      throw new HttpProblem(
+          503, "A replica that can hold the missing records does not answer: logId=" + log.logId());
+    }
   }
 
   public Inspector.EntryPage readBounds() {

@@ -57,6 +57,11 @@ final class ReplicaPages {
         deleted);
   }
 
+  /** Returns whether a replica that was asked for what the primary lacks has not answered. */
+  boolean hasSilentReplica() {
+    return storedOffsetsByReplica != null && storedOffsetsByReplica.size() < replicas.size();
+  }
+
   /** Omits the replicas that do not answer. */
   private Map<String, OffsetRanges> getStoredOffsets() {
     if (storedOffsetsByReplica == null) {

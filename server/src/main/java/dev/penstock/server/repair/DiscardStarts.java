@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * Blocks.
  */
 public final class DiscardStarts {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** One node's input from one partition. */
   private record Lane(long nodeKey, long partitionId) {

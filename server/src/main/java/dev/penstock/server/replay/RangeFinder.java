@@ -48,13 +48,14 @@ final class RangeFinder {
       if (oldest == null) {
         if ((bounds.head().getRecordCount() > 0 || layout.lacksParent())
             && bounds.head().ingestTimeNanos() >= request.fromNanos()) {
-          context.reportGap(flow, "it holds no record");
+          reportGap(reader, flow, "it holds no record");
         }
         continue;
       }
       Origin origin = oldest.getOrigin();
       if (oldest.getPrecedingRecordCount() > 0 && request.hasStarted(origin)) {
-        context.reportGap(
+        reportGap(
+            reader,
             flow,
             "its oldest record has revision %s and time %s"
                 .formatted(origin.revision(), Instant.ofEpochSecond(0, origin.ingestTimeNanos())));
@@ -67,7 +68,7 @@ final class RangeFinder {
               ? null
               : reader.searchEntry(bounds, request::hasEnded);
       if (hasDeletedRecords(reader, bounds, end == null ? bounds.endOffset() : end.getOffset())) {
-        context.reportGap(flow, "it has dropped records that follow an older backlog");
+        reportGap(reader, flow, "it has dropped records that follow an older backlog");
       }
       if (first != null && !request.hasEnded(first.getOrigin())) {
         requireSuffixes(flow, reader, bounds, first.getOrigin());
@@ -82,6 +83,11 @@ final class RangeFinder {
                 0));
       }
     }
+  }
+
+  private void reportGap(LogReader reader, FlowGraph flow, String cause) {
+    context.requireReplicas(reader);
+    context.reportGap(flow, cause);
   }
 
   /**

@@ -83,7 +83,15 @@ final class RangeReader {
   private CompletableFuture<Inspector.EntryPage> startRead() {
     long offset = nextOffset;
     return BlockingRuntime.getCurrent()
-        .startTask(() -> readLog(reader -> reader.readPage(offset, pageBytes)));
+        .startTask(() -> readLog(reader -> readPage(reader, offset)));
+  }
+
+  private Inspector.EntryPage readPage(LogReader reader, long offset) {
+    Inspector.EntryPage page = reader.readPage(offset, pageBytes);
+    if (page.startOffset() > offset) {
+      context.requireReplicas(reader);
+    }
+    return page;
   }
 
   private Inspector.EntryPage readLog(Function<LogReader, Inspector.EntryPage> read) {

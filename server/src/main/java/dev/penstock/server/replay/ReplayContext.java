@@ -255,6 +255,13 @@ public final class ReplayContext {
     return new LogReader(services.inspector(), partition.log(), partition.replicas());
   }
 
+  /** Call it before reporting that {@code reader} lacks records. Thread-safe. */
+  void requireReplicas(LogReader reader) {
+    if (!request.allowPartial()) {
+      reader.requireReplicas();
+    }
+  }
+
   /** Thread-safe. */
   NodeFlows readCurrentFlows() {
     return awaitResult(services.control().getNodeFlows(flows.node().nodeId(), flows.node().kind()));

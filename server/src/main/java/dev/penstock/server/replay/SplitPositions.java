@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 final class SplitPositions {
   /** A junction reports its positions shortly after the change is active. */
-  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -42,8 +42,8 @@ final class SplitPositions {
   /** Adds the positions of {@code flow}. Returns false if they are unknown, or conflict. */
   boolean addPositions(StateHistory.Boundary split, FlowGraph flow) {
     BlockingRuntime runtime = BlockingRuntime.getCurrent();
-    boolean isRecent = Math.abs(runtime.getEpochNanos() - split.timeNanos()) < REPORT_TIMEOUT_NANOS;
-    long deadlineNanos = runtime.getMonotonicNanos() + (isRecent ? REPORT_TIMEOUT_NANOS : 0);
+    long ageNanos = Math.abs(runtime.getEpochNanos() - split.timeNanos());
+    long deadlineNanos = runtime.getMonotonicNanos() + REPORT_TIMEOUT_NANOS - ageNanos;
     Map<Long, Long> numbers = readNumbers(split, flow);
     while (numbers.isEmpty() && runtime.getMonotonicNanos() - deadlineNanos < 0) {
       Futures.awaitDelay(POLL_INTERVAL);

@@ -13,6 +13,7 @@ import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.slice.Barrier;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,10 @@ final class WarmUpPlanner {
   private long completeFromNanos;
 
   private String cause = "";
+
+  /** The readers that lack records of the state. */
+  private final List<LogReader> incompleteReaders = new ArrayList<>();
+
   private HistoryCheck.Plan plan = HistoryCheck.Plan.EMPTY;
 
   WarmUpPlanner(ReplayContext context, List<String> notes) {
@@ -187,6 +192,7 @@ final class WarmUpPlanner {
     if (lacksRecords
         && firstRevision != Long.MAX_VALUE
         && (oldest == null || followsRevision(oldest, firstRevision))) {
+      incompleteReaders.add(reader);
       recordShortage(
           oldest == null ? bounds.head().ingestTimeNanos() : oldest.getOrigin().ingestTimeNanos(),
           "the log of " + partition.getIngestorId() + " no longer holds earlier records");
@@ -258,6 +264,7 @@ final class WarmUpPlanner {
     long lengthNanos = Math.max(0, startNanos - completeFromNanos);
     String nodeIds = nodes.stream().map(FlowNode::nodeId).collect(Collectors.joining(" and "));
     if (lengthNanos < horizonNanos) {
+      incompleteReaders.forEach(context::requireReplicas);
       context.reportGap(
           "The warm-up of %d s is too short for an exact result: the state of %s needs %s, but %s"
               .formatted(

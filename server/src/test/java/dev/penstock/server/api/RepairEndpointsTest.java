@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,22 +84,25 @@ class RepairEndpointsTest {
     assertThat(countRecords("{'fromRevision':5}")).isEqualTo(25);
   }
 
+  private void answerFromAllReplicas(Function<Object[], Inspector.EntryPage> pages) {
+    api.answerWith("readEntries", pages::apply);
+    api.answerWith("readReplica", pages::apply);
+  }
+
   @Test
   void refusesAReplayAcrossADeletedRange() throws Exception {
     OffsetRanges deleted = OffsetRanges.of(64, 74);
     api.answerWith("getNodeFlows", _ -> createFlows());
-    api.answerWith(
-        "readEntries",
-        arguments -> {
-          Inspector.EntryPage page = readEntry(deleted.findNextAbsent((long) arguments[2]));
-          return new Inspector.EntryPage(
-              page.startOffset(),
-              page.head(),
-              page.endOffset(),
-              page.nextOffset(),
-              page.payloads(),
-              deleted);
-        });
+    answerFromAllReplicas(arguments -> {
+      Inspector.EntryPage page = readEntry(deleted.findNextAbsent((long) arguments[2]));
+      return new Inspector.EntryPage(
+          page.startOffset(),
+          page.head(),
+          page.endOffset(),
+          page.nextOffset(),
+          page.payloads(),
+          deleted);
+    });
     answerHistory(Map.of());
 
     for (String body :
@@ -113,7 +117,7 @@ class RepairEndpointsTest {
   @Test
   void refusesAReplayWhoseStartTheLogHasDropped() throws Exception {
     api.answerWith("getNodeFlows", _ -> createFlows());
-    api.answerWith("readEntries", arguments -> readEntry((long) arguments[2]));
+    answerFromAllReplicas(arguments -> readEntry((long) arguments[2]));
     answerHistory(Map.of());
 
     ApiFixture.Response refusal = api.send("operator", "POST", REPLAY_PATH, "{'fromRevision':2}");

@@ -364,11 +364,13 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
-  void repeatsAnEarlierReplayThatStartedAtATime() throws IOException {
+  void repeatsAnEarlierReplayThatStartedAtATime() throws Exception {
     Graph graph = new Graph("timedFix", TOTAL);
     graph.applySteps(multiplyValue(10));
     graph.sendValues("source", 1000);
+    Thread.sleep(20);
     String startTime = Instant.now().toString();
+    Thread.sleep(20);
     graph.sendValues("source", 1);
     graph.applySteps(multiplyValue(20));
     graph.pipeline.runJson(
