@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import dev.penstock.operator.step.JunctionCompiler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,8 +75,15 @@ final class CorrectionCheck {
         uneditedIds.add(old.nodeId());
       }
     }
-    problems.removeAll(
-        new CorrectionCheck(compiler, before, true).checkNodes(uneditedIds, _ -> false));
+    for (NodeProblem stored :
+        new CorrectionCheck(compiler, before, true).checkNodes(uneditedIds, _ -> false)) {
+      // The message of a step names nodes and steps upstream, which an edit can rename or move.
+      problems.removeIf(problem ->
+          problem.equals(stored)
+              || (stored.property().startsWith("steps[")
+                  && problem.node().equals(stored.node())
+                  && problem.property().equals(stored.property())));
+    }
     return problems;
   }
 
@@ -225,7 +233,8 @@ final class CorrectionCheck {
     String prefix = "in '" + node.nodeId() + "', ";
     failureCauses.forEach((path, fieldNames) -> {
       if (path.startsWith(stepPath + ".")) {
-        fields.applyFailure(prefix + path, fieldNames);
+        // A version is never null or 0.
+        fields.applyFailure(prefix + path, Sets.difference(fieldNames, Set.of("version")));
       }
     });
     if (step.at("/lookup/onMissing").asString("").equals("fail")) {

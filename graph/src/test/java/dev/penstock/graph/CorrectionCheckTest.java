@@ -70,6 +70,8 @@ class CorrectionCheckTest {
         "phase + 1|false",
         "12.0 / wh|true",
         "wh / 1000|true",
+        "wh / version|true",
+        "size(voltage.split(meter))|true",
         "double(wh)|true",
         "int(meter)|true",
         "wh == 0 ? 0 : 12 / wh|true",
@@ -93,6 +95,24 @@ class CorrectionCheckTest {
     } else {
       assertRefused("in 'p.later', steps[0].set.x can fail on one version", operations);
     }
+  }
+
+  /** A restoration is exempt from the rule, and so stores a graph as an earlier release did. */
+  @Test
+  void acceptsAnEditUpstreamOfAStoredSumThatHasTheProblem() {
+    String failingStep = "{'set':{'x':'12 / wh'}}";
+    graph.commit(
+        putJunction("p.later", "'steps':[{'filter':'true'}]", "intervals"),
+        putWindow("p.weekly", "later", "'size':'7d'", "change"));
+    graph.setRestoration("p.later", new Restoration(0, true));
+    graph.commit(putJunction("p.later", "'steps':[%s]".formatted(failingStep), "intervals"));
+    graph.clearRestorations();
+
+    graph.commit(
+        putJunction(
+            "p.later", "'steps':[{'filter':'true'},%s]".formatted(failingStep), "intervals"));
+    assertRefused(
+        "can fail on one version", putWindow("p.weekly", "later", "'size':'6d'", "change"));
   }
 
   @Test

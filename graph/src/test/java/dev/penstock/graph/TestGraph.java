@@ -101,6 +101,10 @@ final class TestGraph {
     planner = planner.withRestorations(Map.of(nodeId, restoration));
   }
 
+  void clearRestorations() {
+    planner = planner.withRestorations(Map.of());
+  }
+
   void setMaxExpressionVersion(int version) {
     planner = planner.withMaxExpressionVersion(version);
   }

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailureCauses {
   private static final Set<String> TEXT_PARSERS =
-      Set.of(
-          "int", "uint", "double", "bool", "timestamp", "duration", "substring", "charAt", "split");
+      Set.of("int", "uint", "double", "bool", "timestamp", "duration", "substring", "charAt");
   private static final Set<String> NULL_ACCEPTING_FUNCTIONS =
       Set.of("_==_", "_!=_", "@in", InternalFunctions.WIDEN_INT);
 
