@@ -9,29 +9,32 @@ import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
+import dev.penstock.server.guard.FailureMatcher.Match;
 import dev.penstock.server.guard.FlowTally.Measure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one ingestor's records with and without a change. Confined to one thread. */
 final class FlowComparison implements AutoCloseable {
-  private static final int MAX_SAMPLED_FAILURE_COUNT = 10_000;
   private static final String SCHEMA_AMBIGUITY =
       "the records do not fit the schema from before the change, so other data can be the cause";
   private static final String LATER_EDIT_AMBIGUITY =
       "a later change of a node on their path can be the cause";
   private static final String REPAIR_AMBIGUITY =
       "the change also repairs failures, which the samples count only in part";
+  private static final String MOVE_AMBIGUITY =
+      "without the change they fail at another node, which feeds only some of the same emitters";
+  private static final String STATE_AMBIGUITY =
+      "the change edits steps that use state, and both versions fail on temporary state";
 
   /** A node without the change, and its successor if that is still in these flows. */
   private record Pair(FlowNode earlier, @Nullable FlowNode current, Measure measure) {
@@ -62,12 +65,8 @@ final class FlowComparison implements AutoCloseable {
   /** The junctions with state, and the nodes downstream of them. */
   private final Set<String> statefulIds;
 
-  /**
-   * The latest source ids that have failed in a sample. The value is a new failure on temporary
-   * state, which counts only if the live flow has it too.
-   */
-  private final SequencedMap<String, @Nullable Finding> sampledFailures = new LinkedHashMap<>();
-
+  private final FailureMatcher matcher;
+  private final SampledFailures sampledFailures = new SampledFailures();
   private boolean hadFailures;
   private boolean hasRepairedFailure;
   private long recordCount;
@@ -93,6 +92,7 @@ final class FlowComparison implements AutoCloseable {
     expected = new FlowTally(junctions, earlier == null ? List.of() : earlier.nodes());
     actual = new FlowTally(junctions, current.nodes());
     nodePairs = new NodePairs(expected.getNodes(), current.nodes());
+    matcher = new FailureMatcher(expected.getNodes(), current.nodes(), nodePairs);
     for (FlowNode node : expected.getNodes()) {
       FlowNode window = nodePairs.findWindowSuccessor(node);
       if (node.kind() == NodeKind.EMITTER) {
@@ -183,41 +183,41 @@ final class FlowComparison implements AutoCloseable {
     List<Records> paired = changed.stream().filter(expected::acceptsSchema).toList();
     recordCount += countRows(changed);
     unpairedCount += countRows(changed) - countRows(paired);
-    Set<String> expectedIds = new HashSet<>();
-    Set<String> actualIds = new HashSet<>();
-    expected.addRecords(
-        paired,
-        (nodeId, failure) -> {
-          if (!isLaterNode(nodeId)) {
-            expectedIds.add(getSourceId(failure));
+    List<FailedRecord> expectedFailures = new ArrayList<>();
+    List<FailedRecord> actualFailures = new ArrayList<>();
+    expected.addRecords(paired, createCollector(expectedFailures));
+    actual.addRecords(changed, createCollector(actualFailures));
+    FailureMatcher.Result result = matcher.matchFailures(expectedFailures, actualFailures);
+    result.matches().forEach(this::noteFailure);
+    failureSurplus += result.countNewSources() - result.repairedCount();
+    hasRepairedFailure |= result.repairedCount() > 0;
+  }
+
+  /**
+   * Passes the findings for the live {@code failures} that their letters or a sample explain to
+   * {@code findings}, and returns the other failures.
+   */
+  List<FailedRecord> explainLetters(List<FailedRecord> failures, Consumer<Finding> findings) {
+    List<FailedRecord> unexplained = new ArrayList<>();
+    try (LetterEvaluator letters =
+        new LetterEvaluator(junctions, expected.getNodes(), actual.getNodes(), nodePairs)) {
+      for (FailedRecord failure : failures) {
+        SampledFailures.Entry sampled = sampledFailures.findEntry(failure);
+        Match match = statefulIds.contains(failure.nodeId()) ? matchLetter(letters, failure) : null;
+        if (match != null) {
+          boolean isOffset = sampled != null && sampled.isNew() && failureSurplus <= 0;
+          if (match != Match.EXISTING && !isOffset) {
+            findings.accept(
+                createFinding(failure, match, true, hasRepairedFailure && failureSurplus <= 0));
           }
-        });
-    actual.addRecords(
-        changed,
-        (nodeId, failure) -> {
-          if (isLaterNode(nodeId)) {
-            return;
-          }
-          actualIds.add(getSourceId(failure));
-          sampledFailures.putIfAbsent(getSourceId(failure), null);
-          if (!expectedIds.contains(getSourceId(failure)) && (unpairedCount == 0 || !hadFailures)) {
-            noteFailure(nodeId, failure);
-          }
-        });
-    failureSurplus += actualIds.size() - expectedIds.size();
-    hasRepairedFailure |= !actualIds.containsAll(expectedIds);
-    while (sampledFailures.size() > MAX_SAMPLED_FAILURE_COUNT) {
-      sampledFailures.pollFirstEntry();
+        } else if (sampled == null) {
+          unexplained.add(failure);
+        } else if (sampled.finding() != null && (!sampled.isNew() || failureSurplus > 0)) {
+          findings.accept(failure.createFinding(sampled.finding().ambiguity()));
+        }
+      }
     }
-  }
-
-  boolean hasSampledFailure(FailedRecord failure) {
-    return sampledFailures.containsKey(failure.getSourceId());
-  }
-
-  /** Returns the sampled finding that the live {@code failure} confirms, or null. */
-  @Nullable Finding confirmFailure(FailedRecord failure) {
-    return failureSurplus > 0 ? sampledFailures.get(failure.getSourceId()) : null;
+    return unexplained;
   }
 
   /**
@@ -225,42 +225,73 @@ final class FlowComparison implements AutoCloseable {
    * Returns a finding for each that does not also fail without the change.
    */
   List<Finding> explainFailures(List<FailedRecord> failures, List<Records> sources) {
-    Set<String> expectedIds = collectFailedIds(expected, sources);
-    Set<String> actualIds = collectFailedIds(actual, sources);
+    Map<List<String>, Match> matches = new HashMap<>();
+    matcher
+        .matchFailures(collectFailures(expected, sources), collectFailures(actual, sources))
+        .matches()
+        .forEach((failure, match) ->
+            matches.put(List.of(failure.nodeId(), failure.getSourceId()), match));
     boolean isPaired = sources.stream().allMatch(expected::acceptsSchema);
     List<Finding> findings = new ArrayList<>();
     for (FailedRecord failure : failures) {
-      if (!actualIds.contains(failure.getSourceId())) {
+      Match match = matches.get(List.of(failure.nodeId(), failure.getSourceId()));
+      if (match == null) {
         findings.add(failure.createFinding(FailedRecord.UNREPRODUCED));
-      } else if (!expectedIds.contains(failure.getSourceId())) {
-        findings.add(
-            failure.createFinding(
-                !isPaired
-                    ? SCHEMA_AMBIGUITY
-                    : laterLogicIds.contains(failure.nodeId())
-                        ? LATER_EDIT_AMBIGUITY
-                        : hasRepairedFailure ? REPAIR_AMBIGUITY : null));
+      } else if (match != Match.EXISTING) {
+        findings.add(createFinding(failure, match, isPaired, hasRepairedFailure));
       }
     }
     return findings;
   }
 
-  private Set<String> collectFailedIds(FlowTally version, List<Records> sources) {
-    Set<String> failedIds = new HashSet<>();
+  /** Returns null unless both versions can evaluate the letter, and the current one fails. */
+  private @Nullable Match matchLetter(LetterEvaluator letters, FailedRecord failure) {
+    List<FailedRecord> expectedFailures = new ArrayList<>();
+    List<FailedRecord> actualFailures = new ArrayList<>();
+    letters.evaluateLetter(
+        failure, createCollector(expectedFailures), createCollector(actualFailures));
+    return matcher.matchFailures(expectedFailures, actualFailures).matches().entrySet().stream()
+        .filter(entry -> entry.getKey().nodeId().equals(failure.nodeId()))
+        // The letter has the values of the live state.
+        .map(entry -> entry.getValue() == Match.STATE_DEPENDENT ? Match.EXISTING : entry.getValue())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Finding createFinding(
+      FailedRecord failure, Match match, boolean isPaired, boolean mayBeOffset) {
+    if (!isPaired) {
+      return failure.createFinding(SCHEMA_AMBIGUITY);
+    }
+    if (laterLogicIds.contains(failure.nodeId())) {
+      return failure.createFinding(LATER_EDIT_AMBIGUITY);
+    }
+    return failure.createFinding(
+        switch (match) {
+          case MOVED -> MOVE_AMBIGUITY;
+          case STATE_DEPENDENT -> STATE_AMBIGUITY;
+          case NEW, EXISTING -> mayBeOffset ? REPAIR_AMBIGUITY : null;
+        });
+  }
+
+  private List<FailedRecord> collectFailures(FlowTally version, List<Records> sources) {
+    List<FailedRecord> failures = new ArrayList<>();
     try (FlowTally tally = new FlowTally(junctions, version.getNodes())) {
-      BiConsumer<String, RecordFailure> collector =
-          (nodeId, failure) -> {
-            if (!isLaterNode(nodeId)) {
-              failedIds.add(getSourceId(failure));
-            }
-          };
       List<Records> accepted = sources.stream().filter(tally::acceptsSchema).toList();
-      tally.addRecords(accepted, collector);
+      tally.addRecords(accepted, createCollector(failures));
       if (!accepted.isEmpty()) {
-        tally.releaseSortedRecords(accepted.getLast().origin(), collector);
+        tally.releaseSortedRecords(accepted.getLast().origin(), createCollector(failures));
       }
     }
-    return failedIds;
+    return failures;
+  }
+
+  private BiConsumer<String, RecordFailure> createCollector(List<FailedRecord> failures) {
+    return (nodeId, failure) -> {
+      if (!isLaterNode(nodeId)) {
+        failures.add(new FailedRecord(nodeId, failure.withData("", null)));
+      }
+    };
   }
 
   /** Adds the counts of the emitters and windows, under their current ids, to {@code sums}. */
@@ -356,24 +387,19 @@ final class FlowComparison implements AutoCloseable {
     return current == null ? 0 : changed.getCount(current, pair.measure());
   }
 
-  private void noteFailure(String nodeId, RecordFailure failure) {
-    String ambiguity =
-        unpairedCount > 0
-            ? SCHEMA_AMBIGUITY
-            : laterLogicIds.contains(nodeId) ? LATER_EDIT_AMBIGUITY : null;
-    Finding finding = new FailedRecord(nodeId, failure.id()).createFinding(ambiguity);
-    if (statefulIds.contains(nodeId)) {
-      sampledFailures.put(getSourceId(failure), finding);
-    } else {
+  private void noteFailure(FailedRecord failure, Match match) {
+    Finding finding =
+        match == Match.EXISTING || (unpairedCount > 0 && hadFailures)
+            ? null
+            : createFinding(failure, match, unpairedCount == 0, false);
+    if (finding != null && match == Match.NEW && !statefulIds.contains(failure.nodeId())) {
       newFailure = finding.selectStronger(newFailure);
+      finding = null;
     }
+    sampledFailures.addEntry(failure, new SampledFailures.Entry(finding, match == Match.NEW));
   }
 
   private static long countRows(List<Records> sample) {
     return sample.stream().mapToLong(Records::getRowCount).sum();
-  }
-
-  private static String getSourceId(RecordFailure failure) {
-    return FailedRecord.removeSuffix(failure.id());
   }
 }

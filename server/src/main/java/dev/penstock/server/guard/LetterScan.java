@@ -53,7 +53,7 @@ final class LetterScan {
               }
               return page.records().stream()
                   .filter(letter -> letter.revision() >= revision)
-                  .map(letter -> new FailedRecord(nodeId, letter.id()))
+                  .map(letter -> new FailedRecord(nodeId, letter))
                   .toList();
             },
             executor);

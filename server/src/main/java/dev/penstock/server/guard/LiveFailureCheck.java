@@ -18,9 +18,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Accounts for every dead letter that the live flows in a change's scope write: a sample has had
- * that failure, or its record is read from the log and evaluated with both versions. Confined to
- * its executor.
+ * Accounts for every dead letter that the live flows in a change's scope write: both versions
+ * evaluate the letter, a sample has had that failure, or both evaluate its record from the log.
+ * Confined to its executor.
  */
 final class LiveFailureCheck {
   /** The failures of one page for each of {@code nodeIds}. */
@@ -70,14 +70,10 @@ final class LiveFailureCheck {
       FlowComparison comparison = comparisonsByIngestorKey.get(FlowNode.getNodeKey(log.logId()));
       List<FailedRecord> failures = failuresByPartitionId.get(log.logId());
       if (comparison != null && failures != null) {
-        failures.forEach(failure -> addFinding(comparison.confirmFailure(failure)));
-        checks.add(
-            explainPartition(
-                log,
-                comparison,
-                failures.stream()
-                    .filter(failure -> !comparison.hasSampledFailure(failure))
-                    .toList()));
+        List<FailedRecord> unexplained = new ArrayList<>();
+        budget.runEvaluation(
+            () -> unexplained.addAll(comparison.explainLetters(failures, this::addFinding)));
+        checks.add(explainPartition(log, comparison, unexplained));
       }
     }
     return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
@@ -117,8 +113,8 @@ final class LiveFailureCheck {
         () -> comparison.explainFailures(failures, sources).forEach(this::addFinding));
   }
 
-  private void addFinding(@Nullable Finding next) {
-    finding = next == null ? finding : next.selectStronger(finding);
+  private void addFinding(Finding next) {
+    finding = next.selectStronger(finding);
   }
 
   private LetterScan getScan(String nodeId) {

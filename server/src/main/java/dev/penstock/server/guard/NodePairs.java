@@ -70,6 +70,10 @@ final class NodePairs {
     return downstream;
   }
 
+  static FlowNode getNode(List<FlowNode> nodes, String nodeId) {
+    return nodes.stream().filter(node -> node.nodeId().equals(nodeId)).findFirst().orElseThrow();
+  }
+
   @Nullable FlowNode findSuccessor(FlowNode earlier) {
     return successorsByNodeKey.get(earlier.nodeKey());
   }

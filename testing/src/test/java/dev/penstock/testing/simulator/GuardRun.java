@@ -73,6 +73,9 @@ final class GuardRun {
   /** Steps before the edited one, which can have state, or fail on 1% of the records. */
   private final String firstSteps;
 
+  /** Whether another branch fails on {@link #RARE_VALUE}, with and without the change. */
+  private final boolean hasFailingBranch;
+
   private long partitionId;
   private long nextSequence;
   private int recordCount;
@@ -90,6 +93,7 @@ final class GuardRun {
     edit = Edit.values()[random.nextInt(Edit.values().length)];
     laterEdit = random.nextBoolean() ? LaterEdit.NONE : LaterEdit.values()[random.nextInt(1, 4)];
     hasFaults = random.nextBoolean();
+    hasFailingBranch = seed % 2 == 1;
     replacesEmitter = random.nextInt(3) == 0;
     firstSteps =
         (random.nextBoolean() ? "{'filter': '1 / (value - 99) < 2'}, " : "")
@@ -129,6 +133,9 @@ final class GuardRun {
             createJunction("step", "first", firstSteps + pass, ""),
             createJunction("last", "step", pass, ""),
             createEmitter("p.out")));
+    if (hasFailingBranch) {
+      script.applyChange(List.of(createJunction("branch", "first", Edit.RARE_FAILURE.step, "")));
+    }
     partitionId = script.getNode("p.in").nodeKey();
     sendBatches();
     simulation.runFor(Duration.ofSeconds(2));

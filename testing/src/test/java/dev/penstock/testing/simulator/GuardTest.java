@@ -14,6 +14,7 @@ import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -282,6 +283,103 @@ class GuardTest {
     }
 
     Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  /** The live window has another id than the temporary one, which lacks its first record. */
+  @ParameterizedTest
+  @CsvSource({"total == 0 ? 0 : 100 / total, REVERTED", "100 / total, PASSED"})
+  void judgesAFailureOnAWindowThatWasOpenAtTheChange(String before, Guard.State expectedState) {
+    String window =
+        "{'set': {'time': 'timestamp(value * 60)'}}, {'window': {'time': 'time', 'size': '1h', 'idleTimeout': '1h', 'aggregates': {'total': {'sum': 'value / 1000'}}}}";
+    String rate = "{'set': {'rate': '%s'}}";
+    createChain(window, rate.formatted(before));
+    appendValues(0, 10);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    ChangeView change = applyGuarded("5s", createChainNode(1, rate.formatted("1000 / total")));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    appendValues(10, 100);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void revertsForAFailureOnAWindowDownstreamOfTheEditedNode() {
+    String window =
+        "{'set': {'time': 'timestamp(value * 60)'}}, {'window': {'time': 'time', 'size': '1h', 'idleTimeout': '1h'}}";
+    createChain(window, "{'set': {'divisor': '1'}}", "{'set': {'rate': '1 / divisor'}}");
+    appendValues(0, 10);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    ChangeView change = applyGuarded("5s", createChainNode(1, "{'set': {'divisor': '0'}}"));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    appendValues(10, 100);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.reason()).contains("fails on records that pass without the change");
+  }
+
+  /** Without the change, only the first record of a key fails. No sample has that of "k". */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 1 / (earlier * 0), REVERTED",
+    "1, state.count * 0, FAILED",
+    "2, 2 / earlier, PASSED"
+  })
+  void distrustsAFailureOfBothVersionsOnEmptyState(
+      int index, String expression, Guard.State expectedState) {
+    String earlier = COUNT + ", {'set': {'earlier': '%s'}}";
+    String rate = "{'set': {'rate': '%s'}}";
+    createChain(PASS, earlier.formatted("state.count - 1"), rate.formatted("1 / earlier"));
+    appendValues(0, 10);
+    for (int count = 0; count < 3; count++) {
+      appendKey("other", 5000);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    ChangeView change =
+        applyGuarded(
+            "5s", createChainNode(index, (index == 1 ? earlier : rate).formatted(expression)));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    appendValues(0, 1);
+    appendKey("new", 1);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  /** {@code p.quality} fails on the value 0 without the change. */
+  @ParameterizedTest
+  @CsvSource({"value, REVERTED", "value + 1, PASSED", "1 + 0 / value, FAILED"})
+  void distinguishesTheFailuresOfTwoBranches(String divisor, Guard.State expectedState) {
+    String step = "{'set': {'divisor': '%s'}}";
+    createChain(step.formatted("1"), "{'set': {'rate': '100 / divisor'}}");
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.quality",
+                "'kind': 'junction', 'inputs': ['n0'], 'steps': [{'set': {'score': '100 / value'}}]"),
+            createNode(
+                "p.dashboard",
+                "'kind': 'emitter', 'inputs': ['quality'], 'sink': {'type': 'simulated', 'destination': 1}")));
+
+    Guard guard = appendAndWait(applyGuarded("5s", createChainNode(0, step.formatted(divisor))));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void passesAFailureThatMovesAlongItsPath(int index) {
+    String failing = "{'filter': '100 / value > 0'}";
+    createChain(index == 0 ? failing : PASS, index == 0 ? PASS : failing);
+
+    Guard guard =
+        appendAndWait(
+            applyGuarded("5s", createChainNode(index, PASS), createChainNode(1 - index, failing)));
+
     assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
   }
 
@@ -656,6 +754,32 @@ class GuardTest {
             createNode("p.in", INGESTOR), createJunction(steps), createEmitter(emitterProperties)));
     appendValues(0, 100);
     cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  /** Creates one junction for each of {@code steps}, in series between an ingestor and a sink. */
+  private void createChain(String... steps) {
+    List<Operation> operations =
+        new ArrayList<>(List.of(createNode("p.in", INGESTOR + ", 'partitions': 1")));
+    for (int index = 0; index < steps.length; index++) {
+      operations.add(createChainNode(index, steps[index]));
+    }
+    operations.add(
+        createNode(
+            "p.out",
+            "'kind': 'emitter', 'inputs': ['n%d'], 'sink': {'type': 'simulated', 'destination': 0}"
+                .formatted(steps.length - 1)));
+    cluster.applyChange(operations);
+  }
+
+  private static Operation createChainNode(int index, String steps) {
+    return createNode(
+        "p.n" + index,
+        "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]"
+            .formatted(index == 0 ? "in" : "n" + (index - 1), steps));
+  }
+
+  private void appendKey(String key, int count) {
+    appendBatch(Batch.fromRows(SCHEMA, Collections.nCopies(count, List.of(key, 0L, 1L))));
   }
 
   private ChangeView applyGuarded(String duration, Operation... operations) {
