@@ -16,3 +16,5 @@ backlog, or if an earlier failure that no sample had depends on state or a windo
 **Remains.** A drop, unlike a failure, is still measured on temporary state.
 
 **Why no generator reached it.** No random run had a guard.
+
+**Expected failures.** `GuardTest.revertsADropThatOnlyLongLivedStateCauses` and `revertsAnEditUpstreamOfStateThatFailsLikeAFirstRecord`. Both need the live state, which a guard cannot read. No fix was attempted.

@@ -15,3 +15,5 @@ cursor's committed position (`ReadCursor`), and the log forgets the fingerprints
 **Cost.** About 10 bytes of log state for each rejection above the cursor, and one request to the input log at a time while a sink rejects.
 
 **Remains.** Each name of a node has its own letters, so a record that is in flight at a rename can have one under each.
+
+**Expected failure.** `RepeatedLetterTest.storesOneLetterIfTheEmitterIsRenamedBeforeItsCursorCommits`: fingerprints are stored by node id, so a rename starts without them. No fix was attempted.

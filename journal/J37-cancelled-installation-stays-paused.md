@@ -12,3 +12,5 @@ rebuilt state is installed, and then ends as cancelled without a delivery. Only 
 **Cost.** One stored flag. Such a cancellation takes as long as the warm-up.
 
 **Why no generator reached it.** `ReplayRun` resumes every failed replay.
+
+**Expected failure.** `ReplayLeaseTest.resumesTheJunctionAfterASecondFailureAndCancellation` shows the junction that stays paused.

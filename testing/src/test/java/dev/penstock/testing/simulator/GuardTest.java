@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -348,6 +349,43 @@ class GuardTest {
 
     Guard guard = waitForOutcome(change);
     assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  /** The live count is above 10,000, and the temporary one starts from one sample. */
+  @Test
+  void revertsADropThatOnlyLongLivedStateCauses() {
+    createChain(COUNT);
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+    ChangeView change =
+        applyGuarded("5s", createChainNode(0, COUNT + ", {'filter': 'state.count < 10000'}"));
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(cluster.getOutputs()).hasSize(15_000);
+    expectFailure("J27", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.PASSED));
+  }
+
+  /** Without the change, only the first record of a key fails. No sample has that of "k". */
+  @Test
+  void revertsAnEditUpstreamOfStateThatFailsLikeAFirstRecord() {
+    String amount = "{'set': {'amount': '%d'}}";
+    createChain(
+        amount.formatted(1),
+        COUNT + ", {'set': {'divisor': '(state.count - 1) * amount'}}",
+        "{'set': {'rate': '1 / divisor'}}");
+    appendValues(0, 10);
+    for (int count = 0; count < 3; count++) {
+      appendKey("other", 5000);
+    }
+    ChangeView change = applyGuarded("5s", createChainNode(0, amount.formatted(0)));
+
+    appendValues(0, 1);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(cluster.members.readDeadLetters("p.n2")).hasSize(3);
+    expectFailure("J27", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.PASSED));
   }
 
   /** {@code p.quality} fails on the value 0 without the change. */

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,35 @@ final class RepeatedLetterTest {
 
     assertThat(cluster.getOutputs()).hasSizeGreaterThan(2);
     assertOneLetterForEachRecord();
+  }
+
+  @Test
+  void storesOneLetterIfTheEmitterIsRenamedBeforeItsCursorCommits() {
+    simulation.getTopology().partitionOneWay(List.of(letterServer), List.of(emitterServer));
+    simulation.runFor(Duration.ofMillis(100));
+    simulation.getServer(emitterServer).kill();
+    simulation.getTopology().heal();
+    cluster.members.stalledDestinations.add(1);
+    simulation.startAll();
+    cluster.applyChange(
+        List.of(
+            Operation.delete("p.out"),
+            createNode(
+                "p.renamed",
+                emitterServer,
+                "'kind': 'emitter', 'renamedFrom': 'out', 'inputs': ['clean'], 'onReject': 'deadLetter', 'sink': {'destination': 1}")));
+    simulation.getServer(emitterServer).kill();
+    simulation.startAll();
+    cluster.members.stalledDestinations.clear();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    List<String> ids =
+        Stream.of("p.out", "p.renamed")
+            .flatMap(nodeId -> cluster.members.readDeadLetters(nodeId).stream())
+            .map(RecordFailure::id)
+            .toList();
+    assertThat(ids.stream().distinct()).hasSize(2);
+    expectFailure("J28", () -> assertThat(ids).doesNotHaveDuplicates());
   }
 
   private void assertOneLetterForEachRecord() {

@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
 import static dev.penstock.server.response.Futures.awaitResult;
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +68,36 @@ final class ReplayLeaseTest {
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void continuesWithTheWholeStateAfterAFailedInstallationIsCancelled(boolean awaitsReset) {
+    failInstallation(startInstallation(awaitsReset));
+
+    cancelInstallation("cancel");
+    cluster.appendRecords("p.in", List.of("k"));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getReplay("install").state()).isEqualTo(ReplayJob.State.CANCELLED);
+    assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L);
+    assertThat(cluster.getOutputs()).hasSize(3);
+  }
+
+  @Test
+  void resumesTheJunctionAfterASecondFailureAndCancellation() {
+    List<String> stateServers = startInstallation(true);
+    failInstallation(stateServers);
+    stateServers.forEach(name -> cluster.simulation.getServer(name).kill());
+    cancelInstallation("first");
+    failInstallation(List.of());
+
+    cancelInstallation("second");
+    cluster.appendRecords("p.in", List.of("k"));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getReplay("install").state()).isEqualTo(ReplayJob.State.CANCELLED);
+    expectFailure(
+        "J37", () -> assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L));
+  }
+
+  /** Returns the servers with the junction's state, except that of the ingestor. */
+  private List<String> startInstallation(boolean awaitsReset) {
     cluster.applyChange(
         List.of(
             createNode("p.in", "data-1", INGESTOR),
@@ -87,20 +119,22 @@ final class ReplayLeaseTest {
     for (int count = 0; awaitsReset && getRevision() == 1; count++) {
       assertThat(count).isLessThan(10_000);
     }
+    return stateServers;
+  }
+
+  private void failInstallation(List<String> stateServers) {
     stateServers.forEach(name -> cluster.simulation.getServer(name).kill());
     cluster.simulation.runFor(Duration.ofMinutes(2));
     cluster.simulation.startAll();
     cluster.simulation.runFor(Duration.ofSeconds(20));
     assertThat(getReplay("install").state()).isEqualTo(ReplayJob.State.FAILED);
+  }
 
-    cluster.members.await(member ->
-        member.control().getJobs().setReplayRunning("cancel", "operator", "install", false));
-    cluster.appendRecords("p.in", List.of("k"));
-    cluster.simulation.runFor(Duration.ofSeconds(20));
-
-    assertThat(getReplay("install").state()).isEqualTo(ReplayJob.State.CANCELLED);
-    assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L);
-    assertThat(cluster.getOutputs()).hasSize(3);
+  private void cancelInstallation(String commandId) {
+    cluster.members.awaitAt(
+        () -> "data-1",
+        member ->
+            member.control().getJobs().setReplayRunning(commandId, "operator", "install", false));
   }
 
   private long getRevision() {
