@@ -71,6 +71,7 @@ final class CheckpointDirectory {
     // A cold backup and an archive from before release 0.5.0 do not name their cluster.
     boolean isRootUnknown = !gaps.isEmpty() && gaps.getFirst().originalClusterId().isEmpty();
     List<Candidate> ambiguous = isRootUnknown ? copyFromOriginal(name) : List.of();
+    copyFromEarlierRelease(name);
     for (Subject subject : subjects) {
       copyIfAbsent(subject.rootName, name);
     }
@@ -115,6 +116,36 @@ final class CheckpointDirectory {
       }
     }
     return ambiguous;
+  }
+
+  /**
+   * The {@code send} of release 0.4.0 saves under the ingestor's id also after a rename. Copies that
+   * checkpoint if it is the latest, unless another ingestor has been renamed from that id.
+   */
+  private void copyFromEarlierRelease(String name) throws IOException {
+    List<String> periods = destination.getLineage();
+    String ingestorId = periods.getFirst().replaceFirst("#.*", "");
+    int index = periods.indexOf(ingestorId);
+    if (index <= 0
+        || hasCheckpoint(name)
+        || periods.stream().skip(1).anyMatch(period -> period.startsWith(ingestorId + "#"))) {
+      return;
+    }
+    String earlierName = subjects.get(index).rootName;
+    List<String> latestNames =
+        listCandidates().stream()
+            .map(Candidate::name)
+            .filter(candidate -> subjects.stream().anyMatch(subject -> subject.rootName.equals(candidate)))
+            .limit(1)
+            .toList();
+    if (latestNames.contains(earlierName)) {
+      try (CheckpointFile source = new CheckpointFile(directory, earlierName)) {
+        if (source.hasJournal()) {
+          return;
+        }
+      }
+      copyIfAbsent(earlierName, name);
+    }
   }
 
   /** Returns the file's checkpoints of histories without a restore, the latest first. */

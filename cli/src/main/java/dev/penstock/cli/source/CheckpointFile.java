@@ -46,6 +46,11 @@ final class CheckpointFile implements Closeable {
     return Arrays.equals(Files.readAllBytes(path), PLACEHOLDER);
   }
 
+  /** The {@code send} of release 0.4.0 writes no journal. */
+  boolean hasJournal() {
+    return Files.exists(journalPath);
+  }
+
   void copyTo(CheckpointFile target) throws IOException {
     if (Files.exists(journalPath)) {
       replaceFile(target.journalPath, Files.readAllBytes(journalPath));

@@ -320,6 +320,23 @@ class SenderTest {
     assertEachRowArrivedOnce();
   }
 
+  @Test
+  void continuesWhatAnEarlierReleaseSentAfterARename() throws IOException {
+    growAndSend(2);
+    ingestor.requests.clear();
+    ingestor.values.clear();
+    ingestor.lineage = List.of("p.new");
+    growAndSend(3);
+    try (var paths = Files.newDirectoryStream(directory, "*.{requests,roots}")) {
+      for (Path path : paths) {
+        Files.delete(path);
+      }
+    }
+    ingestor.lineage = List.of("p.new#2", "p.in", "p.new");
+
+    growAndSend(4);
+  }
+
   /** Leaves only the files that the {@code send} of 0.4.0 writes, and restores with a new token. */
   private void restoreArchiveOfEarlierRelease(Runnable restore) throws IOException {
     try (var paths = Files.newDirectoryStream(directory, "*.{requests,roots}")) {

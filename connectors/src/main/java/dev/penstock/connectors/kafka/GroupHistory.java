@@ -100,6 +100,18 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
     return events.reversed().stream().filter(this::isInAncestry).findFirst().orElse(null);
   }
 
+  /**
+   * Returns the last event unless it can be a write of an ancestor between a cut and its restore. If
+   * no event is in the ancestry, another cluster is handing the group over.
+   */
+  @Nullable Event findForeignEvent() {
+    Event last = events.isEmpty() ? null : events.getLast();
+    long timeNanos = last == null ? 0 : TimeUnit.MILLISECONDS.toNanos(last.timeMillis);
+    return gaps.stream().anyMatch(gap -> timeNanos >= gap.cutNanos() && timeNanos < gap.restoreNanos())
+        ? null
+        : last;
+  }
+
   /** Returns whether an ingestor has started and not finished. */
   boolean isStarted() {
     Event latest = findLatestEvent();

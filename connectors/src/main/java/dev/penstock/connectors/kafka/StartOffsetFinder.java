@@ -124,6 +124,9 @@ record StartOffsetFinder(
     }
     GroupHistory history = readHistory(partition, group);
     GroupHistory.Event latest = history.findLatestEvent();
+    if (latest == null && own == null && !isTopicFromBeforeRestore.test(partition.topic())) {
+      latest = history.findForeignEvent();
+    }
     if (latest == null) {
       return own != null || group.metadata().startsWith(KafkaPositions.PREFIX) ? own : group;
     }

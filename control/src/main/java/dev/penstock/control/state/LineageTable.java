@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,9 +30,19 @@ public final class LineageTable {
     return lineage == null ? List.of(ingestorId) : lineage.periods();
   }
 
-  void addRename(String ingestorId, String formerId, long revision) {
-    startPeriod(ingestorId, revision, listPeriods(formerId));
-    startPeriod(formerId, revision, List.of());
+  /** Applies all renames of one change to the lineages from before it. */
+  void addRenames(Map<String, String> formerIdsById, long revision) {
+    Map<String, List<String>> inheritedById = new TreeMap<>();
+    formerIdsById.values().forEach(formerId -> inheritedById.put(formerId, List.of()));
+    formerIdsById.forEach((ingestorId, formerId) -> {
+      List<String> inherited = new ArrayList<>(listPeriods(formerId));
+      if (inheritedById.containsKey(ingestorId)) {
+        // An empty period shows that another ingestor has had this id, as after two changes.
+        inherited.add(ingestorId + "#" + revision + "-");
+      }
+      inheritedById.put(ingestorId, inherited);
+    });
+    inheritedById.forEach((ingestorId, inherited) -> startPeriod(ingestorId, revision, inherited));
   }
 
   private void startPeriod(String ingestorId, long revision, List<String> inheritedPeriods) {

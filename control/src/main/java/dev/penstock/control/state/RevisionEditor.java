@@ -117,12 +117,14 @@ final class RevisionEditor {
     holderKeys.forEach(key -> state.receiptHolders.remove(state.getNode(key)));
     Map<String, String> renames = state.history.findRenames(revision);
     state.receiptHolders.renameForced(renames);
-    renames.forEach((nodeId, formerId) -> {
-      GraphNode node = state.graph.findNode(nodeId);
-      if (node != null && node.kind() == NodeKind.INGESTOR) {
-        state.lineages.addRename(nodeId, formerId, revision);
-      }
-    });
+    Map<String, String> ingestorRenames = new TreeMap<>(renames);
+    ingestorRenames
+        .keySet()
+        .removeIf(nodeId -> {
+          GraphNode node = state.graph.findNode(nodeId);
+          return node == null || node.kind() != NodeKind.INGESTOR;
+        });
+    state.lineages.addRenames(ingestorRenames, revision);
     if (commit.keepsReceipts()) {
       edit.removedNodeKeys()
           .forEach(key ->

@@ -182,6 +182,18 @@ final class KafkaOffsetsTest {
     assertThat(readAndFinish("p.second", new ConcurrentHashMap<>(), 3)).containsExactly(1L, 2L, 3L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesOverTheGroupOfAnUnrelatedClusterIfOneWasRestored(boolean isFormerRestored) {
+    restoreCut(takeCut());
+    List<RestoreGap> gaps = restoreGaps;
+    restoreGaps = isFormerRestored ? gaps : List.of();
+    readAndFinish("p.in", new ConcurrentHashMap<>(), 0);
+    restoreGaps = isFormerRestored ? List.of() : gaps;
+
+    assertThat(readAndFinish("p.in", new ConcurrentHashMap<>(), 1)).containsExactly(1L);
+  }
+
   @Test
   void ignoresItsOwnFinishThatAClockHasDatedBeforeTheCut() {
     Map<String, Long> positions = new ConcurrentHashMap<>();

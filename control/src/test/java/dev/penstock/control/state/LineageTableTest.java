@@ -1,0 +1,24 @@
+package dev.penstock.control.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class LineageTableTest {
+  private final LineageTable lineages = new LineageTable(new UpdateRecorder());
+
+  @Test
+  void givesEachIngestorItsOwnPeriodsWhenOneChangeUndoesTwoRenames() {
+    lineages.addRenames(Map.of("legacy", "meters"), 2);
+    lineages.addRenames(Map.of("meters", "next"), 3);
+
+    lineages.addRenames(new TreeMap<>(Map.of("meters", "legacy", "next", "meters")), 4);
+
+    assertThat(lineages.listPeriods("meters")).startsWith("meters#4", "legacy#2", "meters");
+    assertThat(lineages.listPeriods("next"))
+        .startsWith("next#4", "meters#3", "next")
+        .doesNotContain("meters#4", "legacy#2");
+  }
+}
