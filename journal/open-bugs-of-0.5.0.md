@@ -7,5 +7,5 @@ The causes are from reading the code, and the fixes are untried.
 
 **Checks that reviews found looser.** `RepartitionRun` accepts restore tags in any run that ever had an unkeyed `deduplicate`.
 
-**Leads.** `pollDiskFull` asks only the first shard.
+**Leads.**
 Seed 70170 of `streams` timed out once after its faults.

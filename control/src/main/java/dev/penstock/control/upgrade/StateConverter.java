@@ -1,5 +1,8 @@
 package dev.penstock.control.upgrade;
 
+import com.google.common.base.Strings;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.state.Assignment;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.DecisionApplier;
@@ -25,6 +28,9 @@ public final class StateConverter {
    */
   private static final long GENERATION_MARGIN = 100_000;
 
+  /** The start of the error with which release 0.4.0 failed a replay whose reset was refused. */
+  private static final String REFUSED_RESET_ERROR = "The state was not installed";
+
   private StateConverter() {}
 
   public static boolean needsConversion(ControlState state) {
@@ -42,9 +48,30 @@ public final class StateConverter {
       new StreamConverter(state).convertStreams(epochNanos);
       state.getPlainIdClaims().clear();
     }
+    endRefusedInstallations(state);
     DecisionApplier.applyUpdate(
         state, new TableUpdate.SetIdentity(TARGET_FEATURE_LEVEL, state.getHistoryId()));
     return state;
+  }
+
+  /**
+   * Release 0.4.0 left such a replay in the phase {@code INSTALLING}, although it has changed
+   * nothing. That phase now means that the junctions' state is incomplete.
+   */
+  private static void endRefusedInstallations(ControlState state) {
+    for (ReplayJob replay : state.getReplays().listInstalling()) {
+      List<ReplayPart> parts =
+          replay.parts().stream()
+              .map(part ->
+                  Strings.nullToEmpty(part.error()).startsWith(REFUSED_RESET_ERROR)
+                      ? part.withPhase(ReplayPart.Phase.WARMING_UP)
+                      : part)
+              .toList();
+      DecisionApplier.applyUpdate(
+          state,
+          new TableUpdate.SetReplay(
+              replay.id(), replay.withParts(replay.request().revision(), parts)));
+    }
   }
 
   /** Feature level 1 marks no segment, so a consumer may have finished any of them. */

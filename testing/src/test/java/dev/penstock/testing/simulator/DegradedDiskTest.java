@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data servers whose disks stall or are nearly full. */
 final class DegradedDiskTest {
@@ -81,6 +82,29 @@ final class DegradedDiskTest {
     limitFreeSpace(getDisk(cluster, "data-1"), 50 << 20);
     cluster.simulation.runFor(Duration.ofSeconds(15));
     assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isEqualTo("data-1");
+  }
+
+  /**
+   * The first shard reports for all, also if it writes nothing. The seed decides the number of
+   * shards.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void movesALogOfAnyShardOffAFullDisk(long seed) {
+    SimulatedCluster members = new SimulatedCluster(new Simulation(seed), 3, EngineLimits.DEFAULT);
+    members.maxShardCount = 4;
+    ScriptedCluster cluster = createCluster(members);
+    limitFreeSpace(getDisk(cluster, "data-1"), 0);
+    cluster.appendRecords("p.in", List.of("x".repeat(200_000)));
+
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isNotEqualTo("data-1");
+    cluster.appendRecords("p.in", List.of("a"));
+    assertThat(members.await(member -> member.control().getCluster()).servers())
+        .filteredOn(server -> server.info().name().equals("data-1"))
+        .singleElement()
+        .satisfies(server -> assertThat(server.slowness().detail()).contains("Its disk is full"));
   }
 
   @Test
@@ -349,8 +373,11 @@ final class DegradedDiskTest {
   }
 
   private static ScriptedCluster createCluster(int dataServerCount) {
-    SimulatedCluster members =
-        new SimulatedCluster(new Simulation(1), dataServerCount, EngineLimits.DEFAULT);
+    return createCluster(
+        new SimulatedCluster(new Simulation(1), dataServerCount, EngineLimits.DEFAULT));
+  }
+
+  private static ScriptedCluster createCluster(SimulatedCluster members) {
     members.logConfig = members.logConfig.withoutCompression();
     ScriptedCluster cluster = new ScriptedCluster(members);
     cluster.applyChange(
