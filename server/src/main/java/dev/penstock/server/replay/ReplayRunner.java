@@ -163,6 +163,7 @@ final class ReplayRunner {
           originals.waitForHeldRows();
         }
         if (context.emitsIntervals()
+            || new DuplicateOrderCheck(context).hasComparisons()
             || context.listNodes().stream().anyMatch(FlowNode::holdsRows)) {
           runSilentPass(context, Pass.VERIFY);
         }

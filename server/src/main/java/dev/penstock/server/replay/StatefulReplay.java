@@ -50,6 +50,7 @@ final class StatefulReplay implements AutoCloseable {
   private final DeliveryPacer pacer;
   private final ScratchJunctions scratch;
   private final @Nullable IdleKeyCheck idleKeys;
+  private final @Nullable DuplicateOrderCheck duplicates;
 
   private final SharedKeyCheck sharedKeys;
   private final List<String> omittedIngestorIds;
@@ -125,6 +126,7 @@ final class StatefulReplay implements AutoCloseable {
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
     idleKeys = pass == Pass.VERIFY ? new IdleKeyCheck(context) : null;
+    duplicates = pass == Pass.VERIFY ? new DuplicateOrderCheck(context) : null;
 
     omittedIngestorIds = replay.omittedIngestorIds();
     sharedKeys = new SharedKeyCheck(context, pass == Pass.VERIFY ? omittedIngestorIds : List.of());
@@ -338,6 +340,7 @@ final class StatefulReplay implements AutoCloseable {
   private void checkMemory() {
     if (scratch.getMemoryBytes()
             + sharedKeys.getMemoryBytes()
+            + (duplicates == null ? 0 : duplicates.getMemoryBytes())
             + (idleKeys == null ? 0 : idleKeys.getMemoryBytes())
             + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
             + (staleIntervals == null ? 0 : staleIntervals.getMemoryBytes())
@@ -488,19 +491,21 @@ final class StatefulReplay implements AutoCloseable {
       if (projected == null) {
         continue;
       }
-      if (idleKeys != null) {
-        idleKeys.addRecords(ingestor.nodeKey(), projected, latestNanos);
-      }
+      verifyRecords(ingestor.nodeKey(), projected);
       sharedKeys.addRecords(ingestorId, projected);
       warmUp.evaluateRecords(input.partition.flow(), former, entry, projected, hasStarted);
     }
   }
 
-  private void addOutputs(Map<Long, Junction.Output> outputs) {
-    if (idleKeys != null) {
-      outputs.forEach(
-          (nodeKey, output) -> idleKeys.addRecords(nodeKey, output.records(), latestNanos));
+  private void verifyRecords(long nodeKey, Records records) {
+    if (idleKeys != null && duplicates != null) {
+      idleKeys.addRecords(nodeKey, records, latestNanos);
+      duplicates.addRecords(nodeKey, records, latestNanos);
     }
+  }
+
+  private void addOutputs(Map<Long, Junction.Output> outputs) {
+    outputs.forEach((nodeKey, output) -> verifyRecords(nodeKey, output.records()));
 
     if (!hasReachedRange || stepCount <= skippedStepCount) {
       return;

@@ -223,6 +223,7 @@ final class WarmUpPlanner {
     RestoreEpoch epoch = RestoreEpoch.fromGeneration(partition.partition().log().generation());
     boolean canTagIds =
         context.flows.flows().size() > 1
+            || !DuplicateOrderCheck.findUnkeyedJunctions(context).isEmpty()
             || context.listNodes().stream()
                 .anyMatch(node -> node.holdsRows() || node.getLogic().relayKey() != null);
     LogReader.Entry records =

@@ -39,13 +39,7 @@ final class RestoredIdTest {
       try (TestCluster original = TestCluster.start(directory.resolve("original"), 1, 1)) {
         createGraph(original, sink);
         sendRecords(original, 1, 30);
-        TestCluster.runPenstock(
-            "backup",
-            archive.toString(),
-            "--max-pause",
-            "5s",
-            "--cluster",
-            original.directory.toString());
+        createBackup(original, archive);
         completeWindows(original, sink, 10);
       }
       assertThat(listIds(sink, "window")).singleElement().asString().matches("\\w+-0/w~\\w+");
@@ -85,16 +79,66 @@ final class RestoredIdTest {
     }
   }
 
+  @Test
+  void refusesAReplayThroughATaggingDeduplicate(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    Path archive = directory.resolve("cluster.backup");
+    Map<String, String> fieldsByName = Map.of("keyed", "key, time", "unkeyed", "time");
+    try (RecordingSink sink = new RecordingSink()) {
+      try (TestCluster original = TestCluster.start(directory.resolve("original"), 1, 1)) {
+        Change change = new Change(original).putNode("p.in", INGESTOR.formatted(2));
+        fieldsByName.forEach((name, fields) ->
+            putJunction(
+                change,
+                sink,
+                name,
+                "inputs: [in], steps: [{deduplicate: {fields: [%s], within: 1h}}]"
+                    .formatted(fields)));
+        change.commit();
+        fieldsByName.keySet().forEach(name -> original.runConfirmed("pause p." + name));
+        sendRecords(original, 1, 30);
+        createBackup(original, archive);
+      }
+      try (TestCluster restored = TestCluster.start(directory.resolve("restored"), 1, 1)) {
+        restored.runConfirmed("restore " + archive);
+        for (String name : fieldsByName.keySet()) {
+          restored.runConfirmed("resume p." + name);
+          waitUntil(name + " has its output", () -> countBackupOutputs(sink, name) > 0);
+        }
+
+        restored.runConfirmed("replay p.keyed-out --from-revision 1 --rebuild-state");
+        assertThat(listIds(sink, "keyed")).hasSize(1);
+        assertThatThrownBy(() ->
+                restored.runConfirmed("replay p.unkeyed-out --from-revision 1 --rebuild-state"))
+            .hasMessageContaining("before the cluster was restored");
+      }
+    }
+  }
+
+  private static void createBackup(TestCluster cluster, Path archive) {
+    TestCluster.runPenstock(
+        "backup",
+        archive.toString(),
+        "--max-pause",
+        "5s",
+        "--cluster",
+        cluster.directory.toString());
+  }
+
   private static void createGraph(TestCluster cluster, RecordingSink sink) {
     Change change = new Change(cluster).putNode("p.in", INGESTOR.formatted(1));
-    JUNCTIONS.forEach((name, definition) ->
-        change
-            .putNode("p." + name, "kind: junction, " + definition)
-            .putNode(
-                "p." + name + "-out",
-                "kind: emitter, inputs: [%s], format: json, sink: {type: http, url: '%s'}"
-                    .formatted(name, sink.getUrl(name))));
+    JUNCTIONS.forEach((name, definition) -> putJunction(change, sink, name, definition));
     change.commit();
+  }
+
+  private static void putJunction(
+      Change change, RecordingSink sink, String name, String definition) {
+    change
+        .putNode("p." + name, "kind: junction, " + definition)
+        .putNode(
+            "p." + name + "-out",
+            "kind: emitter, inputs: [%s], format: json, sink: {type: http, url: '%s'}"
+                .formatted(name, sink.getUrl(name)));
   }
 
   /** Sends records before the one of the backup, and waits for that record's outputs. */

@@ -761,6 +761,31 @@ class RebuiltStateTest extends ReplayFixture {
     replayInexactly(pipeline, name, revision, cause);
   }
 
+  /** The values from 70 repeat readings under their keys, and those from 100 under all keys. */
+  @Test
+  void refusesADeduplicateOnlyIfTwoPartitionsHaveEqualRecords() throws IOException {
+    Pipeline pipeline = createPipeline("unkeyed");
+    String graph =
+        """
+        pipelines:
+          unkeyed:
+            nodes:
+              source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+              read: {kind: junction, inputs: [source], steps: [{set: {reading: "value < 100 ? value %% 70 : 0"}}]}
+              step: {kind: junction, inputs: [read], steps: [{deduplicate: {fields: [reading], within: 1h}}]}
+              out: {kind: emitter, inputs: [step], sink: {type: http, url: "%s"}}
+        """
+            .formatted(sink.getUrl("unkeyed"));
+    String revision = pipeline.applyText(graph);
+    pipeline.sendValues(0, 6);
+    pipeline.sendValues(70, 76);
+    assertThat(replayFrom(pipeline, "unkeyed", revision).path("exact").asBoolean()).isTrue();
+
+    pipeline.sendValues(100, 106);
+
+    replayInexactly(pipeline, "unkeyed", revision, "duplicates in different partitions");
+  }
+
   /** A window waits for each partition that has sent its key, until a successor sends it. */
   @Test
   void closesTheWindowsOfTwoIngestorsAfterAnEditOfPartitions() throws IOException {
