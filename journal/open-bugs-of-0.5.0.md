@@ -1,11 +1,11 @@
-# Causes of open bugs that independent tests of the 0.5.0 fixes found
+# Open leads
 
-The causes are from reading the code, and the fixes are untried.
+Seed 70170 of `streams` timed out after its faults at a10c7ecf, where it still does, and passes at b05491e1. Its last action follows two changes of the leader. The cause is unknown.
 
-| Id | In 0.4.0 | Cause | Possible fix |
-| --- | --- | --- | --- |
+From independent tests of the fixes of 0.5.0, not reduced or not run:
 
-**Checks that reviews found looser.** `RepartitionRun` accepts restore tags in any run that ever had an unkeyed `deduplicate`.
-
-**Leads.**
-Seed 70170 of `streams` timed out once after its faults.
+- A keyed relay, a window and an edited total gave wrong totals in an exact replay, in two random pipelines.
+- A pause alone made a chained window's row late in one random pipeline.
+- A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
+- The Java client's `send` refuses large longs after an edit of a field's type. Edits of a source overshoot `maxBacklog`.
+- InfluxDB series may multiply behind `resample`, and Protobuf `bytes` may fill a `string` as base64.

@@ -119,8 +119,8 @@ final class CheckpointDirectory {
   }
 
   /**
-   * The {@code send} of release 0.4.0 saves under the ingestor's id also after a rename. Copies that
-   * checkpoint if it is the latest, unless another ingestor has been renamed from that id.
+   * The {@code send} of release 0.4.0 saves under the ingestor's id also after a rename. Copies
+   * that checkpoint if it is the latest, unless another ingestor has been renamed from that id.
    */
   private void copyFromEarlierRelease(String name) throws IOException {
     List<String> periods = destination.getLineage();
@@ -135,7 +135,8 @@ final class CheckpointDirectory {
     List<String> latestNames =
         listCandidates().stream()
             .map(Candidate::name)
-            .filter(candidate -> subjects.stream().anyMatch(subject -> subject.rootName.equals(candidate)))
+            .filter(candidate ->
+                subjects.stream().anyMatch(subject -> subject.rootName.equals(candidate)))
             .limit(1)
             .toList();
     if (latestNames.contains(earlierName)) {

@@ -101,13 +101,14 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
   }
 
   /**
-   * Returns the last event unless it can be a write of an ancestor between a cut and its restore. If
-   * no event is in the ancestry, another cluster is handing the group over.
+   * Returns the last event unless it can be a write of an ancestor between a cut and its restore.
+   * If no event is in the ancestry, another cluster is handing the group over.
    */
   @Nullable Event findForeignEvent() {
     Event last = events.isEmpty() ? null : events.getLast();
     long timeNanos = last == null ? 0 : TimeUnit.MILLISECONDS.toNanos(last.timeMillis);
-    return gaps.stream().anyMatch(gap -> timeNanos >= gap.cutNanos() && timeNanos < gap.restoreNanos())
+    return gaps.stream()
+            .anyMatch(gap -> timeNanos >= gap.cutNanos() && timeNanos < gap.restoreNanos())
         ? null
         : last;
   }

@@ -18,6 +18,8 @@ final class StalledSinkTest extends ClusterFixture {
   private static final long BUFFERED_MIB = 64;
   private static final long MEASURED_MIB = 128;
   private static final int RECORDS_PER_MIB = 1024;
+  private static final long MAX_GROWTH_BYTES = (MEASURED_MIB << 20) / 16;
+  private static final int MAX_RESAMPLE_COUNT = 20;
 
   /** An emitter's largest window, and the entry that exceeds it. */
   private static final long MAX_IN_FLIGHT_MIB = 17;
@@ -213,10 +215,18 @@ final class StalledSinkTest extends ClusterFixture {
     }
     postMebibytes(name + ".in", BUFFERED_MIB, BUFFERED_MIB + MEASURED_MIB);
     HeapSample after = sampleHeaps(name);
+    // The former server of a move holds its window until the hand-over ends. A backlog would stay.
+    for (int attemptIndex = 0;
+        attemptIndex < MAX_RESAMPLE_COUNT
+            && !after.primaries().equals(before.primaries())
+            && after.sumBytesOutsideWindow() - before.sumBytesOutsideWindow() >= MAX_GROWTH_BYTES;
+        attemptIndex++) {
+      after = sampleHeaps(name);
+    }
     assertThat(after.inFlightBytes()).isLessThanOrEqualTo(MAX_IN_FLIGHT_MIB << 20);
     assertThat(after.sumBytesOutsideWindow() - before.sumBytesOutsideWindow())
         .as("before=%s, after=%s", before, after)
-        .isLessThan((MEASURED_MIB << 20) / 16);
+        .isLessThan(MAX_GROWTH_BYTES);
     assertThat(cluster.getNode(emitterId).path("backlogRecords").asLong())
         .isEqualTo((BUFFERED_MIB + MEASURED_MIB) * RECORDS_PER_MIB);
 
