@@ -412,6 +412,7 @@ final class NodeResolver {
     GraphNode former = old == null ? graph.findNode(definition.nodeId()) : old;
     sink = RemovedColumns.addUndecidedFields(sink, schema, former);
     sink = RemovedColumns.addFormerResets(sink, schema, former);
+    sink = RemovedColumns.addFormerKeys(sink, former);
     if (old != null && keepsSuffixes) {
       sink = SharedRows.retainFields(sink, old);
     }

@@ -290,6 +290,7 @@ public final class Planner {
     if (sink.isObject()) {
       sink.asObject().remove(SinkConnection.Headers.FORMER_PROPERTY);
       sink.asObject().remove(SinkConnection.FORMER_FIELDS_PROPERTY);
+      sink.asObject().remove(SinkConnection.FORMER_KEYS_PROPERTY);
       sink.asObject().remove(SinkConnection.FORMER_RESETS_PROPERTY);
       sink.asObject().remove(SinkConnection.UNSHARED_FIELDS_PROPERTY);
     }

@@ -1,6 +1,7 @@
 package dev.penstock.graph;
 
 import static dev.penstock.core.connector.SinkConnection.FORMER_FIELDS_PROPERTY;
+import static dev.penstock.core.connector.SinkConnection.FORMER_KEYS_PROPERTY;
 import static dev.penstock.core.connector.SinkConnection.FORMER_RESETS_PROPERTY;
 
 import dev.penstock.core.data.Field;
@@ -16,6 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
  * its column, or keeps it for another program.
  */
 final class RemovedColumns {
+  private static final int MAX_FORMER_KEY_COUNT = 16;
+
   private RemovedColumns() {}
 
   static void checkEmitter(GraphNode emitter, @Nullable GraphNode old, List<NodeProblem> problems) {
@@ -76,6 +79,28 @@ final class RemovedColumns {
     return resets.isEmpty() || !sink.path("table").equals(oldSink.path("table"))
         ? sink
         : sink.asObject().deepCopy().set(FORMER_RESETS_PROPERTY, resets);
+  }
+
+  /** Returns {@code sink} with the values of {@code upsertKey} that a backlog may need. */
+  static JsonNode addFormerKeys(JsonNode sink, @Nullable GraphNode old) {
+    if (old == null || !sink.has("upsertKey")) {
+      return sink;
+    }
+    JsonNode oldSink = readSink(old);
+    List<JsonNode> keys =
+        Stream.concat(
+                Stream.of(oldSink.path("upsertKey")),
+                oldSink.path(FORMER_KEYS_PROPERTY).valueStream())
+            .filter(key -> key.isArray() && !key.equals(sink.path("upsertKey")))
+            .distinct()
+            .limit(MAX_FORMER_KEY_COUNT)
+            .toList();
+    if (keys.isEmpty() || !sink.path("table").equals(oldSink.path("table"))) {
+      return sink;
+    }
+    ObjectNode result = sink.asObject().deepCopy();
+    result.putArray(FORMER_KEYS_PROPERTY).addAll(keys);
+    return result;
   }
 
   private static JsonNode readSink(GraphNode node) {

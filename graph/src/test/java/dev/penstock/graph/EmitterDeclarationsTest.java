@@ -130,19 +130,30 @@ class EmitterDeclarationsTest {
   void marksTheFieldsThatAnotherEmitterOfAnUpsertedTableLacks() {
     graph.commit(putIngestor(",'a':'int'"), putPostgres(",'upsertKey':['meter']"));
     String other =
-        "{'kind':'emitter','inputs':['%s'],'sink':{'type':'postgres','url':'a','upsertKey':['meter']}}";
-    graph.commit(put("p.same", other.formatted("in")));
-    assertThat(graph.getNode("p.out").sink().sinkJson()).doesNotContain("unsharedFields");
-
+        "{'kind':'emitter','inputs':['%s'],'sink':{'type':'postgres','url':'%s','upsertKey':['meter']}}";
     graph.commit(
         put("p.narrow", "{'kind':'junction','inputs':['in'],'steps':[{'drop':['a']}]}"),
-        put("p.other", other.formatted("narrow")));
+        put("p.unrelated", other.formatted("narrow", "b")));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).doesNotContain("unsharedFields");
+
+    graph.commit(put("p.other", other.formatted("narrow", "a")));
+    graph.commit(putPostgres(",'upsertKey':['meter'],'timeout':'5s'"));
     assertThat(graph.getNode("p.out").sink().sinkJson())
         .contains("\"unsharedFields\":{\"a\":true}");
-    assertThat(graph.getNode("p.other").sink().sinkJson()).doesNotContain("unsharedFields");
+    assertThat(graph.getNode("p.other").sink().sinkJson()).contains("\"unsharedFields\":{}");
 
-    graph.commit(putPostgres(",'upsertKey':['meter'],'timeout':'5s'"));
-    assertThat(graph.getNode("p.out").sink().sinkJson()).contains("unsharedFields");
+    graph.commit(put("p.same", other.formatted("in", "a")));
+    assertThat(graph.getNode("p.out").sink().sinkJson()).contains("\"unsharedFields\":{}");
+  }
+
+  @Test
+  void retainsTheFormerUpsertKeys() {
+    graph.commit(putPostgres(",'upsertKey':['meter']"));
+    graph.commit(putPostgres(",'upsertKey':['meter','time']"));
+    graph.commit(putPostgres(",'upsertKey':['meter','time'],'timeout':'5s'"));
+
+    assertThat(graph.getNode("p.out").sink().sinkJson())
+        .contains("\"formerUpsertKeys\":[[\"meter\"]]");
   }
 
   @Test

@@ -2,11 +2,13 @@ package dev.penstock.connectors.kafka;
 
 import dev.penstock.connectors.session.SessionThread.Session;
 import java.time.Duration;
+import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ final class TopicMonitor {
 
   /** A repeated check may ask an unreachable broker, which must not stop the writes. */
   private static final long MAX_WAIT_MILLIS = 1000;
+
+  private static final int MIN_TIMEOUT_MILLIS = 1000;
+  private static final int MAX_TIMEOUT_MILLIS = 20_000;
 
   private final KafkaSinkType.Settings settings;
   private final Session session;
@@ -55,17 +60,31 @@ final class TopicMonitor {
    * check cannot tell, because the topic's settings may change at any time.
    */
   void checkWrite() throws Exception {
-    if (isReplicated) {
+    for (int timeoutMillis = MIN_TIMEOUT_MILLIS; isReplicated; ) {
       if (admin == null) {
-        admin = Admin.create(settings.cluster().createClientConfig(session));
+        Properties config = settings.cluster().createClientConfig(session);
+        config.put("request.timeout.ms", timeoutMillis);
+        config.put("default.api.timeout.ms", timeoutMillis);
+        admin = Admin.create(config);
       }
-      TopicChecks.requireDurableWrites(admin, settings.topic(), true, session);
+      try {
+        TopicChecks.requireDurableWrites(admin, settings.topic(), true, session);
+        return;
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof RetriableException) || timeoutMillis >= MAX_TIMEOUT_MILLIS) {
+          throw e;
+        }
+        // The client has chosen any broker, and another client may choose one that answers.
+        close();
+        timeoutMillis += timeoutMillis / 2;
+      }
     }
   }
 
   void close() {
     if (admin != null) {
       admin.close(Duration.ZERO);
+      admin = null;
     }
   }
 

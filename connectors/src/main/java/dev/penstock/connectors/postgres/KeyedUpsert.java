@@ -47,7 +47,7 @@ final class KeyedUpsert {
             .filter(name -> written.indexOf(name) < 0 && table.columns().containsKey(name))
             .toList();
     JsonNode unsharedFields = sink.readValue(SinkConnection.UNSHARED_FIELDS_PROPERTY);
-    UpsertOrder order = UpsertOrder.create(table, chunk, !unsharedFields.isEmpty());
+    UpsertOrder order = UpsertOrder.create(table, chunk, unsharedFields);
     String condition =
         chunk.isReplay()
             ? order.formatNewerReplay()

@@ -5,6 +5,7 @@ import dev.penstock.client.protocol.HostAddresses;
 import dev.penstock.connectors.delivery.Chunk;
 import dev.penstock.connectors.session.SessionSink;
 import dev.penstock.connectors.session.SessionThread;
+import dev.penstock.core.connector.SinkConnection;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
@@ -398,7 +399,10 @@ final class PostgresWriter implements SessionSink.Writer {
       executeSql(connection, "SET idle_in_transaction_session_timeout = '10s'");
     }
     executeSql(connection, SESSION_SETUP);
-    TargetTable table = TargetTable.read(connection, settings).forRecords(schema);
+    TargetTable table =
+        TargetTable.read(connection, settings)
+            .forRecords(
+                schema, session.getProperties().readValue(SinkConnection.FORMER_KEYS_PROPERTY));
     tableReadNanos = System.nanoTime();
     if (known != null && known.table.equals(table)) {
       return known;

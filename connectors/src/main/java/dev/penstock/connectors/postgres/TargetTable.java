@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A sink's table as the catalog describes it, and the statements that load it.
@@ -123,14 +124,20 @@ record TargetTable(
 
   /**
    * Returns the table for records of {@code schema}. Those from before an edit of {@code upsertKey}
-   * can lack some of its fields, and their other fields then identify a row.
+   * can lack some of its fields, and the latest of {@code formerKeys} that they have then
+   * identifies a row.
    */
-  TargetTable forRecords(Schema schema) {
-    List<String> presentKey =
-        upsertKey.stream().filter(field -> schema.indexOf(field) >= 0).toList();
-    return presentKey.isEmpty()
-        ? this
-        : new TargetTable(name, columns, uniqueKeys, traits, presentKey, upsertKey);
+  TargetTable forRecords(Schema schema, JsonNode formerKeys) {
+    List<String> key =
+        Stream.concat(
+                Stream.of(upsertKey),
+                formerKeys
+                    .valueStream()
+                    .map(former -> former.valueStream().map(JsonNode::asString).toList()))
+            .filter(fields -> fields.stream().allMatch(field -> schema.indexOf(field) >= 0))
+            .findFirst()
+            .orElse(upsertKey);
+    return new TargetTable(name, columns, uniqueKeys, traits, key, upsertKey);
   }
 
   boolean hasTriggers() {
@@ -456,6 +463,7 @@ record TargetTable(
         .or(() ->
             uniqueKeys.stream()
                 .filter(key -> Set.copyOf(key).equals(Set.copyOf(declaredKey)))
+                .filter(key -> key.size() > upsertKey.size() && key.containsAll(upsertKey))
                 .filter(key ->
                     key.stream()
                         .allMatch(isRequired.or(column -> hasConstantDefault(written, column))))

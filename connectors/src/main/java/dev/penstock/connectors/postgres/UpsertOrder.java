@@ -9,6 +9,7 @@ import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
 import java.util.Map;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The rule for which of two rows of one {@code upsertKey} is newer, as SQL conditions on a record
@@ -29,6 +30,7 @@ record UpsertOrder(
     boolean hasOrderedIds,
     boolean hasRevisions,
     boolean hasUnsharedFields,
+    boolean hasOtherEmitters,
     Map<Long, Long> replayEndNumbers) {
   private static final Field VERSION_FIELD = new Field("version", FieldType.INT, false);
 
@@ -48,6 +50,9 @@ record UpsertOrder(
   private static final String SUFFIX_WITHOUT_INDEXES =
       "pg_catalog.regexp_replace(?._id, '/m?[0-9]+(?=/|$)', '/', 'g')";
 
+  private static final String PATH_SUFFIX =
+      "pg_catalog.regexp_replace(" + SUFFIX_WITHOUT_INDEXES + ", '^[^/]*', '')";
+
   private static final String PADDED_ID =
       "pg_catalog.regexp_replace(pg_catalog.regexp_replace(?._id, '/m?(?=[0-9])', '/0000000000', 'g'), '/0*(?=[0-9]{10})', '/', 'g') COLLATE \"C\"";
 
@@ -57,7 +62,7 @@ record UpsertOrder(
    */
   private static final long MAX_RESTORED_DISTANCE = 1L << 32;
 
-  static UpsertOrder create(TargetTable table, Chunk chunk, boolean hasUnsharedFields) {
+  static UpsertOrder create(TargetTable table, Chunk chunk, JsonNode unsharedFields) {
     Schema schema = chunk.getSchema();
     boolean hasTimeInKey =
         table.upsertKey().stream()
@@ -66,7 +71,8 @@ record UpsertOrder(
         hasTimeInKey && schema.fields().contains(VERSION_FIELD),
         chunk.selectRecords().stream().allMatch(records -> records.provenance() == null),
         table.columns().containsKey("_revision"),
-        hasUnsharedFields,
+        !unsharedFields.isEmpty(),
+        !unsharedFields.isMissingNode(),
         hasTimeInKey ? chunk.mapReplayEndNumbers() : Map.of());
   }
 
@@ -116,7 +122,7 @@ record UpsertOrder(
    */
   private String formatPendingRow() {
     return replayEndNumbers.entrySet().stream()
-        .filter(end -> hasOrderedIds && !hasUnsharedFields && end.getValue() > 0)
+        .filter(end -> hasOrderedIds && !hasOtherEmitters && end.getValue() > 0)
         .map(end ->
             " OR t._id LIKE '%s%%' AND %s < %d"
                 .formatted(
@@ -126,7 +132,7 @@ record UpsertOrder(
                 "",
                 "%s AND %s AND (false"
                     .formatted(
-                        HAS_SAME_PARTITION,
+                        HAS_SAME_PARTITION + " AND " + formatComparison(PATH_SUFFIX, "="),
                         hasVersions ? "(%s) IS NOT TRUE".formatted(formatLowerVersion()) : "true"),
                 ")"));
   }

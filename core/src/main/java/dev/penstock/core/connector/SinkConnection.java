@@ -21,10 +21,15 @@ public interface SinkConnection {
   String FORMER_FIELDS_PROPERTY = "formerFields";
 
   /**
-   * The property of a stored sink with {@code upsertKey} whose keys are fields that another emitter
-   * of its table lacks. A row's {@code _id} does not tell how new their columns are.
+   * The property of a stored sink with {@code upsertKey} whose table has another emitter. Its keys
+   * are the fields that no other one has, so a row's {@code _id} does not tell how new they are.
    */
   String UNSHARED_FIELDS_PROPERTY = "unsharedFields";
+
+  /**
+   * The property of a stored sink that lists its earlier values of {@code upsertKey}, latest first.
+   */
+  String FORMER_KEYS_PROPERTY = "formerUpsertKeys";
 
   /**
    * The property of a stored sink whose keys were in {@code resetColumns} until the emitter got

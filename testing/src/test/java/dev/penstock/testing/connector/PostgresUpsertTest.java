@@ -156,6 +156,39 @@ class PostgresUpsertTest {
   }
 
   @Test
+  void keepsTheRowsOfABacklogFromBeforeAKeyFieldWasReplaced() throws Exception {
+    openSink("replaced", "meter", "wh").close();
+    server.execute(
+        "ALTER TABLE replaced ADD period serial; CREATE UNIQUE INDEX ON replaced (meter, period)");
+    ObjectNode definition = defineEmitter("replaced", "meter", "period").get("sink").asObject();
+    definition.putArray(SinkConnection.FORMER_KEYS_PROPERTY).addArray().add("meter").add("wh");
+    SinkConnection sink = registry.openSink("out", definition);
+
+    deliverRecords(sink, createRecords(0, "", 10, 1, 20, 1), false);
+
+    assertThat(readRows("replaced").split(",", -1)).containsExactlyInAnyOrder("1-0 10", "1-1 20");
+    sink.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other_path, /p.actual, false", "other_route, '', true"})
+  void keepsTheLaterRowOfAnotherEmitterInAReplay(String table, String suffix, boolean isMarked)
+      throws Exception {
+    openSink(table, "meter", "windowStart").close();
+    ObjectNode definition = defineEmitter(table, "meter", "windowStart").get("sink").asObject();
+    if (isMarked) {
+      definition.putObject(SinkConnection.UNSHARED_FIELDS_PROPERTY);
+    }
+    SinkConnection sink = registry.openSink("out", definition);
+    deliverRecords(sink, createRecords(8, suffix, 80, 1), false);
+
+    assertThat(deliverRecords(sink, createRecords(3, "", 30, 1), true, 9)).isEmpty();
+
+    assertThat(readRows(table)).endsWith(" 80");
+    sink.close();
+  }
+
+  @Test
   void setsTheUnsharedColumnsOfARowFromALaterRecord() throws Exception {
     openSink("shared", "meter").close();
     server.execute("INSERT INTO shared (_id, meter, version) VALUES ('1-9', 'a', 9)");
@@ -184,8 +217,9 @@ class PostgresUpsertTest {
       throws Exception {
     openSink(table, "meter").close();
     server.execute("ALTER TABLE %s %s".formatted(table, migration));
-    SinkConnection sink =
-        registry.openSink("out", defineEmitter(table, "meter", "channel").get("sink"));
+    ObjectNode definition = defineEmitter(table, "meter", "channel").get("sink").asObject();
+    definition.putArray(SinkConnection.FORMER_KEYS_PROPERTY).addArray().add("meter");
+    SinkConnection sink = registry.openSink("out", definition);
 
     deliverRecords(sink, createRecords(0, "", 10, 1), false);
     deliverRecords(sink, createRecords(1, "", 20, 1, 30, 1), false);
