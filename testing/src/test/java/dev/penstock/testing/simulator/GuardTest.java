@@ -222,6 +222,27 @@ class GuardTest {
     assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
   }
 
+  @ParameterizedTest
+  @CsvSource({"13, REVERTED", "value % 2 == 0 ? 13 : value, FAILED"})
+  void revertsAReplacedEmitterWithoutABaselineOnlyIfItsSinkRejectsEverything(
+      String expression, Guard.State expectedState) {
+    createPipeline(PASS, ", 'onReject': 'deadLetter'");
+    restartEmitterAndLeader();
+
+    Guard guard =
+        appendAndWait(
+            applyGuarded(
+                "5s",
+                createJunction("{'set': {'value': '%s'}}".formatted(expression)),
+                Operation.delete("p.out"),
+                createNode(
+                    "p.other",
+                    "'kind': 'emitter', 'inputs': ['step'], 'onReject': 'deadLetter', 'sink': {'type': 'simulated', 'destination': 0}")));
+
+    assertThat(guard.reason()).contains("0 of 0 before the change");
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
   @Test
   void keepsAFilterWhoseLossALaterEditUpstreamCauses() {
     String junction = "'kind': 'junction', 'inputs': ['%s'], 'steps': [%s]";

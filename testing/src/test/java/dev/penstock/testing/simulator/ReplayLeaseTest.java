@@ -91,7 +91,8 @@ final class ReplayLeaseTest {
     cluster.appendRecords("p.in", List.of("k"));
     cluster.simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(getReplay("install").state()).isEqualTo(ReplayJob.State.CANCELLED);
+    assertThat(getReplay("install").isAbandoned()).isTrue();
+    assertThat(getLatestValues().values()).doesNotHaveDuplicates().isSubsetOf(1L, 2L, 3L);
     expectFailure(
         "J37", () -> assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L));
   }
