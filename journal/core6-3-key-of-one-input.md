@@ -6,7 +6,7 @@
 
 **Cause.** The planner compared the sets of keys of all inputs together, and the idle input kept the former key in the set.
 
-**Fix.** It also compares the keys with which each ingestor's records arrive. A new input may still bring another key.
+**Fix.** It also compares the keys with which each ingestor's records arrive. A junction with several keys is resolved again even if its inputs are unchanged, because a merging relay hid the change (io7-4). A new input may still bring another key.
 
 **Test.** `KeyChangeTest`.
 

@@ -65,6 +65,7 @@ final class GraphResolver {
     order.getCycles().forEach(this::reportCycle);
     for (String nodeId : order.getSortedIds()) {
       if (edits.puts.containsKey(nodeId)
+          || hasStateOfSeveralKeys(nodeId)
           || inputIds.getOrDefault(nodeId, List.of()).stream().anyMatch(this::hasChangedOutput)) {
         resolveNode(nodeId);
       }
@@ -105,6 +106,16 @@ final class GraphResolver {
     problems.add(
         new NodeProblem(
             editedId, "inputs", "The inputs form a cycle: " + String.join(" -> ", path)));
+  }
+
+  /** One of its ingestors can get another key although none of its inputs changes. */
+  private boolean hasStateOfSeveralKeys(String nodeId) {
+    GraphNode node = graph.findNode(nodeId);
+    return problems.isEmpty()
+        && node != null
+        && node.state() != null
+        && node.keyFields().size() > 1
+        && !edits.isRemoved(nodeId);
   }
 
   private boolean hasChangedOutput(String nodeId) {

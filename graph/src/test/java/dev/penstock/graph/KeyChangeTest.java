@@ -62,6 +62,19 @@ class KeyChangeTest {
     assertThat(graph.getNode("p.totals").state().stateId()).isEqualTo(stateId);
   }
 
+  @Test
+  void requiresAResetBehindARelayThatMergesBothKeys() {
+    graph.commit(
+        putKeyedRelay("p.second", "third", "feeder"),
+        TestGraph.putRelay("p.merge", "rekey", "spare", "second"),
+        putJunction("p.totals", STEPS, "merge"));
+
+    assertThat(graph.findProblems(putKeyedRelay("p.rekey", "in", "feeder")))
+        .singleElement()
+        .asString()
+        .contains("'p.in'", "resetState");
+  }
+
   private static Operation putKeyedRelay(String nodeId, String input, String key) {
     return put(nodeId, "{'kind':'relay','inputs':['%s'],'key':'%s'}".formatted(input, key));
   }

@@ -78,6 +78,7 @@ final class UnfinishedDrainTest {
       cluster.simulation.runFor(Duration.ofSeconds(1));
       assertThat(countBulkTotals()).isGreaterThanOrEqualTo(Math.min(20_000, count + 1200));
     }
+    assertThat(countBulkTotals()).isEqualTo(20_000);
   }
 
   private long countBulkTotals() {
