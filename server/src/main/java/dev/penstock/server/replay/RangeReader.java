@@ -46,6 +46,15 @@ final class RangeReader {
     return partition;
   }
 
+  /** Returns the number of the first record after the range. Call it before any other read. */
+  long readEndNumber() {
+    return readLog(reader -> {
+      Inspector.EntryPage bounds = reader.readBounds();
+      LogReader.Entry end = reader.findFirstEntry(endOffset, bounds.endOffset());
+      return end == null ? bounds.head().nextRecordNumber() : end.getOrigin().firstRecordNumber();
+    });
+  }
+
   /** Returns the next entry, or null at the end of the range. */
   LogReader.@Nullable Entry peekEntry() {
     while (entries.isEmpty() && nextOffset < endOffset) {
@@ -94,7 +103,7 @@ final class RangeReader {
     return page;
   }
 
-  private Inspector.EntryPage readLog(Function<LogReader, Inspector.EntryPage> read) {
+  private <T> T readLog(Function<LogReader, T> read) {
     return context.callWithRetries(() -> {
       LogReader reader =
           pages != null
@@ -103,9 +112,9 @@ final class RangeReader {
                   ReplayedPartition.findPartition(context.readCurrentFlows(), partition.getId())
                       .partition());
       pages = null;
-      Inspector.EntryPage page = read.apply(reader);
+      T result = read.apply(reader);
       pages = reader;
-      return page;
+      return result;
     });
   }
 }

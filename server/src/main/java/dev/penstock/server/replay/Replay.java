@@ -3,7 +3,6 @@ package dev.penstock.server.replay;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
-import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.server.inspection.LogReader;
@@ -95,7 +94,7 @@ public final class Replay {
   private @Nullable Range replayRange(Range range) {
     RangeReader reader = new RangeReader(context, range, Integer.MAX_VALUE);
     FlowGraph flow = reader.getPartition().flow();
-    redelivery.setEndNumber(range.partitionId(), readEndNumber(reader.getPartition(), range));
+    redelivery.setEndNumber(range.partitionId(), reader.readEndNumber());
     long firstCount = redelivery.getInputCount();
     Map<Long, FlowEvaluator> evaluatorsByRevision = new HashMap<>();
     for (LogReader.Entry entry = reader.peekEntry(); entry != null; entry = reader.peekEntry()) {
@@ -137,13 +136,6 @@ public final class Replay {
       }
     }
     return null;
-  }
-
-  private long readEndNumber(ReplayedPartition partition, Range range) {
-    LogReader reader = context.createReader(partition.partition());
-    Inspector.EntryPage bounds = reader.readBounds();
-    LogReader.Entry end = reader.findFirstEntry(range.endOffset(), bounds.endOffset());
-    return end == null ? bounds.head().nextRecordNumber() : end.getOrigin().firstRecordNumber();
   }
 
   private void evaluateRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {
