@@ -252,12 +252,12 @@ final class CorrectionIds implements AutoCloseable {
   }
 
   /** Reports a gap if a delivered part would remain beside the correction of its window. */
-  void verifyParts() {
+  void verifyParts(long sinceNanos) {
     if (parts != null) {
       while (readAhead()) {
         memoryCheck.run();
       }
-      parts.reportGaps();
+      parts.reportGaps(sinceNanos);
     }
   }
 

@@ -28,6 +28,7 @@ final class IdleKeyCheck {
     final Set<Long> inputKeys = new HashSet<>();
     final Map<Long, Long> lastNanosByKeyHash = new HashMap<>();
     boolean hasIdleKey;
+    boolean precedesWindow;
 
     Arrivals(FlowNode node) {
       nodeId = node.nodeId();
@@ -38,12 +39,13 @@ final class IdleKeyCheck {
   private final ReplayContext context;
   private final Map<Long, Arrivals> arrivalsByNodeKey = new LinkedHashMap<>();
 
-  IdleKeyCheck(ReplayContext context) {
+  /** {@link #hasIdleKey} also answers for the junctions {@code holderKeys}. */
+  IdleKeyCheck(ReplayContext context, Set<Long> holderKeys) {
     this.context = context;
-    context.flows.flows().forEach(this::addHolders);
+    context.flows.flows().forEach(flow -> addHolders(flow, holderKeys));
   }
 
-  private void addHolders(FlowGraph flow) {
+  private void addHolders(FlowGraph flow, Set<Long> holderKeys) {
     Map<String, Long> keysBySignature = new HashMap<>();
     flow.nodes().forEach(node -> keysBySignature.put(node.signature(), node.nodeKey()));
     Set<String> signaturesBeforeWindow = new HashSet<>();
@@ -54,11 +56,13 @@ final class IdleKeyCheck {
           signaturesBeforeWindow.add(input.signature());
         }
         Long inputKey = keysBySignature.get(input.signature());
-        if (precedesWindow && node.holdsRows() && inputKey != null) {
-          arrivalsByNodeKey
-              .computeIfAbsent(node.nodeKey(), _ -> new Arrivals(node))
-              .inputKeys
-              .add(inputKey);
+        if ((precedesWindow || holderKeys.contains(node.nodeKey()))
+            && node.holdsRows()
+            && inputKey != null) {
+          Arrivals arrivals =
+              arrivalsByNodeKey.computeIfAbsent(node.nodeKey(), _ -> new Arrivals(node));
+          arrivals.inputKeys.add(inputKey);
+          arrivals.precedesWindow |= precedesWindow;
         }
       }
     }
@@ -93,12 +97,21 @@ final class IdleKeyCheck {
         .sum();
   }
 
+  boolean hasIdleKey(FlowNode holder, long nowNanos) {
+    Arrivals arrivals = arrivalsByNodeKey.get(holder.nodeKey());
+    return arrivals != null && hasIdleKey(arrivals, nowNanos);
+  }
+
+  private static boolean hasIdleKey(Arrivals arrivals, long nowNanos) {
+    return arrivals.hasIdleKey
+        || arrivals.lastNanosByKeyHash.values().stream()
+            .anyMatch(lastNanos -> nowNanos - lastNanos >= arrivals.idleNanos);
+  }
+
   /** Reports a gap if a key has been idle at any time up to {@code nowNanos}. */
   void reportIdleKeys(long nowNanos) {
     for (Arrivals arrivals : arrivalsByNodeKey.values()) {
-      if (arrivals.hasIdleKey
-          || arrivals.lastNanosByKeyHash.values().stream()
-              .anyMatch(lastNanos -> nowNanos - lastNanos >= arrivals.idleNanos)) {
+      if (arrivals.precedesWindow && hasIdleKey(arrivals, nowNanos)) {
         context.reportGap(
             "A key has reached the idleTimeout of %s, so a later window can be divided into other parts than in the live graph, and count a record twice"
                 .formatted(arrivals.nodeId));

@@ -133,6 +133,10 @@ final class ScratchJunctions implements AutoCloseable {
     pendingNanos = timeNanos;
   }
 
+  long getPendingNanos() {
+    return pendingNanos;
+  }
+
   long getMemoryBytes() {
     return stores.values().stream().mapToLong(StateStore::getMemoryBytes).sum();
   }
@@ -393,6 +397,10 @@ final class ScratchJunctions implements AutoCloseable {
               consumer);
       examinedCount = hasEmitted ? 0 : examinedCount + SWEEP_KEY_COUNT;
     }
+  }
+
+  long countHeldRows(FlowNode holder) {
+    return countHeldRows(getStore(holder).getTableUsages(), Long.MAX_VALUE);
   }
 
   /** Counts the open windows and sorted records that are held since before {@code endRevision}. */

@@ -51,6 +51,7 @@ final class StatefulReplay implements AutoCloseable {
   private final ScratchJunctions scratch;
   private final @Nullable IdleKeyCheck idleKeys;
   private final @Nullable DuplicateOrderCheck duplicates;
+  private final @Nullable ExpiryCheck expiries;
 
   private final SharedKeyCheck sharedKeys;
   private final List<String> omittedIngestorIds;
@@ -101,6 +102,7 @@ final class StatefulReplay implements AutoCloseable {
   private long lastRequestedNanos;
   private long endRevision = Long.MAX_VALUE;
   private long latestNanos;
+  private long warmUpEndNanos;
 
   private @Nullable Input lastInput;
   private boolean hasFinishedHolders;
@@ -125,7 +127,6 @@ final class StatefulReplay implements AutoCloseable {
     this.redelivery = redelivery;
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
-    idleKeys = pass == Pass.VERIFY ? new IdleKeyCheck(context) : null;
     duplicates = pass == Pass.VERIFY ? new DuplicateOrderCheck(context) : null;
 
     omittedIngestorIds = replay.omittedIngestorIds();
@@ -147,10 +148,14 @@ final class StatefulReplay implements AutoCloseable {
             context::getIds,
             this::addOutputs,
             this::addIntervals);
+    IdleRowEmitter idleRows = new IdleRowEmitter(context, scratch, history, () -> hasReachedRange);
+    expiries = pass == Pass.VERIFY ? new ExpiryCheck(context, idleRows) : null;
+    idleKeys = expiries == null ? null : new IdleKeyCheck(context, expiries.getHolderKeys());
     warmUp =
         new WarmUpEvaluator(
             context,
             scratch,
+            idleRows,
             new FormerFlows(context, history, replay.warmUpLogic(), new FormerFlowPlanner(context)),
             new DiscardedRecords(
                 context,
@@ -228,7 +233,10 @@ final class StatefulReplay implements AutoCloseable {
   /** Ends a pass {@link Pass#VERIFY}, and reports its gaps. */
   void finishVerification() {
     finishHolders();
-    Objects.requireNonNull(idleKeys).reportIdleKeys(latestNanos);
+    IdleKeyCheck keys = Objects.requireNonNull(idleKeys);
+    keys.reportIdleKeys(latestNanos);
+    Objects.requireNonNull(expiries)
+        .reportExpiries(holder -> mergesPartitions || keys.hasIdleKey(holder, latestNanos));
     if (!hasUnreadEntries()) {
       reportHeldRows();
     }
@@ -240,7 +248,12 @@ final class StatefulReplay implements AutoCloseable {
         correctionIds.startOpenWindows();
         holders.forEach(node -> scratch.releaseRows(node, request.revision(), latestNanos));
       }
-      correctionIds.verifyParts();
+      boolean hasDependentState =
+          holders.size() > 1
+              || nodes.stream()
+                  .dropWhile(node -> !node.holdsRows())
+                  .anyMatch(node -> node.getLogic().hasLaterState());
+      correctionIds.verifyParts(hasDependentState ? 0 : warmUpEndNanos);
     }
   }
 
@@ -341,6 +354,7 @@ final class StatefulReplay implements AutoCloseable {
     if (scratch.getMemoryBytes()
             + sharedKeys.getMemoryBytes()
             + (duplicates == null ? 0 : duplicates.getMemoryBytes())
+            + (expiries == null ? 0 : expiries.getMemoryBytes())
             + (idleKeys == null ? 0 : idleKeys.getMemoryBytes())
             + (correctionIds == null ? 0 : correctionIds.getMemoryBytes())
             + (staleIntervals == null ? 0 : staleIntervals.getMemoryBytes())
@@ -354,6 +368,9 @@ final class StatefulReplay implements AutoCloseable {
 
   private void advanceTime(long timeNanos) {
     latestNanos = Math.max(latestNanos, timeNanos);
+    if (!hasReachedRange) {
+      warmUpEndNanos = latestNanos;
+    }
     if (correctionIds != null) {
       correctionIds.advanceTime(timeNanos);
     }
@@ -501,6 +518,9 @@ final class StatefulReplay implements AutoCloseable {
     if (idleKeys != null && duplicates != null) {
       idleKeys.addRecords(nodeKey, records, latestNanos);
       duplicates.addRecords(nodeKey, records, latestNanos);
+    }
+    if (expiries != null) {
+      expiries.addRecords(nodeKey, records);
     }
   }
 

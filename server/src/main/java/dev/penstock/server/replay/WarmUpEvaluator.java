@@ -8,7 +8,6 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
-import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +28,6 @@ import tools.jackson.databind.JsonNode;
  * that has expired under one version stays expired. Confined to one thread.
  */
 final class WarmUpEvaluator {
-  /** The live graph emits an idle window within this many heartbeat intervals. */
-  private static final int IDLE_HEARTBEAT_COUNT = 2;
-
   /** {@code flow} is the current one, or {@code former} its version for some rows. */
   private record Version(FlowGraph flow, @Nullable FlowGraph former) {
     FlowGraph getFlow() {
@@ -51,6 +47,7 @@ final class WarmUpEvaluator {
   private final ReplayContext context;
   private final ReplayRequest request;
   private final ScratchJunctions scratch;
+  private final IdleRowEmitter idleRows;
   private final FormerFlows formerFlows;
   private final DiscardedRecords discards;
   private final BooleanSupplier hasReachedRange;
@@ -74,11 +71,13 @@ final class WarmUpEvaluator {
   WarmUpEvaluator(
       ReplayContext context,
       ScratchJunctions scratch,
+      IdleRowEmitter idleRows,
       FormerFlows formerFlows,
       DiscardedRecords discards,
       BooleanSupplier hasReachedRange) {
     this.context = context;
     this.scratch = scratch;
+    this.idleRows = idleRows;
     this.formerFlows = formerFlows;
     this.discards = discards;
     this.hasReachedRange = hasReachedRange;
@@ -99,17 +98,20 @@ final class WarmUpEvaluator {
         && switchTimes.first() <= timeNanos
         && !hasReachedRange.getAsBoolean()) {
       nowNanos = switchTimes.removeFirst() - 1;
-      windows.forEach(window -> scratch.emitIdleRows(window, nowNanos));
+      idleRows.advanceTime(nowNanos);
+      windows.forEach(window -> scratch.emitIdleRows(window, idleRows.getProgressNanos(nowNanos)));
       for (FlowGraph flow : context.flows.flows()) {
         Version version = findVersion(flow, passedRevision);
         scratch.finalizeExpiry(version.flow, version.former, 0, nowNanos);
       }
     }
     nowNanos = Math.max(nowNanos, timeNanos);
+    idleRows.advanceTime(nowNanos);
   }
 
   /** Call it before {@link ScratchJunctions#passBoundary}. */
   void passBoundary(StateHistory.Boundary boundary) {
+    idleRows.passReset(boundary, !isInRange(boundary));
     if (hasReachedRange.getAsBoolean()) {
       return;
     }
@@ -121,31 +123,29 @@ final class WarmUpEvaluator {
     passedRevision = Math.max(passedRevision, boundary.revision());
   }
 
+  private boolean isInRange(StateHistory.Boundary boundary) {
+    return boundary.revision() >= request.fromRevision()
+        && boundary.timeNanos() >= request.fromNanos();
+  }
+
   /** Emits the windows that had left before the change gave the kept ones another version. */
   private void emitIdleWindows(StateHistory.Boundary boundary) {
     FlowNode window = boundary.node();
-    boolean startsRange =
-        boundary.revision() >= request.fromRevision()
-            && boundary.timeNanos() >= request.fromNanos();
+    boolean startsRange = isInRange(boundary);
     FlowGraph flow = findFlow(window.nodeKey(), boundary.revision() - 1).flow;
     Version before = findVersion(flow, boundary.revision() - 1);
     Version after = startsRange ? new Version(flow, null) : findVersion(flow, boundary.revision());
     if (before.isSame(after)) {
       return;
     }
-    long delayNanos =
-        IDLE_HEARTBEAT_COUNT
-            * Junction.getHeartbeatIntervalNanos(context.junctions.apply(window).getTimeoutNanos());
-    scratch.emitIdleRows(window, boundary.timeNanos() - delayNanos);
+    idleRows.emitCertainRows(window, boundary.timeNanos());
     // At the start of the range, the others count as emitted in it, and are corrected.
-    if (!startsRange && !listStepsToState(window, before).equals(listStepsToState(window, after))) {
-      long windowCount = countHeldRows(window);
-      scratch.emitIdleRows(window, boundary.timeNanos());
-      if (countHeldRows(window) < windowCount) {
-        context.reportGap(
-            "A window of %s became idle just before revision %d edited the steps between it and a state, and no log stores which of those it passed. Start at that revision to give it the current steps"
-                .formatted(window.nodeId(), boundary.revision()));
-      }
+    if (!startsRange
+        && !listStepsToState(window, before).equals(listStepsToState(window, after))
+        && idleRows.emitUncertainRows(window, boundary.timeNanos())) {
+      context.reportGap(
+          "A window of %s became idle just before revision %d edited the steps between it and a state, and no log stores which of those it passed. Start at that revision to give it the current steps"
+              .formatted(window.nodeId(), boundary.revision()));
     }
   }
 
@@ -173,6 +173,7 @@ final class WarmUpEvaluator {
    * @param hasStarted whether the entry is in or after the range
    */
   @Nullable FlowGraph passEntry(FlowGraph flow, LogReader.Entry entry, boolean hasStarted) {
+    idleRows.passEntry(entry);
     if (formerFlows.isEmpty()) {
       return null;
     }
@@ -228,7 +229,7 @@ final class WarmUpEvaluator {
                     .getWindowFormat())
             .logicHash();
     Long storedHash = storedHashes.put(holder.nodeKey(), hash);
-    if (storedHash != null && storedHash != hash && countHeldRows(holder) > 0) {
+    if (storedHash != null && storedHash != hash && scratch.countHeldRows(holder) > 0) {
       reportOtherFields(holder);
     }
   }
@@ -237,11 +238,6 @@ final class WarmUpEvaluator {
     context.reportGap(
         "%s held rows from before the range with other fields, or for another window, than its later steps have, which the replay cannot repeat. Start at their revision to give them the current steps"
             .formatted(holder.nodeId()));
-  }
-
-  private long countHeldRows(FlowNode holder) {
-    return ScratchJunctions.countHeldRows(
-        scratch.getStore(holder).getTableUsages(), Long.MAX_VALUE);
   }
 
   /** Passes each run of {@code rows}, which {@code holder} has released, through its version. */

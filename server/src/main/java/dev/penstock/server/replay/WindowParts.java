@@ -1,6 +1,7 @@
 package dev.penstock.server.replay;
 
 import com.google.common.hash.Hashing;
+import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.graph.FlowNode;
@@ -13,8 +14,10 @@ import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,12 @@ final class WindowParts implements AutoCloseable {
 
   /** By window, the {@link Counts} of each split revision. */
   private final StateTable partCounts = store.openTable("parts");
+
+  /** The windows without correctFor whose idle timeout waits for the slowest of several inputs. */
+  private final Set<Long> waitingKeys = new HashSet<>();
+
+  /** By the id of such a node, when its idle timeout last divided a window of the replay. */
+  private final Map<String, Long> dividedNanosByNodeId = new TreeMap<>();
 
   private long surplusCount;
 
@@ -67,6 +76,17 @@ final class WindowParts implements AutoCloseable {
     this.context = context;
     this.horizonNanos = horizonNanos;
     movesRows = context.movesRowsBetweenWindows();
+    Set<Long> mergingKeys = ScratchJunctions.findMergingKeys(context.flows.flows());
+    for (FlowGraph flow : context.flows.flows()) {
+      boolean followsRelay = false;
+      for (FlowNode node : flow.nodes()) {
+        followsRelay |= node.getLogic().relayKey() != null;
+        if ((followsRelay || mergingKeys.contains(node.nodeKey()))
+            && !node.getLogic().correctsWindows()) {
+          waitingKeys.add(node.nodeKey());
+        }
+      }
+    }
   }
 
   /** {@code isOpen} tells that the windows are emitted only for this comparison. */
@@ -88,8 +108,12 @@ final class WindowParts implements AutoCloseable {
       int address = partCounts.findAddress(window);
       Map<Long, Counts> counts = readCounts(address);
       surplusCount -= computeSurplus(counts, firstSplit);
-      counts.merge(
-          splitRevision, isDelivered ? new Counts(1, 0) : new Counts(0, 1), Counts::addCounts);
+      Counts merged =
+          counts.merge(
+              splitRevision, isDelivered ? new Counts(1, 0) : new Counts(0, 1), Counts::addCounts);
+      if (!isDelivered && merged.correctedCount > 1 && waitingKeys.contains(node.nodeKey())) {
+        dividedNanosByNodeId.put(node.nodeId(), nowNanos);
+      }
       surplusCount += computeSurplus(counts, firstSplit);
       if (movedParts != null) {
         movedParts.setParts(
@@ -118,12 +142,23 @@ final class WindowParts implements AutoCloseable {
     store.drainDelta();
   }
 
-  /** Call it after both evaluations have ended. */
-  void reportGaps() {
+  /**
+   * Call it after both evaluations have ended.
+   *
+   * @param sinceNanos no window that left before this ingest time affects an output
+   */
+  void reportGaps(long sinceNanos) {
     if (surplusCount > 0) {
       context.reportGap(
           "idleTimeout or a split has divided windows of the live graph into more parts than their corrections have. The other parts would stay at the sink, where their records count twice");
     }
+    dividedNanosByNodeId.forEach((nodeId, dividedNanos) -> {
+      if (dividedNanos >= sinceNanos) {
+        context.reportGap(
+            "idleTimeout divides a window of %s in the replay. The live junction kept it whole if another input or partition was behind, which no log stores"
+                .formatted(nodeId));
+      }
+    });
     if (movesRows && openChecksum != 0 && !context.request.installState()) {
       context.reportGap(
           "The live graph has open windows with other records than the replay gives them, and these are not corrected. Replay again once they have closed");

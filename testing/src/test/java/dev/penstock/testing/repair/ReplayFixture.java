@@ -56,6 +56,11 @@ abstract class ReplayFixture extends RepairFixture {
   }
 
   final String resetStep(String changeId, String name, String steps) throws IOException {
+    return resetStep(changeId, name, "source", steps);
+  }
+
+  final String resetStep(String changeId, String name, String input, String steps)
+      throws IOException {
     ObjectNode change =
         parseJson(
             "{'id':'%s','allowReorder':true,'operations':[{'op':'put','node':'%s.step','resetState':true}]}"
@@ -65,7 +70,7 @@ abstract class ReplayFixture extends RepairFixture {
         .set(
             "definition",
             YAMLMapper.shared()
-                .readTree("{kind: junction, inputs: [source], steps: [" + steps + "]}"));
+                .readTree("{kind: junction, inputs: [" + input + "], steps: [" + steps + "]}"));
     return api.post("/v1/changes", change).path("revision").asString();
   }
 

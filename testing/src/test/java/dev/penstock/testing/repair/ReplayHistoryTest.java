@@ -2,6 +2,7 @@ package dev.penstock.testing.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -36,6 +37,11 @@ class ReplayHistoryTest extends ReplayFixture {
           + "{window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {value: {sum: value}}}}]}\n"
           + "      priced: {kind: junction, inputs: [middle], steps: [%s]}";
   private static final String SORT = TIME + "{sort: {time: time, lateness: 50s, idleTimeout: 1h}}";
+  private static final String IDLE_WINDOW =
+      TIME
+          + "{window: {time: time, size: 100s, idleTimeout: 1s, aggregates: {value: {sum: value}}}}";
+  private static final String IDLE_SORT =
+      TIME + "{sort: {time: time, lateness: 50s, idleTimeout: 1s}}";
   private static final String PASS = "{filter: value >= 0}";
   private static final String DROP = "{filter: value < 0}";
 
@@ -428,6 +434,123 @@ class ReplayHistoryTest extends ReplayFixture {
 
     graph.replayExactly(badRevision);
     graph.assertTotals(10L, 2010L);
+  }
+
+  /** The record 100 leaves by idleTimeout, long before the record 600 follows it. */
+  @ParameterizedTest
+  @ValueSource(strings = {IDLE_WINDOW, IDLE_SORT})
+  void expiresStateFromTheEmissionOfAnIdleRow(String holder) throws Exception {
+    Graph graph =
+        new Graph(
+            holder.equals(IDLE_SORT) ? "expiredSort" : "expiredWindow",
+            TOTAL.replace("value}", "value, expireAfter: 10s}"));
+    graph.stepInputs = "middle";
+    graph.furtherNodes = "middle: {kind: junction, inputs: [clean], steps: [" + holder + "]}";
+    String revision = graph.applySteps(PASS);
+    graph.sendValues("source", 100);
+    graph.waitForTotals(100L);
+    Thread.sleep(13_000);
+    graph.sendValues("source", 600);
+    graph.waitForTotals(100L, 600L);
+
+    graph.replayExactly(revision);
+
+    graph.assertTotals(100L, 600L);
+  }
+
+  /** The tolerance of two heartbeat intervals includes every distance of up to 3 s. */
+  @Test
+  void refusesAnIdleRowNearTheExpiryOfItsKey() throws Exception {
+    Graph graph =
+        new Graph(
+            "nearExpiry", IDLE_WINDOW + ", " + TOTAL.replace("value}", "value, expireAfter: 1s}"));
+    String revision = graph.applySteps(PASS);
+    graph.sendValues("source", 100, 200);
+    waitUntil(() -> assertThat(getLatestById(graph.name)).hasSize(2));
+
+    graph.assertUntouched(revision, "of its key's expireAfter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {IDLE_WINDOW, IDLE_SORT})
+  void omitsAnIdleRowFromTheStateAfterAReset(String holder) throws Exception {
+    Graph graph = new Graph(holder.equals(IDLE_SORT) ? "resetSort" : "resetWindow", TOTAL);
+    graph.stepInputs = "middle";
+    graph.furtherNodes = "middle: {kind: junction, inputs: [clean], steps: [" + holder + "]}";
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    graph.waitForTotals(1L);
+    Thread.sleep(2100);
+    resetStep(graph.name, graph.name, "middle", TOTAL);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 200);
+    graph.applySteps(PASS);
+    Thread.sleep(1100);
+
+    graph.replayExactly(badRevision);
+
+    graph.assertTotals(1L, 200L);
+  }
+
+  @Test
+  void refusesToDivideAWindowThatWaitedForAnotherInput() throws Exception {
+    Graph graph = new Graph("lagging", WINDOW.replace("1h", "1s"));
+    graph.stepInputs = "clean, middle";
+    graph.furtherNodes =
+        "middle: {kind: junction, inputs: [other], steps: [{deduplicate: {fields: [value], within: 1h}}]}";
+    String revision = graph.applySteps(PASS);
+    graph.pipeline.runJson("pause", "lagging.middle", "--yes");
+    graph.sendValues("source", 10);
+    Thread.sleep(3100);
+    graph.sendValues("source", 1);
+    graph.pipeline.runJson("resume", "lagging.middle", "--yes");
+    waitUntil(() ->
+        assertThat(
+                getLatestById(graph.name).values().stream()
+                    .mapToLong(row -> row.path("total").asLong())
+                    .sum())
+            .isEqualTo(11));
+
+    graph.assertUntouched(revision, "idleTimeout divides a window of lagging.step");
+  }
+
+  @Test
+  void repricesAWindowThatBecameIdleWhileItsJunctionWasPaused() throws Exception {
+    replayPausedWindow("pausedWindow", false).assertTotals(20L, 2020L);
+  }
+
+  @Test
+  void repricesTheWindowOfAPausedJunctionWhileAnotherIngestorSends() throws Exception {
+    Graph graph = replayPausedWindow("pausedShared", true);
+
+    KnownBugs.expectFailure("replay7-6", () -> graph.assertTotals(20L, 2020L));
+  }
+
+  private Graph replayPausedWindow(String name, boolean hasOtherRecords) throws Exception {
+    Graph graph = new Graph(name, TOTAL);
+    String nodes = PRICED_WINDOW.replace("1h", "1s");
+    if (hasOtherRecords) {
+      graph.cleanInputs = "source, other";
+    }
+    graph.stepInputs = "priced";
+    graph.furtherNodes = nodes.formatted(multiplyValue(10));
+    graph.applySteps(PASS);
+    graph.pipeline.runJson("pause", name + ".middle", "--yes");
+    graph.sendValues("source", 1);
+    Thread.sleep(3100);
+    if (hasOtherRecords) {
+      graph.sendValues("other", -1);
+    }
+    graph.furtherNodes = nodes.formatted(multiplyValue(20));
+    graph.applySteps(PASS);
+    graph.pipeline.runJson("resume", name + ".middle", "--yes");
+    graph.waitForTotals(20L);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 100);
+    graph.applySteps(PASS);
+
+    graph.replayExactly(badRevision);
+    return graph;
   }
 
   @Test

@@ -1,0 +1,192 @@
+package dev.penstock.server.replay;
+
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.RepairEvent;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
+import dev.penstock.server.inspection.LogReader;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Emits idle rows when the live junction did, wherever later state depends on that time. Otherwise
+ * they would leave with their key's next record. Confined to one thread.
+ */
+final class IdleRowEmitter {
+  /** A running junction emits an idle row within this many heartbeat intervals. */
+  private static final int IDLE_HEARTBEAT_COUNT = 2;
+
+  /** Bounds the sweeps in the shortest {@code expireAfter} or {@code within}. */
+  private static final int MAX_SWEEP_COUNT_PER_EXPIRY = 1024;
+
+  private final ReplayContext context;
+  private final ScratchJunctions scratch;
+  private final BooleanSupplier hasReachedRange;
+  private final List<FlowNode> holders;
+
+  /** The junctions that hold rows before state that expires, upstream first. */
+  private final List<FlowNode> sweptHolders;
+
+  private final long sweepIntervalNanos;
+
+  /** From this revision on, an earlier replay can have added rows that caused no heartbeats. */
+  private final long replayedRevision;
+
+  private boolean hasReplayedEntries;
+
+  /** The ingest time of the latest entry with records, or heartbeat. */
+  private long entryNanos;
+
+  private long sweptNanos;
+
+  IdleRowEmitter(
+      ReplayContext context,
+      ScratchJunctions scratch,
+      StateHistory history,
+      BooleanSupplier hasReachedRange) {
+    this.context = context;
+    this.scratch = scratch;
+    this.hasReachedRange = hasReachedRange;
+    holders = context.listNodes().stream().filter(FlowNode::holdsRows).toList();
+    List<FlowNode> expiringNodes =
+        context.listNodes().stream()
+            .filter(node -> streamExpiryNanos(node).findAny().isPresent())
+            .filter(node -> !listHoldersBefore(node).isEmpty())
+            .toList();
+    sweptHolders =
+        expiringNodes.stream()
+            .flatMap(node -> listHoldersBefore(node).stream())
+            .distinct()
+            .toList();
+    sweepIntervalNanos =
+        Math.max(
+            sweptHolders.stream().mapToLong(this::getHeartbeatNanos).min().orElse(0),
+            expiringNodes.stream()
+                    .flatMap(IdleRowEmitter::streamExpiryNanos)
+                    .mapToLong(Long::longValue)
+                    .min()
+                    .orElse(0)
+                / MAX_SWEEP_COUNT_PER_EXPIRY);
+    replayedRevision =
+        holders.isEmpty()
+            ? 0
+            : history.getPathHistory().getRepairs().stream()
+                .map(PathHistory.Repair::event)
+                .filter(event -> event.kind() == RepairEvent.Kind.REPLAY_APPLIED)
+                .mapToLong(RepairEvent::fromRevision)
+                .min()
+                .orElse(Long.MAX_VALUE);
+  }
+
+  private static Stream<Long> streamExpiryNanos(FlowNode node) {
+    return Stream.of("expireAfter", "within")
+        .flatMap(property -> ExpiryCheck.listDurationNanos(node, property).stream());
+  }
+
+  /** Returns the junctions whose held rows reach the state of {@code node}, upstream first. */
+  List<FlowNode> listHoldersBefore(FlowNode node) {
+    Map<Long, FlowNode> holdersByKey = new LinkedHashMap<>();
+    for (FlowGraph flow : context.flows.flows()) {
+      Set<String> signatures = new HashSet<>();
+      for (FlowNode other : flow.nodes().reversed()) {
+        boolean isNode = other.nodeKey() == node.nodeKey();
+        if (isNode || signatures.contains(other.signature())) {
+          other.inputs().forEach(input -> signatures.add(input.signature()));
+          if (other.holdsRows() && (!isNode || other.getLogic().hasLaterState())) {
+            holdersByKey.putIfAbsent(other.nodeKey(), other);
+          }
+        }
+      }
+    }
+    return List.copyOf(holdersByKey.values()).reversed();
+  }
+
+  /** Returns how far the ingest time of a row can be from its live one at {@code node}. */
+  long getToleranceNanos(FlowNode node) {
+    return listHoldersBefore(node).stream()
+        .mapToLong(holder -> Math.max(getDelayNanos(holder), sweepIntervalNanos))
+        .sum();
+  }
+
+  /** Call it for each entry, after {@link #advanceTime}. */
+  void passEntry(LogReader.Entry entry) {
+    hasReplayedEntries |= entry.getOrigin().revision() >= replayedRevision;
+    if (!holders.isEmpty()
+        && (entry.getRecordCount() > 0 || EntryFormat.readBarrier(entry.payload()) == null)) {
+      entryNanos = Math.max(entryNanos, entry.getOrigin().ingestTimeNanos());
+    }
+  }
+
+  /**
+   * Returns the ingest time that the live junctions had reached at {@code timeNanos}. Only entries
+   * advance it, and a paused junction requests no heartbeats. The log lacks the heartbeats for rows
+   * that only a replay has.
+   */
+  long getProgressNanos(long timeNanos) {
+    return hasReplayedEntries || hasReachedRange.getAsBoolean()
+        ? timeNanos
+        : Math.min(timeNanos, entryNanos);
+  }
+
+  /** Emits the rows before state that expires, up to the next entry or boundary. */
+  void advanceTime(long timeNanos) {
+    if (sweptHolders.isEmpty()) {
+      return;
+    }
+    long untilNanos = Math.min(getProgressNanos(timeNanos), scratch.getPendingNanos());
+    while (sweptNanos < untilNanos && timeNanos - sweptNanos > sweepIntervalNanos) {
+      if (sweptHolders.stream().allMatch(holder -> scratch.countHeldRows(holder) == 0)) {
+        sweptNanos = timeNanos;
+        return;
+      }
+      sweptNanos = Math.min(untilNanos, Math.max(entryNanos, sweptNanos + sweepIntervalNanos));
+      sweptHolders.forEach(holder -> scratch.emitIdleRows(holder, sweptNanos));
+    }
+  }
+
+  /** Emits the idle rows that {@code holder} had certainly emitted at {@code timeNanos}. */
+  void emitCertainRows(FlowNode holder, long timeNanos) {
+    scratch.emitIdleRows(holder, getProgressNanos(timeNanos - getDelayNanos(holder)));
+  }
+
+  /** Emits those that it may have emitted, and returns whether there were any. */
+  boolean emitUncertainRows(FlowNode holder, long timeNanos) {
+    long rowCount = scratch.countHeldRows(holder);
+    scratch.emitIdleRows(holder, getProgressNanos(timeNanos));
+    return scratch.countHeldRows(holder) < rowCount;
+  }
+
+  /** Emits the idle rows that reached the state which {@code boundary} resets. */
+  void passReset(StateHistory.Boundary boundary, boolean precedesRange) {
+    if (boundary.startedNames().isEmpty() || context.ignoresResets(boundary.node())) {
+      return;
+    }
+    for (FlowNode holder : listHoldersBefore(boundary.node())) {
+      if (holder.nodeKey() == boundary.node().nodeKey()
+          && ScratchJunctions.releasesRows(boundary.stream())) {
+        continue;
+      }
+      emitCertainRows(holder, boundary.timeNanos());
+      // In the range, the others count as emitted after the reset, and are corrected.
+      if (precedesRange && emitUncertainRows(holder, boundary.timeNanos())) {
+        context.reportGap(
+            "A key of %s became idle just before revision %d reset %s, and no log stores which state got its rows. Start at that revision"
+                .formatted(holder.nodeId(), boundary.revision(), boundary.node().nodeId()));
+      }
+    }
+  }
+
+  private long getDelayNanos(FlowNode holder) {
+    return IDLE_HEARTBEAT_COUNT * getHeartbeatNanos(holder);
+  }
+
+  private long getHeartbeatNanos(FlowNode holder) {
+    return Junction.getHeartbeatIntervalNanos(context.junctions.apply(holder).getTimeoutNanos());
+  }
+}
