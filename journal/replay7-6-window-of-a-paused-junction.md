@@ -6,10 +6,13 @@ Cause: The warm-up assumed a heartbeat within two intervals of each idle timeout
 
 Fix: Before the range, `IdleRowEmitter.getProgressNanos` takes the time from the last entry with records, or heartbeat.
 
-Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`.
+An entry of another partition during the pause would hide it. So `findHeartbeatEndNanos` also finds a partition without heartbeats, and the replay is refused if a window became idle after those ended.
 
-Still open: That time is one for all partitions, so an entry of another partition during the pause hides it. The expected failure is `repricesTheWindowOfAPausedJunctionWhileAnotherIngestorSends`.
-The minimum over the partitions does not work: one without open windows gets no heartbeats, so ordinary replays would be refused. It needs a sweep for each partition, which is not built.
-The time of the entries is also unused for records that an earlier replay has covered, because its rows caused no heartbeats.
+Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`, `refusesTheWindowOfAPausedJunctionIfAnotherIngestorSent`.
+
+Cost: That refusal, which an unavailable or disconnected partition can cause too.
+
+Limits, which no test shows: The check of each partition omits a junction with several instances and no keyed relay, whose partitions get heartbeats independently. That needs a sweep for each partition, which is not built.
+It misses a pause that starts within two heartbeat intervals of the idle timeout. No check applies after the start of an earlier replay, because that replay's rows caused no heartbeats.
 
 Generator: `ReplayGraph` has no idle key before later state. That gap is open.

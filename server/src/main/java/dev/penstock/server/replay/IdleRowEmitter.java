@@ -6,6 +6,7 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,9 @@ final class IdleRowEmitter {
 
   /** The ingest time of the latest entry with records, or heartbeat. */
   private long entryNanos;
+
+  /** The same for each partition. */
+  private final Map<Long, Long> entryNanosByPartition = new HashMap<>();
 
   private long sweptNanos;
 
@@ -120,6 +124,8 @@ final class IdleRowEmitter {
     if (!holders.isEmpty()
         && (entry.getRecordCount() > 0 || EntryFormat.readBarrier(entry.payload()) == null)) {
       entryNanos = Math.max(entryNanos, entry.getOrigin().ingestTimeNanos());
+      entryNanosByPartition.put(
+          entry.getOrigin().partitionId(), entry.getOrigin().ingestTimeNanos());
     }
   }
 
@@ -129,9 +135,34 @@ final class IdleRowEmitter {
    * that only a replay has.
    */
   long getProgressNanos(long timeNanos) {
-    return hasReplayedEntries || hasReachedRange.getAsBoolean()
-        ? timeNanos
-        : Math.min(timeNanos, entryNanos);
+    return hasLoggedHeartbeats() ? Math.min(timeNanos, entryNanos) : timeNanos;
+  }
+
+  private boolean hasLoggedHeartbeats() {
+    return !hasReplayedEntries && !hasReachedRange.getAsBoolean();
+  }
+
+  /**
+   * Returns the ingest time after which {@code holder} held nothing or did not run. Otherwise it
+   * would have requested a heartbeat from the partition whose latest entry is the oldest.
+   */
+  private long findHeartbeatEndNanos(FlowNode holder) {
+    long endNanos = Long.MAX_VALUE;
+    for (FlowGraph flow : context.flows.flows()) {
+      boolean readsAllPartitions = holder.logCount() == 1;
+      for (FlowNode node : flow.nodes()) {
+        readsAllPartitions |= node.getLogic().relayKey() != null;
+        if (readsAllPartitions && node.nodeKey() == holder.nodeKey()) {
+          for (FlowGraph.Partition partition : flow.layouts().getLast().partitions()) {
+            Long latestNanos = entryNanosByPartition.get(partition.log().logId());
+            if (latestNanos != null) {
+              endNanos = Math.min(endNanos, latestNanos + getDelayNanos(holder));
+            }
+          }
+        }
+      }
+    }
+    return endNanos;
   }
 
   /** Emits the rows before state that expires, up to the next entry or boundary. */
@@ -152,13 +183,18 @@ final class IdleRowEmitter {
 
   /** Emits the idle rows that {@code holder} had certainly emitted at {@code timeNanos}. */
   void emitCertainRows(FlowNode holder, long timeNanos) {
-    scratch.emitIdleRows(holder, getProgressNanos(timeNanos - getDelayNanos(holder)));
+    long untilNanos = getProgressNanos(timeNanos - getDelayNanos(holder));
+    scratch.emitIdleRows(
+        holder,
+        hasLoggedHeartbeats() ? Math.min(untilNanos, findHeartbeatEndNanos(holder)) : untilNanos);
   }
 
   /** Emits those that it may have emitted, and returns whether there were any. */
   boolean emitUncertainRows(FlowNode holder, long timeNanos) {
     long rowCount = scratch.countHeldRows(holder);
-    scratch.emitIdleRows(holder, getProgressNanos(timeNanos));
+    // A barrier also advances the time of a relay or of another input.
+    scratch.emitIdleRows(
+        holder, scratch.mergesPartitions() ? timeNanos : getProgressNanos(timeNanos));
     return scratch.countHeldRows(holder) < rowCount;
   }
 

@@ -2,7 +2,6 @@ package dev.penstock.testing.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -516,41 +516,45 @@ class ReplayHistoryTest extends ReplayFixture {
 
   @Test
   void repricesAWindowThatBecameIdleWhileItsJunctionWasPaused() throws Exception {
-    replayPausedWindow("pausedWindow", false).assertTotals(20L, 2020L);
+    Graph graph = new Graph("pausedWindow", TOTAL);
+
+    graph.replayExactly(repricePausedWindow(graph, null));
+
+    graph.assertTotals(20L, 2020L);
   }
 
   @Test
-  void repricesTheWindowOfAPausedJunctionWhileAnotherIngestorSends() throws Exception {
-    Graph graph = replayPausedWindow("pausedShared", true);
+  void refusesTheWindowOfAPausedJunctionIfAnotherIngestorSent() throws Exception {
+    Graph graph = new Graph("pausedShared", TOTAL);
+    graph.cleanInputs = "source, other";
 
-    KnownBugs.expectFailure("replay7-6", () -> graph.assertTotals(20L, 2020L));
+    graph.assertUntouched(repricePausedWindow(graph, "other"), "became idle");
   }
 
-  private Graph replayPausedWindow(String name, boolean hasOtherRecords) throws Exception {
-    Graph graph = new Graph(name, TOTAL);
-    String nodes = PRICED_WINDOW.replace("1h", "1s");
-    if (hasOtherRecords) {
-      graph.cleanInputs = "source, other";
-    }
+  /**
+   * Returns the revision of a later bad change. {@code activeIngestor} gets a filtered record at
+   * the end of the pause, unless it is null.
+   */
+  private String repricePausedWindow(Graph graph, @Nullable String activeIngestor)
+      throws Exception {
+    String nodes = PRICED_WINDOW.replace("1h", "4s");
     graph.stepInputs = "priced";
     graph.furtherNodes = nodes.formatted(multiplyValue(10));
     graph.applySteps(PASS);
-    graph.pipeline.runJson("pause", name + ".middle", "--yes");
+    graph.pipeline.runJson("pause", graph.name + ".middle", "--yes");
     graph.sendValues("source", 1);
-    Thread.sleep(3100);
-    if (hasOtherRecords) {
-      graph.sendValues("other", -1);
+    Thread.sleep(6100);
+    if (activeIngestor != null) {
+      graph.sendValues(activeIngestor, -1);
     }
     graph.furtherNodes = nodes.formatted(multiplyValue(20));
     graph.applySteps(PASS);
-    graph.pipeline.runJson("resume", name + ".middle", "--yes");
+    graph.pipeline.runJson("resume", graph.name + ".middle", "--yes");
     graph.waitForTotals(20L);
     String badRevision = graph.applySteps(DROP);
     graph.sendValues("source", 100);
     graph.applySteps(PASS);
-
-    graph.replayExactly(badRevision);
-    return graph;
+    return badRevision;
   }
 
   @Test
