@@ -465,8 +465,8 @@ class ReplayHistoryTest extends ReplayFixture {
         new Graph(
             "nearExpiry", IDLE_WINDOW + ", " + TOTAL.replace("value}", "value, expireAfter: 1s}"));
     String revision = graph.applySteps(PASS);
-    graph.sendValues("source", 100, 200);
-    waitUntil(() -> assertThat(getLatestById(graph.name)).hasSize(2));
+    graph.sendValues("source", 100, 200, 300, 400, 500, 600);
+    waitUntil(() -> assertThat(getLatestById(graph.name)).hasSize(6));
 
     graph.assertUntouched(revision, "of its key's expireAfter");
   }
