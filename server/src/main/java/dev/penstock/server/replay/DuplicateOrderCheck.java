@@ -100,17 +100,15 @@ final class DuplicateOrderCheck {
   private void addComparisons(FlowNode node, Set<Long> inputKeys) {
     long withinNanos =
         WarmUpPlanner.computeHorizonNanos(context, List.of(node), "deduplicate"::equals);
-    context
-        .junctions
-        .apply(node)
-        .getKeyReaders(node.stateId())
-        .forEach((tableName, reader) -> {
-          if (tableName.split("/", 2)[1].startsWith("deduplicate")) {
-            comparisons.add(
-                new Comparison(
-                    node.nodeId(), inputKeys, reader, withinNanos, new LinkedHashMap<>()));
-          }
-        });
+    Map<String, Function<Records, @Nullable KeyIndex>> readers =
+        context.junctions.apply(node).getKeyReaders(node.stateId());
+    for (String tableName : readers.keySet()) {
+      if (tableName.split("/", 2)[1].startsWith("deduplicate")) {
+        Function<Records, @Nullable KeyIndex> reader = readers.get(tableName);
+        comparisons.add(
+            new Comparison(node.nodeId(), inputKeys, reader, withinNanos, new LinkedHashMap<>()));
+      }
+    }
   }
 
   boolean hasComparisons() {
