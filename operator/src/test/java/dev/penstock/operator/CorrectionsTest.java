@@ -294,6 +294,20 @@ class CorrectionsTest {
   }
 
   @Test
+  void passesTheValidIntervalsOfALongGapToALaterSort() {
+    JunctionFixture fixture =
+        new JunctionFixture(
+            defineResample("counter: 'value', correctFor: '1d'")
+                .replace(
+                    "]",
+                    ", {set: {inverse: '900 / change'}}, {sort: {time: 'intervalStart', lateness: '35d'}}]"));
+    fixture.processRows(List.of(createReading("m", 0, 0), createReading("m", 28_800, 1440)));
+
+    assertThat(fixture.failures).hasSize(1440);
+    assertThat(fixture.drain(4096)).hasSize(1440);
+  }
+
+  @Test
   void keepsTheChangeOfAFailedVersionAfterTheFailingStepIsRemoved() {
     String definition = defineResample("counter: 'value', correctFor: '1h'");
     JunctionFixture fixture =

@@ -142,8 +142,20 @@ final class Stage {
           new UndeliveredChanges(correctingStep, input, Objects.requireNonNull(state), errors);
       List<Step> allSteps = new ArrayList<>(steps);
       allSteps.addFirst(changes);
+      // Each failure ends an attempt, and each attempt can rewrite a key's whole entry.
+      NavigableMap<Integer, String> statelessErrors = new TreeMap<>();
+      if (!statelessSteps.isEmpty()
+          && !transactionalSteps.isEmpty()
+          && runStatelessSteps(changes.applyStep(records, attempts.get()), limit, statelessErrors)
+              != null) {
+        changes.addFirstFailures(statelessErrors);
+        records = removeFailedRows(records, statelessErrors);
+      } else {
+        statelessErrors.clear();
+      }
       records = runTransactions(allSteps, records, state, attempts, limit, errors);
       changes.storeEntries();
+      errors.putAll(statelessErrors);
       return attempts.get().restoreOriginRows(records);
     }
     Records prefix = runStatelessSteps(records, limit, errors);

@@ -82,13 +82,32 @@ final class UndeliveredChanges implements Step {
 
   private void addFailedChanges() {
     for (int row : errors.tailMap(lastFailedRow, false).keySet()) {
-      IntervalId id = getId(row);
-      loadEntry(id.keyGroup)
-          .undeliveredChanges
-          .merge(id.index, getValues(ResampleStep.CHANGE)[row], step.arithmetic()::addChanges);
-      modifiedGroups.add(id.keyGroup);
+      addFailedChange(row);
       lastFailedRow = row;
     }
+  }
+
+  /**
+   * Records those {@code trialErrors} that are final before any attempt, and removes the others
+   * from the map. The {@code change} of a repeated interval depends on its earlier row's outcome.
+   */
+  void addFirstFailures(NavigableMap<Integer, String> trialErrors) {
+    Set<IntervalId> ids = new HashSet<>();
+    for (int row = 0; !trialErrors.isEmpty() && row <= trialErrors.lastKey(); row++) {
+      if (!ids.add(getId(row))) {
+        trialErrors.remove(row);
+      } else if (trialErrors.containsKey(row)) {
+        addFailedChange(row);
+      }
+    }
+  }
+
+  private void addFailedChange(int row) {
+    IntervalId id = getId(row);
+    loadEntry(id.keyGroup)
+        .undeliveredChanges
+        .merge(id.index, getValues(ResampleStep.CHANGE)[row], step.arithmetic()::addChanges);
+    modifiedGroups.add(id.keyGroup);
   }
 
   private IntervalId getId(int row) {
