@@ -27,9 +27,10 @@ public final class Planner {
   private final int maxExpressionVersion;
   private final Map<String, Restoration> restorations;
   private final boolean sharesSlots;
+  private final boolean requiresOrder;
 
   public Planner(JunctionCompiler compiler, Connectors connectors) {
-    this(compiler, connectors, Integer.MAX_VALUE, Map.of(), false);
+    this(compiler, connectors, Integer.MAX_VALUE, Map.of(), false, true);
   }
 
   private Planner(
@@ -37,7 +38,9 @@ public final class Planner {
       Connectors connectors,
       int maxExpressionVersion,
       Map<String, Restoration> restorations,
-      boolean sharesSlots) {
+      boolean sharesSlots,
+      boolean requiresOrder) {
+    this.requiresOrder = requiresOrder;
     this.sharesSlots = sharesSlots;
     this.restorations = restorations;
     this.compiler = compiler;
@@ -47,17 +50,25 @@ public final class Planner {
 
   /** Returns a planner that creates no later {@link GraphNode#expressionVersion}. */
   public Planner withMaxExpressionVersion(int version) {
-    return new Planner(compiler, connectors, version, restorations, sharesSlots);
+    return new Planner(compiler, connectors, version, restorations, sharesSlots, requiresOrder);
   }
 
   /** Returns a planner for a change that restores the definitions of these node ids. */
   public Planner withRestorations(Map<String, Restoration> newRestorations) {
-    return new Planner(compiler, connectors, maxExpressionVersion, newRestorations, sharesSlots);
+    return new Planner(
+        compiler, connectors, maxExpressionVersion, newRestorations, sharesSlots, requiresOrder);
   }
 
   /** Returns a planner that, if {@code isEnabled}, keeps a pipeline's new nodes on one shard. */
   public Planner withSharedSlots(boolean isEnabled) {
-    return new Planner(compiler, connectors, maxExpressionVersion, restorations, isEnabled);
+    return new Planner(
+        compiler, connectors, maxExpressionVersion, restorations, isEnabled, requiresOrder);
+  }
+
+  /** Returns a planner that, unless {@code isRequired}, drains a sort before a window in scope. */
+  public Planner withRequiredOrder(boolean isRequired) {
+    return new Planner(
+        compiler, connectors, maxExpressionVersion, restorations, sharesSlots, isRequired);
   }
 
   /**
@@ -163,7 +174,7 @@ public final class Planner {
     if (rebased != null && rebased.delta().equals(submitted)) {
       return rebased;
     }
-    Repartitioning repartitioning = new Repartitioning(graph, nodes::allocateNodeKey);
+    Repartitioning repartitioning = new Repartitioning(graph, renames, nodes::allocateNodeKey);
     GraphDelta resolved = repartitioning.deferCounts(submitted);
     try {
       Graph.Transition transition =
@@ -248,7 +259,8 @@ public final class Planner {
               splits,
               renames,
               receivingKeys.stream().map(repartitioning::getNewKey).collect(Collectors.toSet()),
-              key -> !repartitioned.isEmpty() && !editedKeys.contains(key));
+              key -> !repartitioned.isEmpty() && !editedKeys.contains(key),
+              requiresOrder);
       return new PlanResult.Plan(
           delta,
           summarize(

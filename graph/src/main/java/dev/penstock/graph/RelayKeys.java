@@ -77,11 +77,19 @@ final class RelayKeys {
    * Returns whether the records of an ingestor, or of one that can replace it, leave {@code node}
    * with other key values than they left {@code old}.
    */
-  static boolean changesKeys(Graph oldGraph, GraphNode old, Graph graph, GraphNode node) {
+  static boolean changesKeys(
+      Graph oldGraph, GraphNode old, Graph graph, GraphNode node, Renames renames) {
+    Map<String, Set<KeyOrigin>> oldOrigins = new HashMap<>();
+    mapKeyOrigins(oldGraph, old)
+        .forEach((id, origins) ->
+            oldOrigins.computeIfAbsent(renames.getNewId(id), _ -> new HashSet<>()).addAll(origins));
     MapDifference<String, Set<KeyOrigin>> difference =
-        Maps.difference(mapKeyOrigins(oldGraph, old), mapKeyOrigins(graph, node));
+        Maps.difference(oldOrigins, mapKeyOrigins(graph, node));
     Set<Set<KeyOrigin>> deleted = collectOrigins(difference.entriesOnlyOnLeft(), graph);
-    Set<Set<KeyOrigin>> added = collectOrigins(difference.entriesOnlyOnRight(), oldGraph);
+    Set<Set<KeyOrigin>> added =
+        collectOrigins(
+            Maps.filterKeys(difference.entriesOnlyOnRight(), id -> renames.findOldNode(id) == null),
+            oldGraph);
     return !difference.entriesDiffering().isEmpty()
         || (!deleted.isEmpty() && !added.isEmpty() && Sets.union(deleted, added).size() > 1);
   }

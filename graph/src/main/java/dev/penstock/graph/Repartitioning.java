@@ -22,6 +22,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class Repartitioning {
   private final Graph oldGraph;
+  private final Renames renames;
   private final ToLongBiFunction<String, Long> keyAllocator;
 
   /** The nodes that get another count, by their key before this pass. */
@@ -33,7 +34,8 @@ final class Repartitioning {
   private final List<PlanSummary.Instances> instances = new ArrayList<>();
 
   /** {@code keyAllocator} returns an unused key for a node id. */
-  Repartitioning(Graph oldGraph, ToLongBiFunction<String, Long> keyAllocator) {
+  Repartitioning(Graph oldGraph, Renames renames, ToLongBiFunction<String, Long> keyAllocator) {
+    this.renames = renames;
     this.oldGraph = oldGraph;
     this.keyAllocator = keyAllocator;
   }
@@ -139,7 +141,7 @@ final class Repartitioning {
   private boolean isRekeyedSort(Graph graph, GraphNode node, GraphNode old) {
     return node.getLogic().hasSort()
         && old.getLogic().hasSort()
-        && RelayKeys.changesKeys(oldGraph, old, graph, node);
+        && RelayKeys.changesKeys(oldGraph, old, graph, node, renames);
   }
 
   /** Returns whether the change repartitions or deletes the start of an input stream. */

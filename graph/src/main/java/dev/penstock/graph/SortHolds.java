@@ -48,7 +48,29 @@ final class SortHolds {
         && node.stateId() == old.stateId()
         && canForward(node.getLogic())
         && Objects.equals(old.getLogic().holdingStep(), node.getLogic().holdingStep())
-        && listInputLogKeys(oldGraph, change).equals(listInputLogKeys(graph, change))
+        && keepsInput(oldGraph, graph, change);
+  }
+
+  /**
+   * Returns whether the junction of {@code change} is in scope only for an edit upstream. Its
+   * version of the held records then treats an open window or a sort like the current one.
+   */
+  static boolean hasUnchangedHolder(Graph oldGraph, Graph graph, FlowChange change) {
+    FlowNode old = Objects.requireNonNull(change.oldNode());
+    FlowNode node = change.newNode();
+    return node != null
+        && old.holdsRows()
+        && node.stateId() == old.stateId()
+        && node.nodeId().equals(old.nodeId())
+        && node.logicJson().equals(old.logicJson())
+        && node.inputSchema().equals(old.inputSchema())
+        && node.outputSchema().equals(old.outputSchema())
+        && keepsInput(oldGraph, graph, change)
+        && !canMoveKeys(oldGraph, graph, old.nodeKey());
+  }
+
+  private static boolean keepsInput(Graph oldGraph, Graph graph, FlowChange change) {
+    return listInputLogKeys(oldGraph, change).equals(listInputLogKeys(graph, change))
         && !losesIngestor(oldGraph, graph, change.ingestorKey());
   }
 

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * leading it there. That lasts until the change has retired. It <i>arrives</i> if a sort starts or
  * continues after a drain to lead it there. The order is interrupted where an ingestor arrives
  * while it departs, or where it arrives from another path at a sort from which one departs to
- * another path, because those paths wait for each other.
+ * another path, because those paths wait for each other. A sink that gets a sort's records through
+ * another keyed relay waits for the held ones too, so that is both a departure and an arrival.
  */
 public final class SortInterruptions {
   /** Stands for every added or deleted ingestor, because one can replace another. */
@@ -38,13 +39,25 @@ public final class SortInterruptions {
   /**
    * The unretired segments of one flow at a sink.
    *
-   * @param ingestorIds includes those that renames have given them since
+   * @param ingestorIds the ids after all renames since
    * @param isAwaited whether a segment of another stream waits for the stream's
    */
   public record Backlog(long streamKey, Set<String> ingestorIds, boolean isAwaited) {}
 
-  /** The ingestors that depart from or arrive at {@code sort}, with the keys of their records. */
-  private record Move(GraphNode sort, Map<String, Set<Field>> keysByIngestor, boolean isDrained) {}
+  /**
+   * The ingestors that depart from or arrive at {@code sort}, with the keys of their records.
+   *
+   * @param streamKeys the streams, of the sort or its keyed relays, that a sink leaves or joins
+   */
+  private record Move(
+      GraphNode sort,
+      Map<String, Set<Field>> keysByIngestor,
+      boolean isDrained,
+      Set<Long> streamKeys) {
+    Move(GraphNode sort, Map<String, Set<Field>> keysByIngestor, boolean isDrained) {
+      this(sort, keysByIngestor, isDrained, Set.of());
+    }
+  }
 
   private final Graph base;
   private final Graph graph;
@@ -154,23 +167,36 @@ public final class SortInterruptions {
           List<GraphNode> sorts = SortedPaths.findSorts(base, backlog.streamKey);
           Map<String, Set<Field>> departed =
               backlog.ingestorIds.stream().collect(Collectors.toMap(id -> id, _ -> keys));
+          Map<String, Set<Field>> disconnected = new HashMap<>(departed);
           if (sorts.stream().anyMatch(sort -> isSameSort(sort, arrival.sort))) {
             GraphNode own = Objects.requireNonNull(findSortVersion(base, arrival.sort));
-            departed.keySet().removeAll(listIngestorIds(base, own.nodeKey()));
+            disconnected.keySet().removeAll(listIngestorIds(base, own.nodeKey()));
           }
-          return sorts.stream().map(sort -> new Move(sort, departed, false));
+          return sorts.stream()
+              .map(sort ->
+                  new Move(
+                      sort,
+                      isSameSort(sort, arrival.sort) ? departed : disconnected,
+                      false,
+                      Set.of(backlog.streamKey)));
         });
   }
 
   /** No key has an order across a change that gives its ingestor's records another key. */
   private boolean isInterrupted(Move departure, Move arrival) {
-    if (isSameSort(departure.sort, arrival.sort)) {
+    if (isSameSort(departure.sort, arrival.sort) && !changesStream(departure, arrival)) {
       return departure.isDrained
           && !Collections.disjoint(flattenKeys(departure), flattenKeys(arrival));
     }
     return !departure.keysByIngestor.isEmpty()
         && !arrival.keysByIngestor.isEmpty()
         && !Collections.disjoint(listLineageKeys(departure), listLineageKeys(arrival));
+  }
+
+  private static boolean changesStream(Move departure, Move arrival) {
+    return !departure.streamKeys.isEmpty()
+        && !arrival.streamKeys.isEmpty()
+        && !departure.streamKeys.equals(arrival.streamKeys);
   }
 
   private @Nullable String findExchange() {
@@ -224,7 +250,8 @@ public final class SortInterruptions {
 
   /**
    * Returns a function from a destination of {@code sort} in {@code version} to the ingestors that
-   * the sort does not lead there in {@code other}. After a drain, those are all.
+   * the sort does not lead there in {@code other} through the same streams. After a drain, those
+   * are all.
    */
   private Function<GraphNode, Move> compareVersions(
       Graph version, GraphNode sort, Graph other, boolean isDrained) {
@@ -237,10 +264,34 @@ public final class SortInterruptions {
     Map<String, Set<Field>> keysByIngestor = new HashMap<>(all.keysByIngestor);
     keysByIngestor.keySet().removeIf(id -> sharedIds.contains(newIds.getOrDefault(id, id)));
     Move some = new Move(sort, keysByIngestor, false);
+    List<GraphNode> otherDestinations = SortedPaths.findDestinations(other, counterpart);
     Predicate<GraphNode> isShared =
-        Destinations.matchAny(
-            SortedPaths.findDestinations(other, counterpart), Destinations::listOrderKeys);
-    return destination -> isShared.test(destination) ? some : all;
+        Destinations.matchAny(otherDestinations, Destinations::listOrderKeys);
+    SetMultimap<String, Long> otherStreamKeys = HashMultimap.create();
+    for (GraphNode node : otherDestinations) {
+      Set<Long> streamKeys = findSortedStreamKeys(other, counterpart, node);
+      Destinations.listOrderKeys(node).forEach(key -> otherStreamKeys.putAll(key, streamKeys));
+    }
+    return destination -> {
+      Set<Long> streamKeys = findSortedStreamKeys(version, sort, destination);
+      Destinations.listOrderKeys(destination)
+          .forEach(key -> streamKeys.removeAll(otherStreamKeys.get(key)));
+      return isShared.test(destination) && streamKeys.isEmpty()
+          ? some
+          : new Move(sort, all.keysByIngestor, false, streamKeys);
+    };
+  }
+
+  /**
+   * Returns the streams through which {@code destination} reads {@code sort} if it is an emitter.
+   * Another stream before keyed state drains the sort.
+   */
+  private static Set<Long> findSortedStreamKeys(
+      Graph version, GraphNode sort, GraphNode destination) {
+    return version.getExecutedFlows(destination.nodeKey()).inputs().keySet().stream()
+        .filter(
+            key -> destination.sink() != null && SortedPaths.findSorts(version, key).contains(sort))
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private List<GraphNode> findDestinations(Graph version, GraphNode sort, boolean isDrained) {

@@ -52,7 +52,9 @@ final class SortedPaths {
         sort,
         node ->
             (node.getLogic().hasWindow() && isSplit.test(node))
-                || parseTimeouts(node).covers(timeouts));
+                || (node.getLogic().hasSort()
+                    ? parseTimeouts(node).coversMaxHoldTime(timeouts)
+                    : parseTimeouts(node).covers(timeouts)));
   }
 
   /** Returns the sorts whose order the stream {@code streamKey} has, also behind keyed relays. */

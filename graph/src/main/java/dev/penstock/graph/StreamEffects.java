@@ -33,13 +33,14 @@ final class StreamEffects {
 
   private final Set<Long> receivingKeys;
   private final LongPredicate isOnlyRepartitioned;
+  private final boolean requiresOrder;
   private final Set<Long> visitedKeys = new HashSet<>();
   private final Set<Long> drainedKeys = new HashSet<>();
   private final Map<String, Set<String>> ingestorIdsByGate = new TreeMap<>();
 
   /**
    * {@code isOnlyRepartitioned} tests whether the inputs of a node differ at most in their
-   * partition counts.
+   * partition counts. {@code requiresOrder} is false with {@code allowReorder}.
    */
   StreamEffects(
       Graph oldGraph,
@@ -47,7 +48,9 @@ final class StreamEffects {
       WindowSplits splits,
       Renames renames,
       Set<Long> receivingKeys,
-      LongPredicate isOnlyRepartitioned) {
+      LongPredicate isOnlyRepartitioned,
+      boolean requiresOrder) {
+    this.requiresOrder = requiresOrder;
     this.isOnlyRepartitioned = isOnlyRepartitioned;
     this.oldGraph = oldGraph;
     this.splits = splits;
@@ -263,7 +266,16 @@ final class StreamEffects {
     return oldGraph.getNodeByKey(change.ingestorKey()).getLogic().reordersRecords()
         && ((old.holdsRows() || old.stateId() == 0)
             ? SortHolds.forwardsHeldRecords(oldGraph, graph, change, splits.isSplit(old.nodeKey()))
+                || joinsUnchangedHolder(change)
             : SortHolds.acceptsHeldRecords(oldGraph, graph, change, parentKeys));
+  }
+
+  /** As before a split, a sort is still drained where {@link #prefersDrain}. */
+  private boolean joinsUnchangedHolder(FlowChange change) {
+    return !splits.isSplit(change.nodeKey())
+        && SortHolds.hasUnchangedHolder(oldGraph, graph, change)
+        && !SortedPaths.findSorts(oldGraph, change.ingestorKey()).stream()
+            .allMatch(this::prefersDrain);
   }
 
   /** Drains the inputs whose older rows the node {@code key} cannot keep under their revision. */
@@ -284,10 +296,15 @@ final class StreamEffects {
       } else if (splits.isSplit(key)) {
         // A drain adds no parts to the windows, so a replay can repeat their ids.
         SortedPaths.findSorts(oldGraph, inputKey).stream()
-            .filter(this::hasUnobservedDrain)
+            .filter(this::prefersDrain)
             .forEach(sort -> drainStream(sort.nodeKey()));
       }
     }
+  }
+
+  /** Returns whether the change may drain {@code sort}, which a replay can repeat exactly. */
+  private boolean prefersDrain(GraphNode sort) {
+    return !requiresOrder || hasUnobservedDrain(sort);
   }
 
   /**

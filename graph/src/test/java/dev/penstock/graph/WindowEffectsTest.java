@@ -236,6 +236,22 @@ class WindowEffectsTest {
   }
 
   @Test
+  void holdsASortWhoseIngestorsWithDifferentKeysAreRenamed() {
+    String ingestor = INGESTOR.replace("'time':", "'feeder':'string','time':");
+    String other = ingestor.replace("'key':'meter'", "'key':'feeder'");
+    graph.commit(put("p.c", ingestor), put("p.d", other), putJunction("p.sort", SORT, "c", "d"));
+
+    assertThat(
+            commit(
+                Operation.delete("p.c"),
+                Operation.delete("p.d"),
+                put("p.e", "{'renamedFrom':'c'," + ingestor.substring(1)),
+                put("p.f", "{'renamedFrom':'d'," + other.substring(1)),
+                putJunction("p.sort", SORT, "e", "f")))
+        .containsExactly("HOLD p.sort []");
+  }
+
+  @Test
   void startsANewStreamWhenARelayGivesASortAnOverwrittenKey() {
     String relay = "{'kind':'relay','inputs':['%s'],'key':'meter'}";
     graph.commit(put("p.c", INGESTOR), putJunction("p.sort", SORT, "c"));

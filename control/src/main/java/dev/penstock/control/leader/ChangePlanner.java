@@ -110,6 +110,7 @@ final class ChangePlanner {
             .environment
             .planner()
             .withRestorations(context.state.getHistory().findRestorations(request.operations()))
+            .withRequiredOrder(request.requiresOrder())
             .withSharedSlots(
                 context.state.getServers().stream()
                     .anyMatch(server -> server.info().extraShardCount() > 0));

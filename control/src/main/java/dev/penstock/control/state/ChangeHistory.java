@@ -180,6 +180,15 @@ public final class ChangeHistory {
     return ids;
   }
 
+  /** Returns the id that a node of {@code revision} has after all later renames. */
+  String findCurrentId(String nodeId, long revision) {
+    String id = nodeId;
+    for (ChangeRecord change : copyCommittedAfter(revision)) {
+      id = Objects.requireNonNull(change.view().plan()).invertRenames().getOrDefault(id, id);
+    }
+    return id;
+  }
+
   /**
    * Returns the current ids of the nodes that {@code ingestorId} has had in scope from {@code
    * revision} until its deletion.

@@ -41,22 +41,26 @@ public final class SinkBacklogs {
     List<Backlog> backlogs = new ArrayList<>();
     for (OrderGroup group : groups) {
       for (FlowId id : state.flows.getClosedIds(group)) {
-        long closeRevision =
-            state
-                .flows
-                .get(id)
-                .getSegment(state.flows.getClosedRevisions(id, group.findDestination()).getFirst())
-                .closeRevision();
         backlogs.add(
             new Backlog(
                 id.ingestorKey(),
-                state.history.followRenames(
-                    state.flows.get(id).collectIngestorIds(group.findDestination(), true),
-                    closeRevision),
+                collectCurrentIds(id, group),
                 awaitedKeys.contains(id.ingestorKey())));
       }
     }
     return backlogs;
+  }
+
+  /** Returns the current ids of the ingestors of the flow's closed segments in {@code group}. */
+  private Set<String> collectCurrentIds(FlowId id, OrderGroup group) {
+    FlowRecord flow = state.flows.get(id);
+    Set<String> ids = new HashSet<>();
+    for (long revision : state.flows.getClosedRevisions(id, group.findDestination())) {
+      for (String ingestorId : flow.getIngestorIds(flow.getSegment(revision))) {
+        ids.add(state.history.findCurrentId(ingestorId, revision));
+      }
+    }
+    return ids;
   }
 
   /** Only a flow that has or gets a backlog can be awaited in turn, so only its waits count. */

@@ -25,4 +25,9 @@ public record HoldTimeouts(long idleNanos, long maxHoldNanos) {
   public boolean covers(HoldTimeouts other) {
     return idleNanos >= other.idleNanos && maxHoldNanos >= other.maxHoldNanos;
   }
+
+  /** Also covers a key that is idle here while {@code other} receives and holds its records. */
+  public boolean coversMaxHoldTime(HoldTimeouts other) {
+    return Math.min(idleNanos, maxHoldNanos) >= other.maxHoldNanos;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
@@ -55,10 +56,11 @@ final class SortedOrderTest {
   @ValueSource(strings = {"emitter", "sort", "failover"})
   void holdsRecordsBeforeAKeyedRelay(String edit) {
     createSort(SORT);
-    applyChange(
-        createKeyedRelay("sort"),
-        createJunction("count", "'spread'", COUNTER),
-        createEmitter("out", "count"));
+    cluster.applyChange(
+        List.of(
+            createKeyedRelay("sort"),
+            createJunction("count", "'spread'", COUNTER),
+            createEmitter("out", "count")));
     cluster.appendTimes("p.a", 0, 2);
     applyChange(
         edit.equals("sort")
@@ -105,10 +107,7 @@ final class SortedOrderTest {
         createJunction("totals", "'sort'", window.formatted(100)),
         SequencedCluster.createEmitter("p.out", "data-2", "totals", 2));
     if (failsOver) {
-      cluster
-          .simulation
-          .getServer(cluster.getNode("p.totals").instances().getFirst().primary())
-          .kill();
+      killPrimary("p.totals");
     }
     cluster.appendTimes("p.a", 1, 3);
     cluster.simulation.runFor(Duration.ofMinutes(5));
@@ -192,7 +191,13 @@ final class SortedOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"sort, 59s, true", "sort, 60s, false", "window, 59s, true", "window, 60s, false"})
+  @CsvSource({
+    "sort, 59s, true",
+    "sort, 60s, true",
+    "sort, 1d, false",
+    "window, 59s, true",
+    "window, 60s, false"
+  })
   void refusesADrainBeforeAStepWithAShorterTimeout(String type, String timeout, boolean isRefused) {
     createSort(SORT);
     String step =
@@ -239,6 +244,136 @@ final class SortedOrderTest {
     applyChange(departure);
     assertThat(awaitSeconds()).containsExactly(5L);
     applyChange(arrival);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sort, spread", "spread, sort", "spread, sibling", "spread, next"})
+  void refusesToMoveASinkToAnotherStreamOfItsSort(String oldInput, String newInput) {
+    createSort(SORT);
+    cluster.applyChange(
+        List.of(
+            createKeyedRelay("sort"),
+            createKeyedRelay("sibling", "sort"),
+            createKeyedRelay("next", "spread"),
+            createEmitter("out", oldInput)));
+
+    assertThat(submitChange(createEmitter("out", newInput)))
+        .isNotNull()
+        .extracting(ChangeView.Refusal::detail)
+        .asString()
+        .contains("the sort in p.sort holds", "allowReorder=true");
+  }
+
+  @Test
+  void refusesToAddASinkToARelayOfItsFormerSortUntilItsBacklogHasRetired() {
+    createSort(SORT);
+    cluster.appendTimes("p.a", 5);
+    applyChange(Operation.delete("p.out"));
+    Operation[] arrival = {createKeyedRelay("sort"), createEmitter("again", "spread")};
+
+    assertThat(submitChange(arrival)).isNotNull();
+    assertThat(awaitSeconds()).containsExactly(5L);
+    applyChange(arrival);
+  }
+
+  @Test
+  void acceptsAnotherSortedIngestorOfASinkAfterARename() {
+    createSort(SORT);
+    cluster.appendTimes("p.a", 5);
+    applyChange(
+        Operation.delete("p.a"),
+        createNode("p.renamed", "data-1", INGESTOR + ", 'renamedFrom': 'a'"),
+        createJunction("sort", "'renamed'", SORT));
+
+    applyChange(
+        createNode("p.b", "data-1", INGESTOR),
+        createJunction("south", "'b'", SORT),
+        createEmitter("southOut", "south"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsRecordsBeforeASecondSortThroughAnEditUpstream(boolean failsOver) {
+    createSort(SORT);
+    cluster.applyChange(
+        List.of(
+            createJunction("second", "'sort'", SORT),
+            createJunction("count", "'second'", COUNTER),
+            createEmitter("out", "count")));
+    cluster.appendTimes("p.a", 0, 2);
+    applyChange(createJunction("sort", "'a'", FILTER + ", " + SORT));
+    if (failsOver) {
+      killPrimary("p.second");
+    }
+    // The key stays active in the first sort for longer than the idleTimeout of the second.
+    for (int i = 0; i < 3; i++) {
+      cluster.appendTimes("p.a", 3);
+      cluster.simulation.runFor(Duration.ofSeconds(25));
+    }
+    cluster.appendTimes("p.a", 1);
+    cluster.simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(awaitSeconds()).containsExactly(0L, 1L, 2L, 3L, 3L, 3L);
+    assertThat(listCounts()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+    assertRetired();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsHeldRecordsToAnOpenSessionThroughAnEditUpstream(boolean failsOver) {
+    String session =
+        "{'window': {'time': 'time', 'gap': '30s', 'idleTimeout': '30s', 'aggregates': {'n': {'sum': '1'}}}}";
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createJunction("sort", "'a'", SORT),
+        createJunction("totals", "'sort'", session),
+        createEmitter("out", "totals"));
+    cluster.appendTimes("p.a", 0, 20);
+    applyChange(createJunction("sort", "'a'", FILTER + ", " + SORT));
+    if (failsOver) {
+      killPrimary("p.totals");
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(40));
+    cluster.appendTimes("p.a", 10, 30, 100);
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(cluster.getOutputs())
+        .extracting(output -> output.fields().get("n"))
+        .containsExactly(4L, 1L);
+    assertRetired();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainsAnObservedSortBeforeASplitOnlyWithAllowReorder(boolean allowsReorder) {
+    createSort(SORT);
+    applyChange(createJunction("totals", "'sort'", WINDOW));
+    cluster.appendTimes("p.a", 5);
+    Operation edit = createJunction("sort", "'a'", FILTER + ", " + SORT);
+    if (allowsReorder) {
+      cluster.applyChange(List.of(edit));
+    } else {
+      applyChange(edit);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(listSeconds()).hasSize(allowsReorder ? 1 : 0);
+  }
+
+  @Test
+  void sortsRecordsForASinkThatJoinsAfterADrain() {
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createJunction("sort", "'a'", SORT),
+        createJunction("totals", "'sort'", WINDOW));
+    cluster.appendTimes("p.a", 1, 5);
+    applyChange(createJunction("sort", "'a'", FILTER + ", " + SORT));
+    applyChange(createEmitter("out", "sort"));
+    cluster.appendTimes("p.a", 4, 3, 6);
+    List<Long> seconds = awaitSeconds();
+
+    assertThat(seconds).containsExactlyInAnyOrder(3L, 4L, 6L);
+    expectFailure("sorts7-3", () -> assertThat(seconds).isSorted());
   }
 
   @Test
@@ -299,6 +434,8 @@ final class SortedOrderTest {
 
     assertThat(submitChange(revert).detail()).contains("allowReorder=true");
     assertThat(awaitSeconds()).containsExactly(500L);
+    applyChange(createJunction("south", "'b'", SORT));
+    applyChange(revert);
   }
 
   @Test
@@ -357,10 +494,18 @@ final class SortedOrderTest {
   }
 
   private static Operation createKeyedRelay(String input) {
+    return createKeyedRelay("spread", input);
+  }
+
+  private static Operation createKeyedRelay(String name, String input) {
     return createNode(
-        "p.spread",
+        "p." + name,
         "data-8",
         "'kind': 'relay', 'key': 'key', 'partitions': 3, 'inputs': ['%s']".formatted(input));
+  }
+
+  private void killPrimary(String nodeId) {
+    cluster.simulation.getServer(cluster.getNode(nodeId).instances().getFirst().primary()).kill();
   }
 
   private void assertRetired() {

@@ -147,8 +147,9 @@ final class StreamRules {
       return false;
     }
     if (node.hasWindow()) {
-      // A sort drains if only windows would observe that.
+      // A sort drains with allowReorder, or if only windows would observe that.
       return hasObserver(graph, graph.nodes.get(sortIndex))
+          && !history.reorderingRevisions.contains(revision)
           && !history.keepingRevisions.contains(revision)
           && !node.logic().hasCounter()
           && graph.findDownstream(node.index()).stream()
