@@ -8,6 +8,6 @@
 
 **Fix.** A part has at least the ingest time of the latest record of its key.
 
-**Test.** `SortedOrderTest.acceptsTheSplitWindowsOfAStreamWhoseTimeHasNotStarted`.
+**Test.** `SortedOrderTest.acceptsTheSplitWindowsBehindAPausedInputOfAKeyedRelay`. `acceptsTheSplitWindowsOfAStreamWhoseTimeHasNotStarted` also passes without the fix.
 
 **Why no generator reached it.** Simulated event times start at 0, so none is ahead of an ingest time of 0.

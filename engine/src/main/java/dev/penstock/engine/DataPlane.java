@@ -273,7 +273,8 @@ public final class DataPlane implements SliceConsumer {
       case LogRequest.RequestHeartbeat heartbeat ->
           findPartitionWriter(heartbeat.logId())
               .ifPresentOrElse(
-                  PartitionWriter::appendHeartbeat, () -> tasks.forwardHeartbeat(heartbeat));
+                  writer -> writer.appendHeartbeat(heartbeat.releasesHeldRows()),
+                  () -> tasks.forwardHeartbeat(heartbeat));
       case LogRequest.PaceEntries pacing ->
           findPartitionWriter(pacing.logId())
               .ifPresentOrElse(

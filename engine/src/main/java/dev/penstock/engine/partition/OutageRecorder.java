@@ -82,7 +82,7 @@ final class OutageRecorder {
     timer = loop.schedule(periodNanos, this::startRound);
     long headNanos = writer.getState().getStream(log.getLogId()).head().ingestTimeNanos();
     if (entries.getIngestTimeNanos() - headNanos >= periodNanos / 2) {
-      entries.appendHeartbeat();
+      entries.appendHeartbeat(false);
     }
     if (watch.partitionCount() > 1 && state.getLogic() != null && !isReading) {
       isReading = true;

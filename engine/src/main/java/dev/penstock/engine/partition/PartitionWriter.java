@@ -20,6 +20,7 @@ import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.operator.Outage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
@@ -258,14 +259,22 @@ public final class PartitionWriter {
     return createOrigin().ingestTimeNanos();
   }
 
-  /** Appends an entry without records. Later records have at least its ingest time. */
-  public void appendHeartbeat() {
+  /**
+   * Appends an entry without records. Later records have at least its ingest time.
+   *
+   * @param releasesHeldRows overrides {@code maxBacklog}, because the backlog can wait for those
+   *     rows. Such entries are so far apart that a {@code silence} still sees an outage
+   */
+  public void appendHeartbeat(boolean releasesHeldRows) {
     Origin origin = createOrigin();
-    long idleNanos =
-        origin.ingestTimeNanos() - state.getStream(partitionId).head().ingestTimeNanos();
-    if (idleNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
+    long headNanos = state.getStream(partitionId).head().ingestTimeNanos();
+    boolean overridesLimit =
+        releasesHeldRows
+            && new Outage(headNanos, origin.ingestTimeNanos())
+                .exceedsHeartbeatGap(log.getItem().silenceWatch().intervalNanos());
+    if (origin.ingestTimeNanos() - headNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
         && state.getPartition().getLogic() != null
-        && !log.isBacklogFull(partitionId)
+        && (overridesLimit || !log.isBacklogFull(partitionId))
         && !log.isLogFull()
         && !commits.isStalled()) {
       appendRecords(origin, origin.firstRecordNumber(), EntryBody.EMPTY, List.of());

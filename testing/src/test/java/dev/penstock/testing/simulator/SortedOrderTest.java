@@ -360,6 +360,44 @@ final class SortedOrderTest {
     assertThat(listSeconds()).hasSize(allowsReorder ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sort", "spread"})
+  void releasesHeldRecordsWhileTheSinkThatAwaitsThemFillsTheIngestor(String oldInput) {
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR + ", 'partitions': 1, 'maxBacklog': '64KiB'"),
+        createJunction("sort", "'a'", SORT),
+        createKeyedRelay("sort"),
+        createEmitter("out", oldInput));
+    cluster.appendTimes("p.a", 5);
+    applyChange(createEmitter("out", "a"));
+    cluster.appendRecords("p.a", List.of("x".repeat(128 << 10)));
+
+    assertThat(awaitSeconds()).hasSize(2).startsWith(5L);
+    assertRetired();
+  }
+
+  @Test
+  void acceptsTheSplitWindowsBehindAPausedInputOfAKeyedRelay() {
+    String window = WINDOW.replace("'60s'", "'1s', 'idleTimeout': '1h'");
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createNode("p.b", "data-1", INGESTOR),
+        createJunction("east", "'a'", ""),
+        createJunction("west", "'b'", ""),
+        createKeyedRelay("east', 'west"),
+        createJunction("totals", "'spread'", window),
+        createJunction("sort", "'totals'", SORT.replace("}}", ", 'maxClockSkew': '5s'}}")),
+        createEmitter("out", "sort"));
+    cluster.setPaused("p.west", true);
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    long seconds = 1_800_000_030;
+    cluster.appendTimes("p.a", seconds);
+    applyChange(createJunction("east", "'a'", FILTER));
+    cluster.setPaused("p.west", false);
+
+    assertThat(awaitSeconds()).containsExactly(seconds);
+  }
+
   @Test
   void sortsRecordsForASinkThatJoinsAfterADrain() {
     applyChange(
