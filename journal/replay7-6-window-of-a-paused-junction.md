@@ -12,7 +12,7 @@ Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`
 
 Cost: That refusal, which an unavailable or disconnected partition can cause too.
 
-Limits, which no test shows: The check of each partition omits a junction with several instances and no keyed relay, whose partitions get heartbeats independently. That needs a sweep for each partition, which is not built.
-It misses a pause that starts within two heartbeat intervals of the idle timeout. No check applies after the start of an earlier replay, because that replay's rows caused no heartbeats.
+Still open: The check of each partition omits a junction with several instances and no keyed relay, whose partitions get heartbeats independently. That needs a sweep for each partition, which is not built.
+It misses a pause that starts within two heartbeat intervals of the idle timeout, if another partition has records (the expected failure `repricesOrRefusesAWindowThatBecameIdleJustAfterAPause`). No check applies after the start of an earlier replay, because that replay's rows caused no heartbeats.
 
 Generator: `ReplayGraph` has no idle key before later state. That gap is open.

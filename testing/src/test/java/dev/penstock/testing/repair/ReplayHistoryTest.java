@@ -2,6 +2,7 @@ package dev.penstock.testing.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -518,7 +519,7 @@ class ReplayHistoryTest extends ReplayFixture {
   void repricesAWindowThatBecameIdleWhileItsJunctionWasPaused() throws Exception {
     Graph graph = new Graph("pausedWindow", TOTAL);
 
-    graph.replayExactly(repricePausedWindow(graph, null));
+    graph.replayExactly(repricePausedWindow(graph, "4s", null));
 
     graph.assertTotals(20L, 2020L);
   }
@@ -528,16 +529,38 @@ class ReplayHistoryTest extends ReplayFixture {
     Graph graph = new Graph("pausedShared", TOTAL);
     graph.cleanInputs = "source, other";
 
-    graph.assertUntouched(repricePausedWindow(graph, "other"), "became idle");
+    graph.assertUntouched(repricePausedWindow(graph, "4s", "other"), "became idle");
+  }
+
+  /** The window becomes idle within two heartbeat intervals of its partition's last entry. */
+  @Test
+  void repricesOrRefusesAWindowThatBecameIdleJustAfterAPause() throws Exception {
+    Graph graph = new Graph("pausedLate", TOTAL);
+    graph.cleanInputs = "source, other";
+    String badRevision = repricePausedWindow(graph, "1s", "other");
+
+    Pipeline.Result result =
+        graph.pipeline.runCommand(
+            "replay", "pausedLate.out", "--from-revision", badRevision, "--rebuild-state", "--yes");
+
+    KnownBugs.expectFailure(
+        "replay7-6",
+        () -> {
+          if (result.exitCode() == 0) {
+            graph.assertTotals(20L, 2020L);
+          } else {
+            assertThat(result.err()).contains("became idle");
+          }
+        });
   }
 
   /**
    * Returns the revision of a later bad change. {@code activeIngestor} gets a filtered record at
    * the end of the pause, unless it is null.
    */
-  private String repricePausedWindow(Graph graph, @Nullable String activeIngestor)
-      throws Exception {
-    String nodes = PRICED_WINDOW.replace("1h", "4s");
+  private String repricePausedWindow(
+      Graph graph, String idleTimeout, @Nullable String activeIngestor) throws Exception {
+    String nodes = PRICED_WINDOW.replace("1h", idleTimeout);
     graph.stepInputs = "priced";
     graph.furtherNodes = nodes.formatted(multiplyValue(10));
     graph.applySteps(PASS);
