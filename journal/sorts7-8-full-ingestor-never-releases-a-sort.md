@@ -6,10 +6,12 @@
 
 **Cause.** A full partition appended no heartbeats. Ingest time stood still, so the sort's timeouts never expired.
 
-**Fix.** A request with `releasesHeldRows` gets its heartbeat despite `maxBacklog`. With a `silence` downstream, those are more than three heartbeat intervals apart, so that the period remains an outage. No test covers that spacing.
+**Fix.** A request with `releasesHeldRows` gets its heartbeat despite `maxBacklog`. Several partitions store the full period as an outage, as before. A single partition's outages are the gaps between its entries, so with a `silence` downstream it spaces these heartbeats by more than three of the longest heartbeat interval (`SilenceWatch.maxIntervalNanos`).
 
-**Test.** `SortedOrderTest.releasesHeldRecordsWhileTheSinkThatAwaitsThemFillsTheIngestor`.
+**Failed attempt.** Spacing by the shortest interval let a second `silence` with a longer `after` count the full period: 1,001 false alerts.
 
-**Cost.** Entries without records can exceed `maxBacklog`. Idle timeouts then expire while the ingestor is full, instead of when it accepts records again.
+**Test.** `SortedOrderTest.releasesHeldRecordsWhileTheSinkThatAwaitsThemFillsTheIngestor`, and `FullIngestorTest`, which also covers `silence`.
+
+**Cost.** Entries without records can exceed `maxBacklog`. Idle timeouts then expire while the ingestor is full, instead of when it accepts records again. With one partition and a `silence`, the release can be late by three intervals (3 s to 3 min), and the rest of the full period after the last such heartbeat counts as available if it is no longer than three intervals.
 
 **Why no generator reached it.** The stream runs limit only the backlogs of junctions and relays.

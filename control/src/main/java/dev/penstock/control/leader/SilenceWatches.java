@@ -7,11 +7,12 @@ import dev.penstock.graph.NodeLogic;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem.SilenceWatch;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /** Finds the ingestors that have a {@code silence} downstream, once for each graph. */
 final class SilenceWatches {
-  private final Map<Long, Long> intervalsByIngestorKey = new HashMap<>();
+  private final Map<Long, LongSummaryStatistics> intervalsByIngestorKey = new HashMap<>();
   private Graph scannedGraph = Graph.EMPTY;
 
   @SuppressWarnings("ReferenceEquality") // A graph is immutable.
@@ -21,10 +22,10 @@ final class SilenceWatches {
       intervalsByIngestorKey.clear();
       graph.listHoldingJunctions().forEach(this::addJunction);
     }
-    Long intervalNanos = intervalsByIngestorKey.get(ingestor.nodeKey());
-    return intervalNanos == null
+    LongSummaryStatistics intervals = intervalsByIngestorKey.get(ingestor.nodeKey());
+    return intervals == null
         ? SilenceWatch.NONE
-        : new SilenceWatch(intervalNanos, ingestor.partitionCount());
+        : new SilenceWatch(intervals.getMin(), ingestor.partitionCount(), intervals.getMax());
   }
 
   private void addJunction(GraphNode junction) {
@@ -34,7 +35,9 @@ final class SilenceWatches {
           Junction.getHeartbeatIntervalNanos(
               Durations.parseNanos(step.properties().path("after").asString()).orElseThrow());
       for (long ingestorKey : scannedGraph.getFlows(junction.nodeId()).keySet()) {
-        intervalsByIngestorKey.merge(ingestorKey, intervalNanos, Math::min);
+        intervalsByIngestorKey
+            .computeIfAbsent(ingestorKey, _ -> new LongSummaryStatistics())
+            .accept(intervalNanos);
       }
     }
   }

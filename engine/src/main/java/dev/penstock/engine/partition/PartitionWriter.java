@@ -24,6 +24,7 @@ import dev.penstock.operator.Outage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
+import dev.penstock.slice.SliceItem.SilenceWatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -263,15 +264,18 @@ public final class PartitionWriter {
    * Appends an entry without records. Later records have at least its ingest time.
    *
    * @param releasesHeldRows overrides {@code maxBacklog}, because the backlog can wait for those
-   *     rows. Such entries are so far apart that a {@code silence} still sees an outage
+   *     rows. A single partition stores no outages, so it spaces such entries until every {@code
+   *     silence} downstream detects the gap as one
    */
   public void appendHeartbeat(boolean releasesHeldRows) {
     Origin origin = createOrigin();
     long headNanos = state.getStream(partitionId).head().ingestTimeNanos();
+    SilenceWatch watch = log.getItem().silenceWatch();
     boolean overridesLimit =
         releasesHeldRows
-            && new Outage(headNanos, origin.ingestTimeNanos())
-                .exceedsHeartbeatGap(log.getItem().silenceWatch().intervalNanos());
+            && (watch.partitionCount() > 1
+                || new Outage(headNanos, origin.ingestTimeNanos())
+                    .exceedsHeartbeatGap(watch.maxIntervalNanos()));
     if (origin.ingestTimeNanos() - headNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
         && state.getPartition().getLogic() != null
         && (overridesLimit || !log.isBacklogFull(partitionId))
