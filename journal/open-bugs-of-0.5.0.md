@@ -9,3 +9,12 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
 - The Java client's `send` refuses large longs after an edit of a field's type. Edits of a source overshoot `maxBacklog`.
 - InfluxDB series may multiply behind `resample`, and Protobuf `bytes` may fill a `string` as base64.
+
+## Checks that reviews found loose
+
+`StreamWindowChecker.mayBeHeldParts` excuses nearly any split behind a sort. `SortRules.mayNeedAllowReorder` excuses every refusal at a sink that once had a path around the sort, and `StreamRules.mustHold`
+allows a drain before a window under `allowReorder`. `SortedOrderTest` no longer checks that an ingestor's return is accepted after retirement. `ReplayHistoryTest` lost the refusal of a split without a barrier.
+
+## A refusal that is too wide
+
+Moving an ingestor between two sorts of one sink needs `allowReorder`, also if it has never had a record, as in the first change of seeds-1b. The planner does not know what a sort holds.
