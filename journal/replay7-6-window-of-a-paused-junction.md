@@ -7,12 +7,13 @@ Cause: The warm-up assumed a heartbeat within two intervals of each idle timeout
 Fix: Before the range, `IdleRowEmitter.getProgressNanos` takes the time from the last entry with records, or heartbeat.
 
 An entry of another partition during the pause would hide it. So `findHeartbeatEndNanos` also finds a partition without heartbeats, and the replay is refused if a window became idle after those ended.
+A first version allowed two further heartbeat intervals, and so missed a window that became idle just after the pause began. The bound is now the last entry itself.
 
-Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`, `refusesTheWindowOfAPausedJunctionIfAnotherIngestorSent`.
+Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`, `refusesTheWindowOfAPausedJunctionIfAnotherIngestorSent`, `refusesAWindowThatBecameIdleJustAfterAPause`.
 
 Cost: That refusal, which an unavailable or disconnected partition can cause too.
 
 Still open: The check of each partition omits a junction with several instances and no keyed relay, whose partitions get heartbeats independently. That needs a sweep for each partition, which is not built.
-It misses a pause that starts within two heartbeat intervals of the idle timeout, if another partition has records (the expected failure `repricesOrRefusesAWindowThatBecameIdleJustAfterAPause`). No check applies after the start of an earlier replay, because that replay's rows caused no heartbeats.
+No check applies after the start of an earlier replay, because that replay's rows caused no heartbeats.
 
 Generator: `ReplayGraph` has no idle key before later state. That gap is open.

@@ -9,8 +9,10 @@ import dev.penstock.core.data.Records;
  *
  * @param startIndex the column of the interval's start
  * @param versionIndex the column of {@code version}, or -1 if every row has the first one
+ * @param omitsLateRows whether the step has also emitted late records, which are no intervals
  */
-public record Intervals(Records records, boolean isWindow, int startIndex, int versionIndex) {
+public record Intervals(
+    Records records, boolean isWindow, int startIndex, int versionIndex, boolean omitsLateRows) {
   public long getStartNanos(int row) {
     return getValue(startIndex, row);
   }
@@ -20,7 +22,7 @@ public record Intervals(Records records, boolean isWindow, int startIndex, int v
   }
 
   public Intervals withRecords(Records replacement) {
-    return new Intervals(replacement, isWindow, startIndex, versionIndex);
+    return new Intervals(replacement, isWindow, startIndex, versionIndex, omitsLateRows);
   }
 
   private long getValue(int columnIndex, int row) {

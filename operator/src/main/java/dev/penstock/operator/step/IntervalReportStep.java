@@ -45,14 +45,18 @@ record IntervalReportStep(
     if (lateIndex < 0) {
       // A resample runs again if a later step fails a row.
       attempt.deferWrite(
-          () -> listener.accept(new Intervals(rows, false, startIndex, versionIndex)));
+          () -> listener.accept(new Intervals(rows, false, startIndex, versionIndex, false)));
     } else {
       long[] lateFlags = ((LongColumn) rows.batch().columns().get(lateIndex)).values();
       int[] windowRows =
           IntStream.range(0, rows.getRowCount()).filter(row -> lateFlags[row] == 0).toArray();
       listener.accept(
           new Intervals(
-              rows.selectRows(windowRows, windowRows.length), true, startIndex, versionIndex));
+              rows.selectRows(windowRows, windowRows.length),
+              true,
+              startIndex,
+              versionIndex,
+              windowRows.length < rows.getRowCount()));
     }
     return input;
   }

@@ -143,8 +143,8 @@ final class IdleRowEmitter {
   }
 
   /**
-   * Returns the ingest time after which {@code holder} held nothing or did not run. Otherwise it
-   * would have requested a heartbeat from the partition whose latest entry is the oldest.
+   * Returns the ingest time up to which all partitions of {@code holder} have entries. A pause can
+   * have started right after it, so no entry proves that a later idle row has left.
    */
   private long findHeartbeatEndNanos(FlowNode holder) {
     long endNanos = Long.MAX_VALUE;
@@ -156,7 +156,7 @@ final class IdleRowEmitter {
           for (FlowGraph.Partition partition : flow.layouts().getLast().partitions()) {
             Long latestNanos = entryNanosByPartition.get(partition.log().logId());
             if (latestNanos != null) {
-              endNanos = Math.min(endNanos, latestNanos + getDelayNanos(holder));
+              endNanos = Math.min(endNanos, latestNanos);
             }
           }
         }

@@ -42,11 +42,14 @@ final class WindowParts implements AutoCloseable {
   /** By window, the {@link Counts} of each split revision. */
   private final StateTable partCounts = store.openTable("parts");
 
-  /** The windows without correctFor whose idle timeout waits for the slowest of several inputs. */
+  /** The windows without correctFor whose emission waits for the slowest of several inputs. */
   private final Set<Long> waitingKeys = new HashSet<>();
 
   /** By the id of such a node, when its idle timeout last divided a window of the replay. */
   private final Map<String, Long> dividedNanosByNodeId = new TreeMap<>();
+
+  /** By the id of such a node, when a record of the replay was last late for it. */
+  private final Map<String, Long> lateNanosByNodeId = new TreeMap<>();
 
   private long surplusCount;
 
@@ -99,6 +102,9 @@ final class WindowParts implements AutoCloseable {
       long nowNanos) {
     if (isOpen && movedParts != null) {
       return;
+    }
+    if (!isDelivered && windows.omitsLateRows() && waitingKeys.contains(node.nodeKey())) {
+      lateNanosByNodeId.put(node.nodeId(), nowNanos);
     }
     long firstSplit = firstSplits.getOrDefault(node.nodeKey(), 0L);
     Batch batch = windows.records().batch();
@@ -156,6 +162,13 @@ final class WindowParts implements AutoCloseable {
       if (dividedNanos >= sinceNanos) {
         context.reportGap(
             "idleTimeout divides a window of %s in the replay. The live junction kept it whole if another input or partition was behind, which no log stores"
+                .formatted(nodeId));
+      }
+    });
+    lateNanosByNodeId.forEach((nodeId, lateNanos) -> {
+      if (lateNanos >= sinceNanos) {
+        context.reportGap(
+            "A record is late for a window of %s in the replay. The live junction added it to that window if another input or partition was behind, which no log stores"
                 .formatted(nodeId));
       }
     });

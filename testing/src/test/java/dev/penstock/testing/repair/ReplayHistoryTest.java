@@ -2,7 +2,6 @@ package dev.penstock.testing.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -417,9 +416,11 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   /** The window leaves without a record, so no entry tells which price it got. */
-  @Test
-  void keepsThePriceOfAnIdleWindow() throws Exception {
-    Graph graph = new Graph("idle", TOTAL);
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "source, other"})
+  void keepsThePriceOfAnIdleWindow(String inputs) throws Exception {
+    Graph graph = new Graph(inputs.equals("source") ? "idle" : "idleShared", TOTAL);
+    graph.cleanInputs = inputs;
     String nodes = PRICED_WINDOW.replace("1h", "1s");
     graph.stepInputs = "priced";
     graph.furtherNodes = nodes.formatted(multiplyValue(10));
@@ -515,6 +516,23 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertUntouched(revision, "idleTimeout divides a window of lagging.step");
   }
 
+  /** The record 2 is late in ingest order, but its live window still waits for the paused input. */
+  @Test
+  void refusesALateRecordOfAWindowThatWaitedForAnotherInput() throws Exception {
+    Graph graph = new Graph("laggingLate", WINDOW);
+    graph.stepInputs = "clean, middle";
+    graph.furtherNodes =
+        "middle: {kind: junction, inputs: [other], steps: [{deduplicate: {fields: [value], within: 1h}}]}";
+    String revision = graph.applySteps(PASS);
+    graph.pipeline.runJson("pause", "laggingLate.middle", "--yes");
+    graph.sendValues("source", 10, 150, 160, 2);
+    Thread.sleep(2000);
+    graph.pipeline.runJson("resume", "laggingLate.middle", "--yes");
+    graph.waitForTotals(12L);
+
+    graph.assertUntouched(revision, "A record is late for a window of laggingLate.step");
+  }
+
   @Test
   void repricesAWindowThatBecameIdleWhileItsJunctionWasPaused() throws Exception {
     Graph graph = new Graph("pausedWindow", TOTAL);
@@ -534,24 +552,11 @@ class ReplayHistoryTest extends ReplayFixture {
 
   /** The window becomes idle within two heartbeat intervals of its partition's last entry. */
   @Test
-  void repricesOrRefusesAWindowThatBecameIdleJustAfterAPause() throws Exception {
+  void refusesAWindowThatBecameIdleJustAfterAPause() throws Exception {
     Graph graph = new Graph("pausedLate", TOTAL);
     graph.cleanInputs = "source, other";
-    String badRevision = repricePausedWindow(graph, "1s", "other");
 
-    Pipeline.Result result =
-        graph.pipeline.runCommand(
-            "replay", "pausedLate.out", "--from-revision", badRevision, "--rebuild-state", "--yes");
-
-    KnownBugs.expectFailure(
-        "replay7-6",
-        () -> {
-          if (result.exitCode() == 0) {
-            graph.assertTotals(20L, 2020L);
-          } else {
-            assertThat(result.err()).contains("became idle");
-          }
-        });
+    graph.assertUntouched(repricePausedWindow(graph, "1s", "other"), "became idle");
   }
 
   /**
