@@ -279,12 +279,15 @@ final class WarmUpEvaluator {
     return findFlow(holder.nodeKey(), rows.getRevision(row));
   }
 
-  /** Returns the version of any flow through the node. All have the same nodes behind it. */
+  /**
+   * Returns the version of a flow through the node. All have the same nodes behind it, but an
+   * ingestor without warm-up records has no former flow, so any former one takes precedence.
+   */
   private Version findFlow(long nodeKey, long revision) {
     Version fallback = null;
     for (FlowGraph flow : context.flows.flows()) {
       Version version = findVersion(flow, revision);
-      if (version.findNode(nodeKey) != null) {
+      if (version.former != null && version.findNode(nodeKey) != null) {
         return version;
       }
       Version current = new Version(flow, null);

@@ -416,11 +416,9 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   /** The window leaves without a record, so no entry tells which price it got. */
-  @ParameterizedTest
-  @ValueSource(strings = {"source", "source, other"})
-  void keepsThePriceOfAnIdleWindow(String inputs) throws Exception {
-    Graph graph = new Graph(inputs.equals("source") ? "idle" : "idleShared", TOTAL);
-    graph.cleanInputs = inputs;
+  @Test
+  void keepsThePriceOfAnIdleWindow() throws Exception {
+    Graph graph = new Graph("idle", TOTAL);
     String nodes = PRICED_WINDOW.replace("1h", "1s");
     graph.stepInputs = "priced";
     graph.furtherNodes = nodes.formatted(multiplyValue(10));
@@ -435,6 +433,28 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.applySteps(PASS);
 
     graph.replayExactly(badRevision);
+    graph.assertTotals(10L, 2010L);
+  }
+
+  /** The other ingestor has no former flow, because it has no records. */
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "other"})
+  void keepsThePriceOfAWindowWithAnEmptyIngestor(String ingestor) throws IOException {
+    Graph graph = new Graph(ingestor + "Only", TOTAL);
+    graph.cleanInputs = "source, other";
+    graph.stepInputs = "priced";
+    graph.furtherNodes = PRICED_WINDOW.formatted(multiplyValue(10));
+    graph.applySteps("{filter: value > 0}");
+    graph.sendValues(ingestor, 1);
+    graph.furtherNodes = PRICED_WINDOW.formatted(multiplyValue(20));
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues(ingestor, 100);
+    graph.applySteps(PASS);
+    graph.waitForTotals(10L);
+
+    graph.replayExactly(badRevision);
+
     graph.assertTotals(10L, 2010L);
   }
 
