@@ -2,7 +2,6 @@ package dev.penstock.testing.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -437,6 +436,28 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertTotals(10L, 2010L);
   }
 
+  /** The other ingestor has no former flow, because it has no records. */
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "other"})
+  void keepsThePriceOfAWindowWithAnEmptyIngestor(String ingestor) throws IOException {
+    Graph graph = new Graph(ingestor + "Only", TOTAL);
+    graph.cleanInputs = "source, other";
+    graph.stepInputs = "priced";
+    graph.furtherNodes = PRICED_WINDOW.formatted(multiplyValue(10));
+    graph.applySteps("{filter: value > 0}");
+    graph.sendValues(ingestor, 1);
+    graph.furtherNodes = PRICED_WINDOW.formatted(multiplyValue(20));
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues(ingestor, 100);
+    graph.applySteps(PASS);
+    graph.waitForTotals(10L);
+
+    graph.replayExactly(badRevision);
+
+    graph.assertTotals(10L, 2010L);
+  }
+
   /** The record 100 leaves by idleTimeout, long before the record 600 follows it. */
   @ParameterizedTest
   @ValueSource(strings = {IDLE_WINDOW, IDLE_SORT})
@@ -515,6 +536,23 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertUntouched(revision, "idleTimeout divides a window of lagging.step");
   }
 
+  /** The record 2 is late in ingest order, but its live window still waits for the paused input. */
+  @Test
+  void refusesALateRecordOfAWindowThatWaitedForAnotherInput() throws Exception {
+    Graph graph = new Graph("laggingLate", WINDOW);
+    graph.stepInputs = "clean, middle";
+    graph.furtherNodes =
+        "middle: {kind: junction, inputs: [other], steps: [{deduplicate: {fields: [value], within: 1h}}]}";
+    String revision = graph.applySteps(PASS);
+    graph.pipeline.runJson("pause", "laggingLate.middle", "--yes");
+    graph.sendValues("source", 10, 150, 160, 2);
+    Thread.sleep(2000);
+    graph.pipeline.runJson("resume", "laggingLate.middle", "--yes");
+    graph.waitForTotals(12L);
+
+    graph.assertUntouched(revision, "A record is late for a window of laggingLate.step");
+  }
+
   @Test
   void repricesAWindowThatBecameIdleWhileItsJunctionWasPaused() throws Exception {
     Graph graph = new Graph("pausedWindow", TOTAL);
@@ -534,24 +572,11 @@ class ReplayHistoryTest extends ReplayFixture {
 
   /** The window becomes idle within two heartbeat intervals of its partition's last entry. */
   @Test
-  void repricesOrRefusesAWindowThatBecameIdleJustAfterAPause() throws Exception {
+  void refusesAWindowThatBecameIdleJustAfterAPause() throws Exception {
     Graph graph = new Graph("pausedLate", TOTAL);
     graph.cleanInputs = "source, other";
-    String badRevision = repricePausedWindow(graph, "1s", "other");
 
-    Pipeline.Result result =
-        graph.pipeline.runCommand(
-            "replay", "pausedLate.out", "--from-revision", badRevision, "--rebuild-state", "--yes");
-
-    KnownBugs.expectFailure(
-        "replay7-6",
-        () -> {
-          if (result.exitCode() == 0) {
-            graph.assertTotals(20L, 2020L);
-          } else {
-            assertThat(result.err()).contains("became idle");
-          }
-        });
+    graph.assertUntouched(repricePausedWindow(graph, "1s", "other"), "became idle");
   }
 
   /**
