@@ -4,7 +4,7 @@ Seed 70170 of `streams` timed out after its faults at a10c7ecf, where it still d
 
 From independent tests of the fixes of 0.5.0, not reduced or not run:
 
-- A keyed relay, a window and an edited total gave wrong totals in an exact replay, in two random pipelines.
+- replay7-10: a keyed relay, a window and an edited total gave 469 instead of 535 in an exact replay, in one of four runs of a random pipeline. That fits a window with the former price, which may still have waited after an edit of `partitions`.
 - A pause alone made a chained window's row late in one random pipeline.
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
 - The Java client's `send` refuses large longs after an edit of a field's type. Edits of a source overshoot `maxBacklog`.
