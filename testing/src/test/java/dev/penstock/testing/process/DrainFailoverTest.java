@@ -70,7 +70,7 @@ final class DrainFailoverTest extends ClusterFixture {
       List<CheckedPipeline> pipelines, List<String> nodeIds, PhaseHolder.Phase phase)
       throws IOException {
     for (int attemptIndex = 0; attemptIndex < MAX_HOLD_COUNT; attemptIndex++) {
-      long slownessCount = countSlownessReports();
+      long slownessCount = cluster.countSlownessReports(VICTIM);
       waitUntil(nodeIds + " are on " + VICTIM, () -> areOnVictim(nodeIds));
       Change change = createChange();
       for (CheckedPipeline pipeline : pipelines) {
@@ -82,22 +82,13 @@ final class DrainFailoverTest extends ClusterFixture {
       if (areOnVictim(nodeIds)) {
         return holder;
       }
-      assertThat(countSlownessReports())
+      assertThat(cluster.countSlownessReports(VICTIM))
           .as("nodeIds=%s left %s, which needs a report of its slowness", nodeIds, VICTIM)
           .isGreaterThan(slownessCount);
       holder.releaseChange();
     }
     throw new AssertionError(
         "nodeIds=%s left %s in each of %d holds".formatted(nodeIds, VICTIM, MAX_HOLD_COUNT));
-  }
-
-  /** Counts how often the leader has found the victim slow, or has missed its heartbeats. */
-  private long countSlownessReports() throws IOException {
-    return cluster
-        .readLog("control-1")
-        .lines()
-        .filter(line -> line.matches(".*Server " + VICTIM + " is (slow|down).*"))
-        .count();
   }
 
   private boolean areOnVictim(List<String> nodeIds) throws IOException {

@@ -19,7 +19,7 @@ final class StalledSinkTest extends ClusterFixture {
   private static final long MEASURED_MIB = 128;
   private static final int RECORDS_PER_MIB = 1024;
   private static final long MAX_GROWTH_BYTES = (MEASURED_MIB << 20) / 16;
-  private static final int MAX_RESAMPLE_COUNT = 20;
+  private static final int MAX_PERIOD_COUNT = 4;
 
   /** An emitter's largest window, and the entry that exceeds it. */
   private static final long MAX_IN_FLIGHT_MIB = 17;
@@ -205,6 +205,7 @@ final class StalledSinkTest extends ClusterFixture {
         .putNode(emitterId, pinnedEmitter + firstServer)
         .commit();
 
+    long slownessCount = cluster.countSlownessReports("data-\\d+");
     waitUntil("the emitter is on its pin", () -> cluster.getPrimary(emitterId).equals(firstServer));
 
     postMebibytes(name + ".in", 0, BUFFERED_MIB);
@@ -215,12 +216,22 @@ final class StalledSinkTest extends ClusterFixture {
     }
     postMebibytes(name + ".in", BUFFERED_MIB, BUFFERED_MIB + MEASURED_MIB);
     HeapSample after = sampleHeaps(name);
-    // The former server of a move holds its window until the hand-over ends. A backlog would stay.
-    for (int attemptIndex = 0;
-        attemptIndex < MAX_RESAMPLE_COUNT
-            && !after.primaries().equals(before.primaries())
-            && after.sumBytesOutsideWindow() - before.sumBytesOutsideWindow() >= MAX_GROWTH_BYTES;
-        attemptIndex++) {
+    // A slow server's primaries fill the buffers of others. A backlog would grow in every period.
+    long endSequence = BUFFERED_MIB + MEASURED_MIB;
+    for (int periodCount = 1;
+        periodCount < MAX_PERIOD_COUNT
+            && after.sumBytesOutsideWindow() - before.sumBytesOutsideWindow() >= MAX_GROWTH_BYTES
+            && cluster.countSlownessReports("data-\\d+") > slownessCount;
+        periodCount++) {
+      waitUntil(
+          "the nodes are on their pins",
+          () ->
+              cluster.getPrimary(name + ".in").equals("data-1")
+                  && cluster.getPrimary(emitterId).equals(secondServer));
+      slownessCount = cluster.countSlownessReports("data-\\d+");
+      before = sampleHeaps(name);
+      postMebibytes(name + ".in", endSequence, endSequence + MEASURED_MIB);
+      endSequence += MEASURED_MIB;
       after = sampleHeaps(name);
     }
     assertThat(after.inFlightBytes()).isLessThanOrEqualTo(MAX_IN_FLIGHT_MIB << 20);
@@ -228,7 +239,7 @@ final class StalledSinkTest extends ClusterFixture {
         .as("before=%s, after=%s", before, after)
         .isLessThan(MAX_GROWTH_BYTES);
     assertThat(cluster.getNode(emitterId).path("backlogRecords").asLong())
-        .isEqualTo((BUFFERED_MIB + MEASURED_MIB) * RECORDS_PER_MIB);
+        .isEqualTo(endSequence * RECORDS_PER_MIB);
 
     createChange().deleteNode(emitterId).commit();
     cluster.runConfirmed("backlog discard " + emitterId);

@@ -271,6 +271,19 @@ final class TestCluster implements AutoCloseable {
     return new ClusterSetup(directory).getConfigFile(name);
   }
 
+  /** Counts how often a leader has found a server that matches {@code namePattern} slow or down. */
+  long countSlownessReports(String namePattern) throws IOException {
+    long count = 0;
+    for (String server : listServers("control")) {
+      count +=
+          readLog(server)
+              .lines()
+              .filter(line -> line.matches(".*Server " + namePattern + " is (slow|down).*"))
+              .count();
+    }
+    return count;
+  }
+
   String readLog(String name) throws IOException {
     return Files.readString(
         directory.resolve("logs").resolve(name + ".log"), StandardCharsets.ISO_8859_1);
