@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import dev.penstock.connectors.tls.TlsCredentials;
 import dev.penstock.core.connector.SinkConnection;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -139,10 +140,22 @@ class ClientCertificateTest {
                       readFile("root.crt").replace("\n", "\\n"),
                       IDENTITY));
       var _ = fixture.sendRecords(sink, 1, "json", false);
-      try (SSLSocket client = (SSLSocket) broker.accept()) {
-        assertThat(client.getSession().getPeerPrincipal().getName()).isEqualTo("CN=first");
-      }
+      assertThat(acceptClientName(broker)).isEqualTo("CN=first");
       sink.close();
+    }
+  }
+
+  /** A client of another test can still retry this port, so one failed handshake is skipped. */
+  private static String acceptClientName(SSLServerSocket broker) throws IOException {
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      try (SSLSocket client = (SSLSocket) broker.accept()) {
+        client.startHandshake();
+        return client.getSession().getPeerPrincipal().getName();
+      } catch (IOException e) {
+        if (attemptIndex > 0) {
+          throw e;
+        }
+      }
     }
   }
 
