@@ -13,10 +13,8 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 ## Checks that reviews found loose
 
 `StreamWindowChecker.mayBeHeldParts` excuses nearly any split behind a sort. `SortRules.mayNeedAllowReorder` excuses every refusal at a sink that once had a path around the sort, and `StreamRules.mustHold`
-allows a drain before a window under `allowReorder`. `SortedOrderTest` no longer checks that an ingestor's return is accepted after retirement. `ReplayHistoryTest` lost the refusal of a split without a barrier.
+allows a drain before a window under `allowReorder`. `ReplayHistoryTest` lost the refusal of a split without a barrier.
 
-## A refusal that is too wide
-
-Moving an ingestor between two sorts of one sink needs `allowReorder`, also if it has never had a record, as in the first change of seeds-1b. The planner does not know what a sort holds.
+## A test that failed once
 
 `ClientCertificateTest.presentsAnEdDsaKeyToAnMqttBroker` failed its first handshake once, and `getSession` hid the cause. A stray client at that port is a guess. The test now skips one failed handshake, and shows the cause of a second.

@@ -10,7 +10,7 @@
 
 **Test.** The four `refuses...` tests of `SortedOrderTest` for a replacement, a shorter timeout, a returning sink and a moved ingestor. `SortRules.mayLeaveSort` no longer excuses a return without `allowReorder`.
 
-**Cost.** A move of an ingestor between two sorts of one sink needs `allowReorder`, also if it is idle: the leader cannot know that it stays idle until the barrier. Disconnect it first, and connect it once that change has retired. The revert of a guard passes the whole rule.
+**Cost.** A move of an ingestor between two sorts of one sink needs `allowReorder`, unless it is [idle](seeds-1b-and-repair-22-refusals-of-harmless-changes.md). Disconnect it first, and connect it once that change has retired. The revert of a guard passes the whole rule.
 
 **Also fixed.** The new check of refusals found that an edit of `partitions` made a known path around a keyed relay count as new (`WindowEffectsTest.reportsNoKnownBypassAgainAtAnEditOfPartitions`).
 

@@ -112,7 +112,8 @@ public final class DataPlane implements SliceConsumer {
             stateExchange,
             endedActivities::addActivity);
     sources = new LocalSources(loop, network, partitions, connectors, reports);
-    preparations = new Preparations(loop, programs, logs, connectors, handovers, tasks, reports);
+    preparations =
+        new Preparations(loop, programs, logs, partitions, connectors, handovers, tasks, reports);
     costReporter = new CostReporter(loop, this::takeCosts, reports);
     logService = logServiceFactory.apply(logs);
     network.addPeerListener((server, _) -> {

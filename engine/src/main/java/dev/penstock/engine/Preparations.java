@@ -4,6 +4,8 @@ import dev.penstock.core.Problem;
 import dev.penstock.core.connector.Connectors;
 import dev.penstock.engine.owner.LocalLogs;
 import dev.penstock.engine.owner.ServingLog;
+import dev.penstock.engine.partition.LocalPartitions;
+import dev.penstock.engine.partition.Partition;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
 import dev.penstock.engine.task.LocalTasks;
@@ -42,6 +44,7 @@ final class Preparations {
   private final EventLoop loop;
   private final Programs programs;
   private final LocalLogs logs;
+  private final LocalPartitions partitions;
   private final Connectors connectors;
   private final TaskHandovers handovers;
   private final LocalTasks tasks;
@@ -52,6 +55,7 @@ final class Preparations {
       EventLoop loop,
       Programs programs,
       LocalLogs logs,
+      LocalPartitions partitions,
       Connectors connectors,
       TaskHandovers handovers,
       LocalTasks tasks,
@@ -59,6 +63,7 @@ final class Preparations {
     this.loop = loop;
     this.programs = programs;
     this.logs = logs;
+    this.partitions = partitions;
     this.connectors = connectors;
     this.handovers = handovers;
     this.tasks = tasks;
@@ -70,6 +75,9 @@ final class Preparations {
     Preparation preparation = new Preparation(item);
     preparations.put(item.preparationId(), preparation);
     item.partitionIds().forEach(preparation::testPartition);
+    item.idleNanosByPartitionId().keySet().forEach(preparation::checkIdleTime);
+    // Only the current primary can commit, and it has every record.
+    item.idleNanosByPartitionId().keySet().forEach(preparation::testPartition);
     new TreeMap<>(item.ingestorJsonByNodeId()).forEach(preparation::checkSource);
     item.peers().forEach(handovers::openSession);
     item.moves().forEach(move -> preparation.releaseActions.add(handovers.announceMove(move)));
@@ -85,7 +93,12 @@ final class Preparations {
   }
 
   void onServing(long logId) {
-    preparations.values().forEach(preparation -> preparation.testPartition(logId));
+    preparations
+        .values()
+        .forEach(preparation -> {
+          preparation.checkIdleTime(logId);
+          preparation.testPartition(logId);
+        });
   }
 
   void collectReports(List<Report> collected) {
@@ -112,6 +125,7 @@ final class Preparations {
     Preparation(SliceItem.Preparation item) {
       this.item = item;
       untestedPartitionIds = new HashSet<>(item.partitionIds());
+      untestedPartitionIds.addAll(item.idleNanosByPartitionId().keySet());
       uncompiledSignatures = new LinkedHashSet<>(item.signatures());
     }
 
@@ -130,6 +144,20 @@ final class Preparations {
               untestedPartitionIds.remove(partitionId);
               scheduleCheck();
             });
+      }
+    }
+
+    void checkIdleTime(long partitionId) {
+      Long idleNanos = item.idleNanosByPartitionId().get(partitionId);
+      Partition partition = partitions.findPartition(partitionId);
+      if (idleNanos == null || partition == null) {
+        return;
+      }
+      if (partition.isIdleFor(idleNanos)) {
+        releaseActions.add(partition.deferRecords(item.preparationId(), item.minBarrierRevision()));
+      } else {
+        errors.add("The partition is not idle: partitionId=" + partitionId);
+        scheduleCheck();
       }
     }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * while it departs, or where it arrives from another path at a sort from which one departs to
  * another path, because those paths wait for each other. A sink that gets a sort's records through
  * another keyed relay waits for the held ones too, so that is both a departure and an arrival.
+ *
+ * <p>A departure interrupts nothing if the sort holds no record of that ingestor, or if the change
+ * resets the sort explicitly.
  */
 public final class SortInterruptions {
   /** Stands for every added or deleted ingestor, because one can replace another. */
@@ -43,6 +47,20 @@ public final class SortInterruptions {
    * @param isAwaited whether a segment of another stream waits for the stream's
    */
   public record Backlog(long streamKey, Set<String> ingestorIds, boolean isAwaited) {}
+
+  /**
+   * A reason to refuse a change.
+   *
+   * @param idleNanosByIngestorKey it does not apply if none of these has had a record for that
+   *     long. If there are none, it always applies
+   */
+  public record Conflict(String detail, Map<Long, Long> idleNanosByIngestorKey) {
+    /** An ingestor stays idle through the change only if it is among {@code barrierKeys}. */
+    public boolean isAvoidable(Collection<Long> barrierKeys) {
+      return !idleNanosByIngestorKey.isEmpty()
+          && Set.copyOf(barrierKeys).containsAll(idleNanosByIngestorKey.keySet());
+    }
+  }
 
   /**
    * The ingestors that depart from or arrive at {@code sort}, with the keys of their records.
@@ -68,15 +86,22 @@ public final class SortInterruptions {
   private final Map<List<Object>, Predicate<GraphNode>> bypassTests = new HashMap<>();
   private final Map<Graph, SetMultimap<String, Long>> streamKeysBySink = new HashMap<>();
 
-  // Both have identity keys.
+  // All have identity keys.
   private final Set<Long> drainedKeys = new HashSet<>();
   private final Set<Long> splitKeys;
+  private final Set<Long> resetKeys;
+
+  private final Map<Long, Long> idleNanosByIngestorKey = new TreeMap<>();
+  private final Map<Long, Long> maxDelayNanosBySortKey = new HashMap<>();
 
   /** The departures in this change, by {@link #listSuccessorKeys} of their destinations. */
   private final SetMultimap<String, Move> departures = LinkedHashMultimap.create();
 
   private SortInterruptions(
-      Graph base, PlanResult.Plan plan, Function<String, List<Backlog>> listBacklogs) {
+      Graph base,
+      PlanResult.Plan plan,
+      Set<String> resetIds,
+      Function<String, List<Backlog>> listBacklogs) {
     this.base = base;
     this.plan = plan;
     this.listBacklogs = listBacklogs;
@@ -87,24 +112,38 @@ public final class SortInterruptions {
             .filter(effect -> effect.effect() == WindowEffect.SPLIT)
             .map(effect -> base.getNodeByKey(effect.nodeKey()).getIdentityKey())
             .collect(Collectors.toSet());
+    resetKeys =
+        resetIds.stream()
+            .flatMap(id -> Stream.ofNullable(graph.findNode(id)))
+            .filter(node -> node.getLogic().hasSort())
+            .map(GraphNode::getIdentityKey)
+            .collect(Collectors.toSet());
   }
 
   /**
    * Describes such a destination of {@code plan}, which edits {@code base}, or returns null.
    *
+   * @param resetIds the nodes that the change puts with {@code resetState}
    * @param listBacklogs returns those at a destination of an emitter, and at its aliases
    */
-  public static @Nullable String findConflict(
-      Graph base, PlanResult.Plan plan, Function<String, List<Backlog>> listBacklogs) {
-    SortInterruptions check = new SortInterruptions(base, plan, listBacklogs);
+  public static @Nullable Conflict findConflict(
+      Graph base,
+      PlanResult.Plan plan,
+      Set<String> resetIds,
+      Function<String, List<Backlog>> listBacklogs) {
+    SortInterruptions check = new SortInterruptions(base, plan, resetIds, listBacklogs);
     plan.summary().windows().forEach(check::addDepartures);
-    String conflict = check.findArrivalDuringDeparture();
-    return conflict != null ? conflict : check.findExchange();
+    Conflict conflict = check.findArrivalDuringDeparture();
+    if (conflict != null && conflict.idleNanosByIngestorKey.isEmpty()) {
+      return conflict;
+    }
+    String exchange = check.findExchange();
+    return exchange == null ? conflict : new Conflict(exchange, Map.of());
   }
 
   private void addDepartures(PlanSummary.Windows effect) {
     GraphNode old = base.getNodeByKey(effect.nodeKey());
-    if (!old.getLogic().hasSort()) {
+    if (!old.getLogic().hasSort() || resetKeys.contains(old.getIdentityKey())) {
       return;
     }
     boolean isDrained = effect.effect() == WindowEffect.DRAIN;
@@ -122,7 +161,8 @@ public final class SortInterruptions {
     }
   }
 
-  private @Nullable String findArrivalDuringDeparture() {
+  private @Nullable Conflict findArrivalDuringDeparture() {
+    String detail = null;
     List<GraphNode> sorts =
         plan.summary().streams().stream()
             .flatMap(stream -> Stream.ofNullable(graph.findNodeByKey(stream.nodeKey())))
@@ -134,26 +174,51 @@ public final class SortInterruptions {
       Function<GraphNode, Move> getMove = compareVersions(graph, sort, base, isDrained);
       for (GraphNode destination : findDestinations(graph, sort, isDrained)) {
         Move arrival = getMove.apply(destination);
-        Move departure =
+        List<Move> interrupted =
             Stream.concat(
                     listSuccessorKeys(destination).stream()
                         .flatMap(key -> departures.get(key).stream()),
                     streamEarlierDepartures(destination, arrival))
                 .filter(other -> isInterrupted(other, other.isDrained ? all : arrival))
                 .filter(other -> !isBypassed(base, other.sort, destination))
-                .findFirst()
-                .orElse(null);
-        if (departure != null) {
-          return describeConflict(
-              departure.isDrained
-                  ? "The change drains the sort in %s, which releases its held records early"
-                  : "The records that the sort in %s holds would precede all later ones",
-              departure.sort,
-              destination);
+                .toList();
+        for (Move departure : interrupted) {
+          if (!requireIdleIngestors(departure, arrival)) {
+            return new Conflict(describeDeparture(departure, destination), Map.of());
+          }
+          detail = detail == null ? describeDeparture(departure, destination) : detail;
         }
       }
     }
-    return null;
+    return detail == null ? null : new Conflict(detail, idleNanosByIngestorKey);
+  }
+
+  /** Returns false if no idle time shows that the sort holds no record that can be overtaken. */
+  private boolean requireIdleIngestors(Move departure, Move arrival) {
+    long delayNanos =
+        maxDelayNanosBySortKey.computeIfAbsent(
+            departure.sort.nodeKey(), _ -> SortedPaths.getMaxDelayNanos(base, departure.sort));
+    Set<String> lineages =
+        arrival.keysByIngestor.keySet().stream().map(this::getLineage).collect(Collectors.toSet());
+    for (String id : departure.keysByIngestor.keySet()) {
+      if (departure.isDrained || lineages.contains(getLineage(id))) {
+        GraphNode ingestor = base.findNode(plan.summary().renames().getOrDefault(id, id));
+        if (ingestor == null || ingestor.kind() != NodeKind.INGESTOR) {
+          return false;
+        }
+        idleNanosByIngestorKey.merge(ingestor.nodeKey(), delayNanos, Math::max);
+      }
+    }
+    return delayNanos != Long.MAX_VALUE;
+  }
+
+  private static String describeDeparture(Move departure, GraphNode destination) {
+    return describeConflict(
+        departure.isDrained
+            ? "The change drains the sort in %s, which releases its held records early"
+            : "The records that the sort in %s holds would precede all later ones",
+        departure.sort,
+        destination);
   }
 
   private Stream<Move> streamEarlierDepartures(GraphNode destination, Move arrival) {
@@ -300,7 +365,9 @@ public final class SortInterruptions {
             version,
             sort,
             Objects.requireNonNull(findSortVersion(base, sort)),
-            node -> splitKeys.contains(node.getIdentityKey()))
+            node ->
+                splitKeys.contains(node.getIdentityKey())
+                    || resetKeys.contains(node.getIdentityKey()))
         : SortedPaths.findDestinations(version, sort);
   }
 

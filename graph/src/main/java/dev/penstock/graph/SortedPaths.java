@@ -2,6 +2,7 @@ package dev.penstock.graph;
 
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import com.google.common.math.LongMath;
 import dev.penstock.operator.step.HoldTimeouts;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,16 +43,17 @@ final class SortedPaths {
   /**
    * Returns those that observe a drain of {@code oldSort}, of which {@code sort} is a version. A
    * drained record moves no watermark, so a later step restores the order if it holds it as long.
-   * The windows that the change splits are partial in any case.
+   * The windows that the change splits are partial in any case, and a sort that it resets
+   * explicitly gives up its order; {@code endsOrder} tests for both.
    */
   static List<GraphNode> findDrainDestinations(
-      Graph graph, GraphNode sort, GraphNode oldSort, Predicate<GraphNode> isSplit) {
+      Graph graph, GraphNode sort, GraphNode oldSort, Predicate<GraphNode> endsOrder) {
     HoldTimeouts timeouts = parseTimeouts(oldSort);
     return findDestinations(
         graph,
         sort,
         node ->
-            (node.getLogic().hasWindow() && isSplit.test(node))
+            endsOrder.test(node)
                 || (node.getLogic().hasSort()
                     ? parseTimeouts(node).coversMaxHoldTime(timeouts)
                     : parseTimeouts(node).covers(timeouts)));
@@ -68,6 +70,22 @@ final class SortedPaths {
         .map(graph::getNodeByKey)
         .filter(node -> node.getLogic().hasSort())
         .toList();
+  }
+
+  /**
+   * Returns the time after its ingestion within which a record leaves {@code sort}. It is {@link
+   * Long#MAX_VALUE} behind a {@code window} or a {@code silence}, which emit records of their own.
+   */
+  static long getMaxDelayNanos(Graph graph, GraphNode sort) {
+    return Streams.stream(
+            Traverser.<String>forGraph(
+                    id -> graph.getNode(id).inputs().stream().map(edge -> edge.nodeId()).toList())
+                .breadthFirst(sort.nodeId()))
+        .map(graph::getNode)
+        .filter(node -> node.getLogic().holdingStep() != null)
+        .mapToLong(
+            node -> node.getLogic().hasSort() ? parseTimeouts(node).maxHoldNanos() : Long.MAX_VALUE)
+        .reduce(0, LongMath::saturatedAdd);
   }
 
   private static HoldTimeouts parseTimeouts(GraphNode node) {

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -347,8 +348,10 @@ class WindowEffectsTest {
   }
 
   private String commitAndFindInterruption(Operation... operations) {
-    return SortInterruptions.findConflict(
-        graph.getGraph(), graph.commit(operations), _ -> List.of());
+    SortInterruptions.Conflict conflict =
+        SortInterruptions.findConflict(
+            graph.getGraph(), graph.commit(operations), Set.of(), _ -> List.of());
+    return conflict == null ? null : conflict.detail();
   }
 
   /** Parsing every ingestor's definition for each ingestor allocated twice the bound. */

@@ -263,6 +263,9 @@ public sealed interface SliceItem {
    * @param ingestorJsonByNodeId the edited ingestors whose source this server will run
    * @param peers the servers to which this one will send while the records of a move wait
    * @param moves the planned moves of emitters from or to this server
+   * @param idleNanosByPartitionId a partition is an error if it has had a record within that time
+   * @param minBarrierRevision while the preparation exists, those partitions append no record
+   *     before a barrier of at least this revision
    */
   record Preparation(
       long preparationId,
@@ -271,7 +274,9 @@ public sealed interface SliceItem {
       Map<String, String> emitterJsonBySignature,
       Map<String, String> ingestorJsonByNodeId,
       List<String> peers,
-      List<EmitterMove> moves)
+      List<EmitterMove> moves,
+      Map<Long, Long> idleNanosByPartitionId,
+      long minBarrierRevision)
       implements SliceItem {
     /** Creates the preparation of a change. */
     public Preparation(
@@ -287,7 +292,23 @@ public sealed interface SliceItem {
           emitterJsonBySignature,
           ingestorJsonByNodeId,
           List.of(),
-          List.of());
+          List.of(),
+          Map.of(),
+          0);
+    }
+
+    public static Preparation createIdleCheck(
+        long preparationId, Map<Long, Long> idleNanosByPartitionId, long minBarrierRevision) {
+      return new Preparation(
+          preparationId,
+          List.of(),
+          List.of(),
+          Map.of(),
+          Map.of(),
+          List.of(),
+          List.of(),
+          idleNanosByPartitionId,
+          minBarrierRevision);
     }
 
     @Override

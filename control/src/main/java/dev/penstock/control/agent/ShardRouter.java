@@ -1,5 +1,6 @@
 package dev.penstock.control.agent;
 
+import com.google.common.collect.Maps;
 import dev.penstock.control.api.ServerInfo;
 import dev.penstock.core.ShardSlots;
 import dev.penstock.graph.FlowNode;
@@ -212,7 +213,10 @@ public final class ShardRouter implements SliceConsumer {
             index == 0 ? whole.emitterJsonBySignature() : Map.of(),
             index == 0 ? whole.ingestorJsonByNodeId() : Map.of(),
             whole.peers().stream().flatMap(this::streamAddresses).toList(),
-            moves));
+            moves,
+            new TreeMap<>(
+                Maps.filterKeys(whole.idleNanosByPartitionId(), id -> selectShard(id) == index)),
+            whole.minBarrierRevision()));
   }
 
   private Stream<String> streamAddresses(String server) {

@@ -36,6 +36,9 @@ final class ChangeAttempt {
   Phase phase = Phase.PLANNING;
   ChangePlanner.@Nullable Planned plan;
 
+  /** Checks the plan's conflict, from the end of the preparation until the change is active. */
+  IdleChecks.@Nullable Check idleCheck;
+
   /** Whether the leader had a majority after the submission; null until that is known. */
   @Nullable Boolean majorityConfirmed;
 
@@ -62,6 +65,13 @@ final class ChangeAttempt {
 
   ChangePlanner.Planned getPlan() {
     return Objects.requireNonNull(plan, () -> "No plan in phase=" + phase);
+  }
+
+  void releaseIdleCheck() {
+    if (idleCheck != null) {
+      idleCheck.release();
+      idleCheck = null;
+    }
   }
 
   ChangeView createView(

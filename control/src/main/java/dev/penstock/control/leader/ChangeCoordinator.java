@@ -15,6 +15,7 @@ import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.NodeProblem;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.SortInterruptions.Conflict;
 import dev.penstock.protocol.RecordCodec;
 import dev.penstock.slice.Report;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ final class ChangeCoordinator {
   private static final long PREPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long PREPARE_TIMEOUT_PER_FLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long ACTIVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long DRY_RUN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long PIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private record Content(List<Operation> operations) {}
@@ -47,6 +49,7 @@ final class ChangeCoordinator {
   private final ProgressTracker progress;
   private final ChangePlanner planner;
   private final CommitPipeline pipeline;
+  private final IdleChecks idleChecks;
   private final Supplier<ChangePreparation> preparationFactory;
   private final Runnable advanceTrigger;
   private final Map<String, ChangeAttempt> attempts = new LinkedHashMap<>();
@@ -65,6 +68,7 @@ final class ChangeCoordinator {
     this.health = health;
     this.progress = progress;
     this.pipeline = new CommitPipeline(state);
+    this.idleChecks = new IdleChecks(context, slices);
     this.planner = new ChangePlanner(context);
     this.preparationFactory = () -> new ChangePreparation(context, health, placer, slices);
     this.advanceTrigger = context.createTrigger(this::advanceAttempts);
@@ -124,6 +128,7 @@ final class ChangeCoordinator {
   }
 
   void handlePrepared(Report.Prepared report) {
+    idleChecks.handlePrepared(report);
     for (ChangeAttempt attempt : attempts.values()) {
       if (attempt.preparation.completeRequest(report.preparationId())) {
         if (!report.errors().isEmpty()) {
@@ -153,17 +158,39 @@ final class ChangeCoordinator {
         attempt.request,
         attempt.identitySeed,
         outcome -> {
-          ChangeView view =
-              switch (outcome) {
-                case ChangePlanner.Refused(ChangeView.Refusal refusal) ->
-                    attempt.createView(ChangeView.State.REFUSED, getRevision(), refusal, 0);
-                case ChangePlanner.Planned plan -> {
-                  attempt.plan = plan;
-                  yield attempt.createView(ChangeView.State.PLANNED, plan.baseRevision(), null, 0);
+          Conflict conflict =
+              outcome instanceof ChangePlanner.Planned plan ? plan.conflict() : null;
+          if (conflict == null) {
+            answerDryRun(attempt, outcome, callback);
+            return;
+          }
+          Consumer<Boolean> onResult =
+              isIdle -> {
+                if (attempt.idleCheck != null) {
+                  attempt.releaseIdleCheck();
+                  answerDryRun(
+                      attempt,
+                      isIdle ? outcome : ChangePlanner.createConflict(conflict.detail()),
+                      callback);
                 }
               };
-          callback.accept(new Result.Changes(List.of(view)));
+          attempt.idleCheck = idleChecks.startCheck(conflict, 0, onResult);
+          context.schedule(DRY_RUN_TIMEOUT_NANOS, () -> onResult.accept(false));
         });
+  }
+
+  private void answerDryRun(
+      ChangeAttempt attempt, ChangePlanner.Outcome outcome, Consumer<Result> callback) {
+    ChangeView view =
+        switch (outcome) {
+          case ChangePlanner.Refused(ChangeView.Refusal refusal) ->
+              attempt.createView(ChangeView.State.REFUSED, getRevision(), refusal, 0);
+          case ChangePlanner.Planned plan -> {
+            attempt.plan = plan;
+            yield attempt.createView(ChangeView.State.PLANNED, plan.baseRevision(), null, 0);
+          }
+        };
+    callback.accept(new Result.Changes(List.of(view)));
   }
 
   private void planAttempt(ChangeAttempt attempt) {
@@ -185,6 +212,7 @@ final class ChangeCoordinator {
         }
         attempt.plan = plan;
         attempt.preparation.release();
+        attempt.releaseIdleCheck();
         attempt.blocked = false;
         attempt.phase = ChangeAttempt.Phase.WAITING;
       }
@@ -195,6 +223,9 @@ final class ChangeCoordinator {
   private void advanceAttempts() {
     boolean updatePreparations = placementChanged;
     placementChanged = false;
+    if (updatePreparations) {
+      idleChecks.updateRequests();
+    }
     mayCommit = true;
     Set<String> pendingLocks = new HashSet<>();
     pipeline.collectLocks(pendingLocks);
@@ -236,6 +267,7 @@ final class ChangeCoordinator {
   private void advancePreparing(ChangeAttempt attempt, boolean overlapping, boolean update) {
     if (overlapping || (update && !hasAllNodes(attempt.getPlan().edit()))) {
       attempt.preparation.release();
+      attempt.releaseIdleCheck();
       attempt.blocked = true;
       attempt.phase = ChangeAttempt.Phase.WAITING;
       advanceTrigger.run();
@@ -248,6 +280,8 @@ final class ChangeCoordinator {
       finishAttempt(attempt, CallHandler.NO_MAJORITY);
     } else if (!attempt.preparation.isComplete()) {
       failIfExpired(attempt, attempt.preparation::describeWait);
+    } else if (!advanceIdleCheck(attempt)) {
+      failIfExpired(attempt, () -> "no answer from the primaries of its ingestors");
     } else if (mayCommit && !validating && attempt.majorityConfirmed != null) {
       // One change per pass, so that the next pass sees its locks, and none overtakes it.
       mayCommit = false;
@@ -257,6 +291,24 @@ final class ChangeCoordinator {
         advanceTrigger.run();
       }
     }
+  }
+
+  /** Starts the check that the plan needs, and returns whether it needs none or has passed. */
+  private boolean advanceIdleCheck(ChangeAttempt attempt) {
+    Conflict conflict = attempt.getPlan().conflict();
+    if (conflict != null && attempt.idleCheck == null) {
+      attempt.idleCheck =
+          idleChecks.startCheck(
+              conflict,
+              getRevision() + 1,
+              isIdle -> {
+                if (!isIdle && attempt.phase == ChangeAttempt.Phase.PREPARING) {
+                  refuseAttempt(attempt, ChangePlanner.createConflict(conflict.detail()));
+                }
+                advanceTrigger.run();
+              });
+    }
+    return attempt.idleCheck == null || attempt.idleCheck.hasPassed();
   }
 
   /** Returns false if a later commit has dropped a node that a new segment would run in. */
@@ -290,7 +342,8 @@ final class ChangeCoordinator {
               && outcome instanceof ChangePlanner.Planned plan
               && pipeline.canFollow(plan)
               && plan.summary().equals(prepared.summary())
-              && plan.edit().equals(prepared.edit())) {
+              && plan.edit().equals(prepared.edit())
+              && Objects.equals(plan.conflict(), prepared.conflict())) {
             attempt.plan = plan;
             proposeCommit(attempt);
           } else if (isSpeculative) {
@@ -345,6 +398,7 @@ final class ChangeCoordinator {
   private void refuseAttempt(ChangeAttempt attempt, ChangePlanner.Refused refused) {
     attempt.phase = ChangeAttempt.Phase.REFUSING;
     attempt.preparation.release();
+    attempt.releaseIdleCheck();
     ChangeView view =
         attempt.createView(ChangeView.State.REFUSED, getRevision(), refused.refusal(), 0);
     context.propose(
@@ -451,6 +505,7 @@ final class ChangeCoordinator {
       pipeline.clearCommits();
     }
     attempt.preparation.release();
+    attempt.releaseIdleCheck();
     attempt.callbacks.forEach(callback -> callback.accept(result));
   }
 

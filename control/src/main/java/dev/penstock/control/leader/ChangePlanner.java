@@ -29,8 +29,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,14 +48,19 @@ final class ChangePlanner {
   /** What planning found. */
   sealed interface Outcome {}
 
-  /** A valid plan against {@code baseRevision}, and the {@code graph} that results. */
+  /**
+   * A valid plan against {@code baseRevision}, and the {@code graph} that results.
+   *
+   * @param conflict refuses the change unless its ingestors are idle
+   */
   record Planned(
       long baseRevision,
       Graph baseGraph,
       PlanResult.Plan result,
       GraphEdit edit,
       List<SourceEdit> sourceEdits,
-      EndedIdPeriods endedIdPeriods)
+      EndedIdPeriods endedIdPeriods,
+      SortInterruptions.@Nullable Conflict conflict)
       implements Outcome {
     GraphDelta delta() {
       return result.delta();
@@ -67,14 +74,16 @@ final class ChangePlanner {
       return result.graph();
     }
 
-    Planned withWaits(List<PlanSummary.Gate> waits) {
+    Planned withChecks(
+        List<PlanSummary.Gate> waits, SortInterruptions.@Nullable Conflict interruption) {
       return new Planned(
           baseRevision,
           baseGraph,
           new PlanResult.Plan(delta(), summary().withWaits(waits), result.transition()),
           edit,
           sourceEdits,
-          endedIdPeriods);
+          endedIdPeriods,
+          interruption);
     }
   }
 
@@ -214,7 +223,8 @@ final class ChangePlanner {
             SourceEdit.findEdits(planner, graph, plan.graph(), edit),
             reusable != null
                 ? reusable.endedIdPeriods().withRevision(base.revision() + 1)
-                : EndedIdPeriods.compareFlows(graph, plan.transition(), base.revision() + 1));
+                : EndedIdPeriods.compareFlows(graph, plan.transition(), base.revision() + 1),
+            null);
       }
     };
   }
@@ -245,15 +255,16 @@ final class ChangePlanner {
       return createConflict(lock);
     }
     // No operator can confirm a drain for a guard, and a refusal would keep the bad change.
-    String interruption =
+    SortInterruptions.Conflict interruption =
         request.requiresOrder() && !isGuardRevert
             ? SortInterruptions.findConflict(
                 plan.baseGraph(),
                 plan.result(),
+                listResetIds(request),
                 new SinkBacklogs(context.state, plan.result())::listBacklogs)
             : null;
-    if (interruption != null) {
-      return createConflict(interruption);
+    if (interruption != null && !interruption.isAvoidable(plan.edit().ingestorKeys())) {
+      return createConflict(interruption.detail());
     }
     List<NodeProblem> problems = new ArrayList<>();
     for (GraphNode node : plan.delta().upserts()) {
@@ -290,8 +301,18 @@ final class ChangePlanner {
       }
     }
     return problems.isEmpty()
-        ? plan.withWaits(WaitScope.findWaits(context.state, plan.baseGraph(), plan.result()))
+        ? plan.withChecks(
+            WaitScope.findWaits(context.state, plan.baseGraph(), plan.result()), interruption)
         : createInvalid(problems);
+  }
+
+  private static Set<String> listResetIds(ChangeRequest request) {
+    return request.operations().stream()
+        .flatMap(operation ->
+            operation instanceof Operation.Put put && put.resetState()
+                ? Stream.of(put.nodeId())
+                : Stream.empty())
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -321,7 +342,7 @@ final class ChangePlanner {
     }
   }
 
-  private static Refused createConflict(String detail) {
+  static Refused createConflict(String detail) {
     return new Refused(new ChangeView.Refusal(ControlException.Code.CONFLICT, detail, List.of()));
   }
 }

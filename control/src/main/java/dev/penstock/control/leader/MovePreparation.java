@@ -206,7 +206,9 @@ final class MovePreparation {
             Map.of(),
             Map.of(),
             List.copyOf(work.peers),
-            work.moves);
+            work.moves,
+            Map.of(),
+            0);
     List<FlowNode> programs =
         work.programSignatures.stream().map(state.getFlows()::getProgram).toList();
     slices.setPreparation(preparationId, new SliceRenderer.Overlay(server, item, programs));

@@ -23,8 +23,10 @@ import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -42,12 +44,18 @@ public final class Partition {
 
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Ends a deferral that no leader ends. A change is prepared within about this time. */
+  private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(10);
+
   private static final String AWAITS_BARRIER = "The partition is waiting for a change";
   private static final String AWAITS_COMMIT =
       "The partition is waiting for a majority of its replicas";
 
   /** A barrier that waits until no partition of the ingestor has a share to forward. */
   private record Drain(Barrier barrier, Runnable onDrained, Runnable onDurable) {}
+
+  private record Deferral(long preparationId, long revision) {}
 
   private final EventLoop loop;
   private final ServingLog log;
@@ -67,6 +75,9 @@ public final class Partition {
   private final OutageRecorder outages;
   private final HeldRequests requestsAwaitingBarrier;
   private final HeldRequests requestsAwaitingCommit;
+
+  private final Set<Deferral> deferrals = new HashSet<>();
+  private final long startNanos;
 
   private @Nullable Drain drain;
   private Runnable barrierListener = () -> {};
@@ -103,6 +114,7 @@ public final class Partition {
     entries = new PartitionWriter(loop, log, failures, outbox, receipts, commits);
     outages = new OutageRecorder(loop, log, entries, this::readAvailableDuration);
     durableRevision = getRevision();
+    startNanos = loop.getMonotonicNanos();
     logRestoredHead();
   }
 
@@ -238,6 +250,42 @@ public final class Partition {
 
   private boolean isDraining() {
     return state.getDrainingRevision() > getRevision();
+  }
+
+  /** Returns whether the partition has had no record in the last {@code durationNanos}. */
+  public boolean isIdleFor(long durationNanos) {
+    entries.appendQueued();
+    long lastNanos = writer.getState().getLastRecordNanos();
+    // A sort does not count the time between a backup and its restore.
+    boolean isRestoreRecent =
+        RestoreEpoch.fromGeneration(writer.getGeneration()).isRestored()
+            && loop.getMonotonicNanos() - startNanos <= durationNanos;
+    return outbox.isEmpty()
+        && log.getItem().recovery() == null
+        && (lastNanos == 0
+            || (entries.getIngestTimeNanos() - lastNanos > durationNanos && !isRestoreRecent));
+  }
+
+  /**
+   * Appends no record before a barrier of at least {@code revision}, and returns the action that
+   * cancels this.
+   */
+  public Runnable deferRecords(long preparationId, long revision) {
+    Deferral deferral = new Deferral(preparationId, revision);
+    deferrals.add(deferral);
+    Runnable cancel =
+        () -> {
+          if (deferrals.remove(deferral)) {
+            retryRequests(requestsAwaitingBarrier);
+          }
+        };
+    loop.schedule(DEFERRAL_TIMEOUT.toNanos(), cancel);
+    return cancel;
+  }
+
+  private boolean defersRecords() {
+    return !deferrals.isEmpty()
+        && deferrals.stream().anyMatch(deferral -> deferral.revision > getRevision());
   }
 
   /** Sets what runs after each barrier has been appended. */
@@ -416,7 +464,8 @@ public final class Partition {
           request,
           queued.callback(),
           new AppendResult.Refused(Reason.SCHEMA_MISMATCH, detail, lastSequence));
-    } else if ((isDraining() && request.hasOtherShares())
+    } else if (defersRecords()
+        || (isDraining() && request.hasOtherShares())
         || ((!hasCurrentSchema || isDraining()) && request.verdictRevision() > getRevision())) {
       requestsAwaitingBarrier.addRequest(queued);
     } else if (logic != null && isFull(request)) {
@@ -508,7 +557,7 @@ public final class Partition {
     if (isOutOfCapacity()) {
       return describeBackpressure();
     }
-    if (isDraining()) {
+    if (isDraining() || defersRecords()) {
       return AWAITS_BARRIER;
     }
     if (commits.isStalled()) {

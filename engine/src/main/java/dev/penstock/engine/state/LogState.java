@@ -47,6 +47,7 @@ public final class LogState {
 
   private List<StateUpdate.Run> pendingRuns = List.of();
   private long ingestTimeNanos;
+  private long lastRecordNanos;
   private long observedIngestTimeNanos = -1;
   private long observationNanos;
 
@@ -67,8 +68,24 @@ public final class LogState {
   /** Moves a stream's head to an entry. */
   public void advanceStream(StreamHeader header) {
     long partitionId = header.origin().partitionId();
+    observeHead(
+        partitionId,
+        header.mark(),
+        header.mark().nextRecordNumber() > header.origin().firstRecordNumber());
     streams.put(partitionId, getStream(partitionId).withHead(header.mark()));
     ingestTimeNanos = header.mark().ingestTimeNanos();
+  }
+
+  /** Records can precede the first known head: in released entries, or in a replaced ingestor. */
+  private void observeHead(long partitionId, Mark head, boolean hasRecords) {
+    if (hasRecords || (head.nextRecordNumber() > 0 && !streams.containsKey(partitionId))) {
+      lastRecordNanos = head.ingestTimeNanos();
+    }
+  }
+
+  /** Returns an ingest time that no record of a partition exceeds, or 0 if it has had none. */
+  public long getLastRecordNanos() {
+    return lastRecordNanos;
   }
 
   /**
@@ -86,7 +103,10 @@ public final class LogState {
   /** Applies an update that the primary appends. Its store already holds each store delta. */
   public void apply(StateUpdate update) {
     switch (update) {
-      case StreamState stream -> streams.put(stream.partitionId(), stream);
+      case StreamState stream -> {
+        observeHead(stream.partitionId(), stream.head(), false);
+        streams.put(stream.partitionId(), stream);
+      }
       case StateUpdate.Cursor cursor -> cursors.put(cursor);
       case StateUpdate.CursorFinished finished -> cursors.remove(finished.key());
       case StateUpdate.InputProgress(long partitionId, Mark head) ->

@@ -11,8 +11,11 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,9 @@ final class SortedOrderTest {
       "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
   private static final String WINDOW = "{'window': {'time': 'time', 'size': '60s'}}";
   private static final String FILTER = "{'filter': 'size(key) > 0'}";
+
+  /** The default of {@link #SORT}: its lateness, idleTimeout and maxClockSkew. */
+  private static final Duration MAX_HOLD_TIME = Duration.ofMinutes(12);
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private int requestCount;
@@ -179,6 +185,7 @@ final class SortedOrderTest {
   @Test
   void refusesToReplaceAnIngestorByOneWithMorePartitions() {
     createSort(SORT);
+    cluster.appendTimes("p.a", 5);
 
     assertThat(
             submitChange(
@@ -207,6 +214,7 @@ final class SortedOrderTest {
             createJunction("second", "'sort'", step),
             createEmitter("out", "second"),
             createJunction("count", "'sort'", WINDOW + ", " + COUNTER)));
+    cluster.appendTimes("p.a", 5);
 
     assertThat(submitChange(Operation.delete("p.count"), new Operation.AllowStateReset()) != null)
         .isEqualTo(isRefused);
@@ -247,6 +255,94 @@ final class SortedOrderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesAnIdleIngestorBetweenSortsThatHoldOtherRecords(boolean hasHadRecords) {
+    createTwoSorts();
+    if (hasHadRecords) {
+      cluster.appendTimes("p.border", 1);
+      cluster.simulation.runFor(Duration.ofSeconds(90));
+      killPrimary("p.border");
+      assertThat(submitChange(createRequest(true, createBorderMove()))).isNotNull();
+      assertThat(submitChange(createBorderMove())).isNotNull();
+      cluster.simulation.runFor(MAX_HOLD_TIME);
+    }
+    cluster.appendTimes("p.a", 500);
+    cluster.appendTimes("p.b", 15);
+
+    assertThat(submitChange(createRequest(true, createBorderMove()))).isNull();
+    applyChange(createBorderMove());
+    cluster.appendTimes("p.border", 14, 13);
+
+    assertThat(awaitSeconds()).endsWith(500L, 13L, 14L, 15L);
+    assertRetired();
+  }
+
+  /** The first record arrives before, during or after the check, the commit and the barrier. */
+  @Test
+  void sortsTheFirstRecordOfAnIngestorThatRacesWithItsMove() {
+    Set<Boolean> refusals = new HashSet<>();
+    for (int delayMillis = 0; delayMillis < 60; delayMillis += 3) {
+      refusals.add(new SortedOrderTest().checkMoveWithFirstRecord(Duration.ofMillis(delayMillis)));
+    }
+
+    assertThat(refusals).containsExactlyInAnyOrder(false, true);
+  }
+
+  private boolean checkMoveWithFirstRecord(Duration delay) {
+    createTwoSorts();
+    CompletableFuture<ChangeView> view = new CompletableFuture<>();
+    ChangeRequest request = createRequest(false, createBorderMove());
+    cluster.members.call(member -> member.control().submitChange(request), view::complete);
+    cluster.simulation.runFor(delay);
+    cluster.appendTimes("p.border", 5);
+    cluster.simulation.runUntil(view::isDone, Duration.ofSeconds(10));
+    cluster.appendTimes("p.border", 3);
+
+    assertThat(awaitSeconds()).as("delay=%s", delay).containsExactly(3L, 5L);
+    return view.join().refusal() != null;
+  }
+
+  @Test
+  void refusesToMoveARenamedIngestorWhoseFormerRecordsAreHeld() {
+    createTwoSorts();
+    cluster.appendTimes("p.border", 5);
+    applyChange(
+        Operation.delete("p.border"),
+        createNode("p.renamed", "data-1", INGESTOR + ", 'renamedFrom': 'border'"),
+        createJunction("north", "'a', 'renamed'", SORT));
+
+    assertThat(
+            submitChange(
+                createJunction("north", "'a'", SORT),
+                createJunction("south", "'b', 'renamed'", SORT)))
+        .isNotNull();
+  }
+
+  @Test
+  void drainsASortOnceItsIngestorHasBeenIdleForMaxHoldTime() {
+    createSort(SORT + ", " + COUNTER);
+    cluster.appendTimes("p.a", 0);
+    cluster.simulation.runFor(MAX_HOLD_TIME.plusSeconds(1));
+
+    applyChange(createJunction("sort", "'a'", SORT + ", " + COUNTER.replace("+ 1", "+ 2")));
+    cluster.appendTimes("p.a", 2, 1);
+
+    assertThat(awaitSeconds()).containsExactly(0L, 1L, 2L);
+    assertThat(listCounts()).containsExactly(1L, 3L, 5L);
+  }
+
+  @Test
+  void drainsASortThatTheChangeResetsExplicitly() {
+    createSort(SORT);
+    cluster.appendTimes("p.a", 5, 3);
+    Operation.Put sort = (Operation.Put) createJunction("sort", "'a'", SORT);
+
+    applyChange(new Operation.Put(sort.nodeId(), sort.definitionJson(), true));
+
+    assertThat(listSeconds()).containsExactly(3L, 5L);
+  }
+
+  @ParameterizedTest
   @CsvSource({"sort, spread", "spread, sort", "spread, sibling", "spread, next"})
   void refusesToMoveASinkToAnotherStreamOfItsSort(String oldInput, String newInput) {
     createSort(SORT);
@@ -256,6 +352,7 @@ final class SortedOrderTest {
             createKeyedRelay("sibling", "sort"),
             createKeyedRelay("next", "spread"),
             createEmitter("out", oldInput)));
+    cluster.appendTimes("p.a", 5);
 
     assertThat(submitChange(createEmitter("out", newInput)))
         .isNotNull()
@@ -428,6 +525,7 @@ final class SortedOrderTest {
   @Test
   void refusesAnEditOfTheStateBehindTheSort() {
     createSort(SORT + ", " + COUNTER);
+    cluster.appendTimes("p.a", 5);
 
     assertThat(
             submitChange(createJunction("sort", "'a'", SORT + ", " + COUNTER.replace("+ 1", "+ 2")))
@@ -472,7 +570,6 @@ final class SortedOrderTest {
 
     assertThat(submitChange(revert).detail()).contains("allowReorder=true");
     assertThat(awaitSeconds()).containsExactly(500L);
-    applyChange(createJunction("south", "'b'", SORT));
     applyChange(revert);
   }
 
@@ -526,9 +623,13 @@ final class SortedOrderTest {
   }
 
   private void moveBorderToSouth() {
-    cluster.applyChange(
-        List.of(
-            createJunction("north", "'a'", SORT), createJunction("south", "'b', 'border'", SORT)));
+    cluster.applyChange(List.of(createBorderMove()));
+  }
+
+  private static Operation[] createBorderMove() {
+    return new Operation[] {
+      createJunction("north", "'a'", SORT), createJunction("south", "'b', 'border'", SORT)
+    };
   }
 
   private static Operation createKeyedRelay(String input) {
@@ -587,19 +688,25 @@ final class SortedOrderTest {
 
   /** Submits a change without allowReorder, and returns its refusal or null. */
   private ChangeView.Refusal submitChange(Operation... operations) {
-    ChangeRequest request =
-        new ChangeRequest(
-            "ordered" + requestCount++,
-            "operator",
-            "",
-            null,
-            List.of(),
-            null,
-            false,
-            List.of(operations),
-            List.of(),
-            true,
-            false);
+    return submitChange(createRequest(false, operations));
+  }
+
+  private ChangeRequest createRequest(boolean isDryRun, Operation... operations) {
+    return new ChangeRequest(
+        "ordered" + requestCount++,
+        "operator",
+        "",
+        null,
+        List.of(),
+        null,
+        isDryRun,
+        List.of(operations),
+        List.of(),
+        true,
+        false);
+  }
+
+  private ChangeView.Refusal submitChange(ChangeRequest request) {
     ChangeView view = cluster.members.await(member -> member.control().submitChange(request));
     cluster.simulation.runFor(Duration.ofSeconds(2));
     return view.refusal();
