@@ -1,7 +1,5 @@
 # Open leads
 
-Seed 70170 of `streams` timed out after its faults at a10c7ecf, where it still does, and passes at b05491e1. Its last action follows two changes of the leader. The cause is unknown.
-
 From independent tests of the fixes of 0.5.0, not reduced or not run:
 
 - replay7-10: a keyed relay, a window and an edited total gave 469 instead of 535 in an exact replay, in one of four runs of a random pipeline. That fits a window with the former price, which may still have waited after an edit of `partitions`.

@@ -151,8 +151,16 @@ public final class SortInterruptions {
     List<GraphNode> destinations = new ArrayList<>(findDestinations(base, old, isDrained));
     if (isDrained) {
       drainedKeys.add(old.getIdentityKey());
-      // A record that is older than the drained ones leaves at once, also for a new destination.
-      destinations.addAll(sort == null ? List.of() : findDestinations(graph, sort, true));
+      // The change can shorten the timeouts of a later step that gets the drained records.
+      Predicate<GraphNode> getsDrainedRecords =
+          Destinations.matchAny(
+              Destinations.findReached(base, List.of(old.nodeId())),
+              SortInterruptions::listSuccessorKeys);
+      if (sort != null) {
+        findDestinations(graph, sort, true).stream()
+            .filter(getsDrainedRecords)
+            .forEach(destinations::add);
+      }
     }
     Function<GraphNode, Move> getMove = compareVersions(base, old, graph, isDrained);
     for (GraphNode destination : destinations) {

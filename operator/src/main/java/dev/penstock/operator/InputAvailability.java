@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
  * @param connectedNanos when the entry's partition was connected
  * @param hasPartition tests whether a partition belongs to the ingestor
  * @param outages the periods up to {@code untilNanos} in which a partition accepted no request
- * @param untilNanos {@link Long#MAX_VALUE} for a single partition, whose entries show its outages
+ * @param untilNanos {@link Long#MAX_VALUE} if the gaps between the entries show all outages
  */
 public record InputAvailability(
     long connectedNanos, LongPredicate hasPartition, List<Outage> outages, long untilNanos) {

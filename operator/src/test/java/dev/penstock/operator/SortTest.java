@@ -38,14 +38,16 @@ class SortTest {
   }
 
   @Test
-  void releasesAndCountsARecordThatIsLateOnlyThroughADrain() {
+  void sortsAndCountsTheRecordsThatAreLateOnlyThroughADrain() {
     assertThat(processTimes(1, 20)).containsExactly("1-0 default 1");
     assertThat(fixture.drain(10, "value")).containsExactly("1-1 default 20");
     fixture.passBarrier(false);
 
-    assertThat(processTimes(15, 0, 20, 21)).containsExactly("1-2 default 15");
+    assertThat(processTimes(15, 0, 20, 21)).isEmpty();
+    fixture.promoteFollower();
+    assertThat(processTimes(14, 26)).containsExactly("1-6 default 14", "1-2 default 15");
 
-    assertThat(fixture.reorderedCount).isEqualTo(1);
+    assertThat(fixture.reorderedCount).isEqualTo(2);
     assertThat(fixture.failures).extracting(RecordFailure::id).containsExactly("1-3");
   }
 

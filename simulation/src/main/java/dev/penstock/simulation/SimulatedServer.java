@@ -18,6 +18,7 @@ public final class SimulatedServer {
   private final Consumer<SimulatedProcess> main;
   private final SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
+  private @Nullable SimulatedProcess crashingProcess;
   private List<SimulatedShard> shards = List.of();
   private boolean powered = true;
   private long clockOffsetNanos;
@@ -118,6 +119,11 @@ public final class SimulatedServer {
     scheduleCrash(this::kill);
   }
 
+  /** Returns whether such a crash has yet to happen. A paused or throttled process delays it. */
+  public boolean hasPendingCrash() {
+    return process != null && process == crashingProcess;
+  }
+
   /** Freezes the process like SIGSTOP. */
   public void pause() {
     setPaused(true);
@@ -177,6 +183,7 @@ public final class SimulatedServer {
 
   private void scheduleCrash(Runnable crash) {
     if (process != null) {
+      crashingProcess = process;
       disk.crashAfter(simulation.getRandom().nextInt(MAX_OPERATIONS_BEFORE_CRASH), crash);
       process.schedule(MAX_CRASH_DELAY_NANOS, crash);
     }

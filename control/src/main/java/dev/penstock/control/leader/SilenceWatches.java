@@ -7,12 +7,11 @@ import dev.penstock.graph.NodeLogic;
 import dev.penstock.operator.Junction;
 import dev.penstock.slice.SliceItem.SilenceWatch;
 import java.util.HashMap;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /** Finds the ingestors that have a {@code silence} downstream, once for each graph. */
 final class SilenceWatches {
-  private final Map<Long, LongSummaryStatistics> intervalsByIngestorKey = new HashMap<>();
+  private final Map<Long, Long> intervalsByIngestorKey = new HashMap<>();
   private Graph scannedGraph = Graph.EMPTY;
 
   @SuppressWarnings("ReferenceEquality") // A graph is immutable.
@@ -22,10 +21,9 @@ final class SilenceWatches {
       intervalsByIngestorKey.clear();
       graph.listHoldingJunctions().forEach(this::addJunction);
     }
-    LongSummaryStatistics intervals = intervalsByIngestorKey.get(ingestor.nodeKey());
-    return intervals == null
-        ? SilenceWatch.NONE
-        : new SilenceWatch(intervals.getMin(), ingestor.partitionCount(), intervals.getMax());
+    // A removed silence still reads the outages of its backlog.
+    return new SilenceWatch(
+        intervalsByIngestorKey.getOrDefault(ingestor.nodeKey(), 0L), ingestor.partitionCount(), 0);
   }
 
   private void addJunction(GraphNode junction) {
@@ -35,9 +33,7 @@ final class SilenceWatches {
           Junction.getHeartbeatIntervalNanos(
               Durations.parseNanos(step.properties().path("after").asString()).orElseThrow());
       for (long ingestorKey : scannedGraph.getFlows(junction.nodeId()).keySet()) {
-        intervalsByIngestorKey
-            .computeIfAbsent(ingestorKey, _ -> new LongSummaryStatistics())
-            .accept(intervalNanos);
+        intervalsByIngestorKey.merge(ingestorKey, intervalNanos, Math::min);
       }
     }
   }

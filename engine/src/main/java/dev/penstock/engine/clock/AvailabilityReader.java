@@ -11,9 +11,10 @@ import dev.penstock.operator.Outage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -57,7 +58,7 @@ public final class AvailabilityReader {
   }
 
   private final LogLinks links;
-  private final Map<Long, Integer> partitionCounts = new HashMap<>();
+  private final Set<Long> ingestorKeys = new HashSet<>();
   private final Map<Long, Reading> readings = new TreeMap<>();
 
   public AvailabilityReader(LogLinks links) {
@@ -65,12 +66,12 @@ public final class AvailabilityReader {
   }
 
   public void setFlows(Collection<SliceItem.Flow> flows) {
-    partitionCounts.clear();
-    flows.forEach(flow -> partitionCounts.put(flow.ingestorKey(), flow.partitionCount()));
+    ingestorKeys.clear();
+    flows.forEach(flow -> ingestorKeys.add(flow.ingestorKey()));
     readings
         .entrySet()
         .removeIf(entry -> {
-          boolean isRemoved = !partitionCounts.containsKey(FlowNode.getNodeKey(entry.getKey()));
+          boolean isRemoved = !ingestorKeys.contains(FlowNode.getNodeKey(entry.getKey()));
           if (isRemoved) {
             entry.getValue().cancelRequest();
           }
@@ -84,10 +85,8 @@ public final class AvailabilityReader {
   public InputAvailability readAvailability(Origin input, long connectedNanos, long intervalNanos) {
     long ingestorKey = FlowNode.getNodeKey(input.partitionId());
     LongPredicate hasPartition = id -> FlowNode.getNodeKey(id) == ingestorKey;
-    int partitionCount = partitionCounts.getOrDefault(ingestorKey, 0);
-    if (partitionCount <= 1) {
-      return new InputAvailability(
-          connectedNanos, hasPartition, List.of(), partitionCount == 1 ? Long.MAX_VALUE : 0);
+    if (!ingestorKeys.contains(ingestorKey)) {
+      return new InputAvailability(connectedNanos, hasPartition, List.of(), 0);
     }
     Reading reading = updateReading(input.partitionId(), intervalNanos);
     return new InputAvailability(connectedNanos, hasPartition, reading.outages, reading.untilNanos);
@@ -99,7 +98,7 @@ public final class AvailabilityReader {
    * wait.
    */
   public boolean awaitsReading(Origin input, long intervalNanos, Runnable wakeLanes) {
-    if (partitionCounts.getOrDefault(FlowNode.getNodeKey(input.partitionId()), 0) <= 1) {
+    if (!ingestorKeys.contains(FlowNode.getNodeKey(input.partitionId()))) {
       return false;
     }
     Reading reading = updateReading(input.partitionId(), intervalNanos);

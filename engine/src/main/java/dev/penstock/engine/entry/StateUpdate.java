@@ -348,8 +348,10 @@ public sealed interface StateUpdate {
    * untilNanos}.
    *
    * @param outages replace the stored ones, unless they are empty
+   * @param fullSinceNanos the start of an unfinished outage of a single partition, or 0
    */
-  record Availability(long untilNanos, List<Outage> outages) implements StateUpdate {}
+  record Availability(long untilNanos, List<Outage> outages, long fullSinceNanos)
+      implements StateUpdate {}
 
   /** Stored by release 0.3.0, and ignored. */
   record WindowCuts() implements StateUpdate {}

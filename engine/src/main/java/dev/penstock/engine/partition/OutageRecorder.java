@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 /**
  * Records in a partition's log when its ingestor accepted requests, while a {@code silence} is
  * downstream and whether or not that runs. The partition's own outages are the gaps between its
- * entries, so it appends heartbeats. Those of the other partitions are part of its state.
+ * entries, so it appends heartbeats. Those of the other partitions are part of its state, as are
+ * the periods in which it has appended heartbeats despite a full backlog.
  */
 final class OutageRecorder {
   /** Beyond this count, the two closest outages and the time between them become one. */
@@ -37,7 +38,7 @@ final class OutageRecorder {
   private final PartitionState state;
   private final PartitionWriter entries;
   private final DurationReader durations;
-  private StateUpdate.Availability committed = new StateUpdate.Availability(0, List.of());
+  private StateUpdate.Availability committed = new StateUpdate.Availability(0, List.of(), 0);
   private SliceItem.SilenceWatch watch = SliceItem.SilenceWatch.NONE;
   private EventLoop.Timer timer = () -> {};
   private boolean isReading;
@@ -65,12 +66,29 @@ final class OutageRecorder {
   }
 
   LogResponse readOutages(LogRequest.ReadOutages request) {
+    StateUpdate.Availability known = committed;
+    long untilNanos = known.untilNanos();
+    if (watch.partitionCount() == 1) {
+      // Each update is in the entry that it describes, so no reader is ahead of it.
+      known = state.getAvailability();
+      untilNanos = known.fullSinceNanos() > 0 ? known.fullSinceNanos() : getHeadNanos();
+    }
     return new LogResponse.Outages(
         request.logId(),
         request.requestId(),
         entries.getIngestTimeNanos(),
-        committed.untilNanos(),
-        committed.outages());
+        untilNanos,
+        known.outages());
+  }
+
+  /** Returns the update that ends the unfinished outage of {@code stored} at {@code endNanos}. */
+  static StateUpdate.Availability endFullPeriod(StateUpdate.Availability stored, long endNanos) {
+    return new StateUpdate.Availability(
+        0, appendOutage(stored.outages(), new Outage(stored.fullSinceNanos(), endNanos)), 0);
+  }
+
+  private long getHeadNanos() {
+    return writer.getState().getStream(log.getLogId()).head().ingestTimeNanos();
   }
 
   void close() {
@@ -80,8 +98,7 @@ final class OutageRecorder {
   private void startRound() {
     long periodNanos = watch.intervalNanos() / ROUNDS_PER_INTERVAL;
     timer = loop.schedule(periodNanos, this::startRound);
-    long headNanos = writer.getState().getStream(log.getLogId()).head().ingestTimeNanos();
-    if (entries.getIngestTimeNanos() - headNanos >= periodNanos / 2) {
+    if (entries.getIngestTimeNanos() - getHeadNanos() >= periodNanos / 2) {
       entries.appendHeartbeat(false);
     }
     if (watch.partitionCount() > 1 && state.getLogic() != null && !isReading) {
@@ -105,7 +122,7 @@ final class OutageRecorder {
           gap.exceedsHeartbeatGap(watch.intervalNanos())
               ? appendOutage(stored.outages(), gap)
               : List.of();
-      writer.appendUpdates(List.of(new StateUpdate.Availability(untilNanos, outages)), true);
+      writer.appendUpdates(List.of(new StateUpdate.Availability(untilNanos, outages, 0)), true);
       publishAfterCommit();
     }
   }

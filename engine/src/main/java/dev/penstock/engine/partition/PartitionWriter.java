@@ -20,7 +20,6 @@ import dev.penstock.engine.owner.DeadLetterStore;
 import dev.penstock.engine.owner.LogWriter;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.state.LogState;
-import dev.penstock.operator.Outage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.LogRecovery;
@@ -264,26 +263,37 @@ public final class PartitionWriter {
    * Appends an entry without records. Later records have at least its ingest time.
    *
    * @param releasesHeldRows overrides {@code maxBacklog}, because the backlog can wait for those
-   *     rows. A single partition stores no outages, so it spaces such entries until every {@code
-   *     silence} downstream detects the gap as one
+   *     rows. Such entries hide the gap from a {@code silence}, so a single partition stores the
+   *     period as an outage. Several do that in any case
    */
   public void appendHeartbeat(boolean releasesHeldRows) {
     Origin origin = createOrigin();
     long headNanos = state.getStream(partitionId).head().ingestTimeNanos();
-    SilenceWatch watch = log.getItem().silenceWatch();
-    boolean overridesLimit =
-        releasesHeldRows
-            && (watch.partitionCount() > 1
-                || new Outage(headNanos, origin.ingestTimeNanos())
-                    .exceedsHeartbeatGap(watch.maxIntervalNanos()));
-    if (origin.ingestTimeNanos() - headNanos >= MIN_HEARTBEAT_INTERVAL_NANOS
-        && state.getPartition().getLogic() != null
-        && (overridesLimit || !log.isBacklogFull(partitionId))
-        && !log.isLogFull()
-        && !commits.isStalled()) {
-      appendRecords(origin, origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
-      commits.observeAppend();
+    boolean isFull = log.isBacklogFull(partitionId);
+    if (origin.ingestTimeNanos() - headNanos < MIN_HEARTBEAT_INTERVAL_NANOS
+        || state.getPartition().getLogic() == null
+        || (isFull && !releasesHeldRows)
+        || log.isLogFull()
+        || commits.isStalled()) {
+      return;
     }
+    if (isFull) {
+      SilenceWatch watch = log.getItem().silenceWatch();
+      boolean startsOutage =
+          watch.intervalNanos() > 0
+              && watch.partitionCount() == 1
+              && state.getPartition().getAvailability().fullSinceNanos() == 0;
+      appendEntry(
+          origin,
+          origin.firstRecordNumber(),
+          EntryBody.EMPTY,
+          startsOutage
+              ? List.of(new StateUpdate.Availability(0, List.of(), headNanos))
+              : List.of());
+    } else {
+      appendRecords(origin, origin.firstRecordNumber(), EntryBody.EMPTY, List.of());
+    }
+    commits.observeAppend();
   }
 
   /**
@@ -458,7 +468,19 @@ public final class PartitionWriter {
     commits.observeAppend();
   }
 
+  /** Appends an entry that shows that the partition accepts records. */
   private void appendRecords(
+      Origin origin, long nextRecordNumber, EntryBody body, List<StateUpdate> updates) {
+    StateUpdate.Availability availability = state.getPartition().getAvailability();
+    List<StateUpdate> allUpdates = updates;
+    if (availability.fullSinceNanos() > 0) {
+      allUpdates = new ArrayList<>(updates);
+      allUpdates.add(OutageRecorder.endFullPeriod(availability, origin.ingestTimeNanos()));
+    }
+    appendEntry(origin, nextRecordNumber, body, allUpdates);
+  }
+
+  private void appendEntry(
       Origin origin, long nextRecordNumber, EntryBody body, List<StateUpdate> updates) {
     writer.appendRecords(
         origin, getNextPosition(), nextRecordNumber, null, outbox.getHeldTimes(), body, updates);

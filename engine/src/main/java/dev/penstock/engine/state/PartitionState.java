@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a log's state that only an ingestor's partition has. */
 public final class PartitionState {
+  private static final StateUpdate.Availability NO_AVAILABILITY =
+      new StateUpdate.Availability(0, List.of(), 0);
+
   private final ProducerTable producers = new ProducerTable();
   private final UnsentRequests unsentRequests = new UnsentRequests();
   private final SourceState source = new SourceState();
   private Barrier.@Nullable IngestorLogic logic;
   private long drainingRevision;
   private long deletedRevision;
-  private StateUpdate.Availability availability = new StateUpdate.Availability(0, List.of());
+  private StateUpdate.Availability availability = NO_AVAILABILITY;
 
   public ProducerTable getProducers() {
     return producers;
@@ -56,10 +59,10 @@ public final class PartitionState {
       case StateUpdate.Logic newLogic -> logic = newLogic.logic();
       case StateUpdate.Draining draining -> drainingRevision = draining.revision();
       case StateUpdate.Deleted deleted -> deletedRevision = deleted.revision();
-      case StateUpdate.Availability(long untilNanos, List<Outage> outages) ->
+      case StateUpdate.Availability(long untilNanos, List<Outage> outages, long fullSinceNanos) ->
           availability =
               new StateUpdate.Availability(
-                  untilNanos, outages.isEmpty() ? availability.outages() : outages);
+                  untilNanos, outages.isEmpty() ? availability.outages() : outages, fullSinceNanos);
       case StateUpdate.ReceiptSchema schema -> producers.putSchema(schema);
       case StateUpdate.ReceiptOrigin origin -> producers.putOrigin(origin);
       case StateUpdate.ReceiptLayout layout -> producers.putLayout(layout);
@@ -93,7 +96,7 @@ public final class PartitionState {
     source.capturePositions(updates);
     updates.add(new StateUpdate.Draining(drainingRevision));
     updates.add(new StateUpdate.Logic(logic));
-    if (availability.untilNanos() > 0) {
+    if (!availability.equals(NO_AVAILABILITY)) {
       updates.add(availability);
     }
     if (deletedRevision > 0) {

@@ -28,8 +28,16 @@ final class KeyWindows {
   /** The latest end of a window that was emitted before the watermark reached it. */
   long splitUntilNanos = Long.MIN_VALUE;
 
-  /** The latest time of a record that a drain or a limit has released from a sort. */
+  /**
+   * The latest time of a record that a limit has released from a sort. Older ones leave at once.
+   */
   long drainedUntilNanos = Long.MIN_VALUE;
+
+  /**
+   * The same for a change. Older records are still sorted, because they can have destinations that
+   * the drained ones lacked.
+   */
+  long barrierUntilNanos = Long.MIN_VALUE;
 
   /** Records of the key before this event time may have taken another path. */
   long incompleteUntilNanos = Long.MIN_VALUE;
@@ -224,9 +232,20 @@ final class KeyWindows {
     return removed;
   }
 
+  /** As {@link #drainRecords}, for a change. */
+  List<OpenWindow> drainAtBarrier(Predicate<OpenWindow> predicate) {
+    List<OpenWindow> removed = removeWindows(predicate);
+    barrierUntilNanos = Math.max(barrierUntilNanos, getLastHeldNanos(removed));
+    return removed;
+  }
+
   void markDrained(List<OpenWindow> removed) {
-    if (!removed.isEmpty() && !removed.getLast().isReleased) {
-      drainedUntilNanos = Math.max(drainedUntilNanos, removed.getLast().startNanos);
-    }
+    drainedUntilNanos = Math.max(drainedUntilNanos, getLastHeldNanos(removed));
+  }
+
+  private static long getLastHeldNanos(List<OpenWindow> records) {
+    return records.isEmpty() || records.getLast().isReleased
+        ? Long.MIN_VALUE
+        : records.getLast().startNanos;
   }
 }

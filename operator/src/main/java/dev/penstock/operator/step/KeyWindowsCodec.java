@@ -27,6 +27,9 @@ final class KeyWindowsCodec {
   private static final int RETAINED_FLAG = 64;
   private static final int STALLED_FLAG = 128;
 
+  /** A sort retains no windows, so it uses {@link #RETAINED_FLAG} for its barrierUntilNanos. */
+  private static final int BARRIER_FLAGS = SORT_FLAG | RETAINED_FLAG;
+
   private static final int PARTIAL_WINDOW_FLAG = 1;
   private static final int REFERENCE_WINDOW_FLAG = 2;
   private static final int PARTIAL_RECORD_FLAG = 4;
@@ -87,7 +90,9 @@ final class KeyWindowsCodec {
         entry.progress.readAdvanceTimes(input);
       }
     }
-    if ((flags & RETAINED_FLAG) != 0) {
+    if ((flags & BARRIER_FLAGS) == BARRIER_FLAGS) {
+      entry.barrierUntilNanos = input.readLong();
+    } else if ((flags & RETAINED_FLAG) != 0) {
       entry.retained = RetainedWindows.readWindows(input);
     }
     for (int i = 0; i < windowCount; i++) {
@@ -152,6 +157,8 @@ final class KeyWindowsCodec {
     boolean isRekeyed = entry.progress != null && entry.progress.countSources(true) > 0;
     // A sort does not read those times.
     boolean isStalled = !isSort && entry.progress != null && entry.progress.hasStalledSource();
+    boolean hasBarrierTime =
+        isSort && entry.barrierUntilNanos > Math.max(entry.watermarkNanos, entry.drainedUntilNanos);
     output.clear();
     output.writeByte(VERSION);
     writeWindowCounts(entry.windows, output);
@@ -164,6 +171,7 @@ final class KeyWindowsCodec {
             | (entry.hasDueWindow() ? DUE_FLAG : 0)
             | (isSort ? SORT_FLAG : 0)
             | (entry.retained != null ? RETAINED_FLAG : 0)
+            | (hasBarrierTime ? BARRIER_FLAGS : 0)
             | (isRekeyed ? REKEYED_FLAG : 0)
             | (isStalled ? STALLED_FLAG : 0)
             | (isIncomplete ? INCOMPLETE_FLAG : 0));
@@ -188,7 +196,9 @@ final class KeyWindowsCodec {
         entry.progress.writeAdvanceTimes(output);
       }
     }
-    if (entry.retained != null) {
+    if (hasBarrierTime) {
+      output.writeLong(entry.barrierUntilNanos);
+    } else if (entry.retained != null) {
       entry.retained.writeWindows(output);
     }
     for (OpenWindow window : entry.windows) {

@@ -59,7 +59,7 @@ final class OpenWindow {
   /** Whether it is one of the {@link ReleasedRecords}. */
   boolean isReleased;
 
-  /** Whether such a record has followed a newer one of its key. */
+  /** Whether a held or released record follows a newer one of its key. */
   boolean isReordered;
 
   /** See {@link Provenance.Row#laggingInputNanos}. Stored only if {@link #isReleased}. */

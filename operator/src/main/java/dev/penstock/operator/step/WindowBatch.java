@@ -234,6 +234,7 @@ final class WindowBatch {
     if (timeNanos < entry.drainedUntilNanos || entry.hasReleasedAfter(timeNanos)) {
       emitWindow(entry, held, row, true);
     } else {
+      held.isReordered = timeNanos < entry.barrierUntilNanos;
       entry.insertWindow(held);
     }
   }

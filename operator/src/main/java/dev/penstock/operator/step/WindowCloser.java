@@ -372,7 +372,7 @@ final class WindowCloser {
   /** A barrier does not wait for the lateness, so the returned windows prove no progress. */
   List<OpenWindow> removeAtBarrier(KeyWindows entry, Predicate<OpenWindow> predicate) {
     if (step.timing().isSort()) {
-      return entry.drainRecords(predicate);
+      return entry.drainAtBarrier(predicate);
     }
     if (step.timing().isSilence()) {
       // A change proves no silence, so the key is forgotten until its next record.

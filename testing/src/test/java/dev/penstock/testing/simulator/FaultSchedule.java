@@ -141,6 +141,9 @@ final class FaultSchedule {
     }
     // A crash that was scheduled inside a disk write may still be pending.
     simulation.runFor(Duration.ofMillis(50));
+    simulation.runUntil(
+        () -> simulation.getServers().stream().noneMatch(SimulatedServer::hasPendingCrash),
+        Duration.ofSeconds(10));
     simulation.getServers().forEach(this::reviveServer);
   }
 

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +80,41 @@ final class FullIngestorTest {
     cluster.simulation.runFor(Duration.ofSeconds(35));
     assertThat(countOutputs(3)).isGreaterThanOrEqualTo(HELD_KEYS.size());
     assertThat(countOutputs(4)).isGreaterThanOrEqualTo(HELD_KEYS.size());
+  }
+
+  /** The heartbeat interval of this step is 60 s. */
+  @Test
+  void releasesTheHeldRecordsInTimeBesideALongSilence() {
+    List<Operation> nodes = new ArrayList<>(createGraph(1, "in", "sort"));
+    nodes.add(createJunction("long", "'in'", "{'silence': {'after': '10m'}}"));
+    cluster.applyChange(nodes);
+    fillIngestorBehindSort();
+
+    cluster.simulation.runFor(Duration.ofSeconds(50));
+
+    assertDrained();
+  }
+
+  /** The ingestor is full for 40 s, of which no part may shorten the wait of 24 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsNoPartOfTheFullPeriodOfASinglePartition(boolean failsOver) {
+    List<Operation> nodes = new ArrayList<>(createGraph(1, "in", "sort"));
+    nodes.add(createJunction("long", "'in'", "{'silence': {'after': '24s'}}"));
+    nodes.add(createEmitter("long-alerts", "long:silent", 4));
+    cluster.applyChange(nodes);
+    fillIngestorBehindSort();
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    if (failsOver) {
+      cluster.simulation.getServer("data-1").restart();
+    }
+
+    cluster.simulation.runUntil(() -> countOutputs(1) == acceptedCount, Duration.ofSeconds(25));
+    cluster.simulation.runFor(Duration.ofSeconds(21));
+
+    assertThat(countOutputs(4)).isZero();
+    cluster.simulation.runFor(Duration.ofSeconds(12));
+    assertThat(countOutputs(4)).isEqualTo(HELD_KEYS.size() + 1);
   }
 
   private static List<Operation> createGraph(

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
@@ -495,20 +494,22 @@ final class SortedOrderTest {
     assertThat(awaitSeconds()).containsExactly(seconds);
   }
 
-  @Test
-  void sortsRecordsForASinkThatJoinsAfterADrain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sortsRecordsForASinkThatJoinsAtOrAfterADrain(boolean isOneChange) {
     applyChange(
         createNode("p.a", "data-1", INGESTOR),
         createJunction("sort", "'a'", SORT),
         createJunction("totals", "'sort'", WINDOW));
     cluster.appendTimes("p.a", 1, 5);
-    applyChange(createJunction("sort", "'a'", FILTER + ", " + SORT));
-    applyChange(createEmitter("out", "sort"));
+    Operation drain = createJunction("totals", "'sort'", WINDOW + ", " + COUNTER);
+    if (!isOneChange) {
+      applyChange(drain);
+    }
+    applyChange(drain, createEmitter("out", "sort"));
     cluster.appendTimes("p.a", 4, 3, 6);
-    List<Long> seconds = awaitSeconds();
 
-    assertThat(seconds).containsExactlyInAnyOrder(3L, 4L, 6L);
-    expectFailure("sorts7-3", () -> assertThat(seconds).isSorted());
+    assertThat(awaitSeconds()).containsExactly(3L, 4L, 6L);
   }
 
   @Test
