@@ -38,12 +38,24 @@ public final class Evaluation {
    * The scope of {@code expression} is the fields of {@code batch}, then the deferred variables.
    */
   public Evaluation(Expression expression, Batch batch, List<Vector> deferredVariables) {
+    List<Operation> operations = new ArrayList<>();
+    try (CompilationMemory memory = new CompilationMemory()) {
+      result =
+          computeRegisters(expression.getRegisters(memory), batch, deferredVariables, operations);
+    }
+    deferredOperations = operations.toArray(new Operation[0]);
+  }
+
+  /** Returns the result, and adds what depends on a deferred variable to {@code operations}. */
+  private static Vector computeRegisters(
+      List<Register> registers,
+      Batch batch,
+      List<Vector> deferredVariables,
+      List<Operation> operations) {
     int rowCount = batch.rowCount();
     int columnCount = batch.columns().size();
-    List<Register> registers = expression.getRegisters();
     Vector[] vectors = new Vector[registers.size()];
     boolean[] deferred = new boolean[vectors.length];
-    List<Operation> operations = new ArrayList<>();
     for (int i = 0; i < vectors.length; i++) {
       switch (registers.get(i)) {
         case Register.Constant(Vector value) -> vectors[i] = value;
@@ -73,8 +85,7 @@ public final class Evaluation {
         }
       }
     }
-    result = vectors[vectors.length - 1];
-    deferredOperations = operations.toArray(new Operation[0]);
+    return vectors[vectors.length - 1];
   }
 
   /** Completes the next rows, {@code [from, to)}, whose deferred variables have been written. */

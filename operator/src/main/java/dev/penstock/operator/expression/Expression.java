@@ -4,7 +4,6 @@ import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.FieldType;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** A compiled expression. Immutable. */
 public final class Expression {
@@ -16,14 +15,14 @@ public final class Expression {
   private final boolean isInterpreted;
 
   private final Set<String> failureCauses;
-  private final Supplier<List<Register>> registers;
+  private final RegisterCache.RegisterSource registers;
 
   Expression(
       FieldType type,
       boolean nullable,
       boolean isInterpreted,
       Set<String> failureCauses,
-      Supplier<List<Register>> registers,
+      RegisterCache.RegisterSource registers,
       long sizeBytes) {
     this.failureCauses = failureCauses;
     this.sizeBytes = sizeBytes;
@@ -48,8 +47,8 @@ public final class Expression {
   }
 
   /** Returns the registers in evaluation order. The last one is the result. */
-  List<Register> getRegisters() {
-    return registers.get();
+  List<Register> getRegisters(CompilationMemory memory) {
+    return registers.getRegisters(memory);
   }
 
   public FieldType getType() {

@@ -19,6 +19,7 @@ final class KernelCompiler {
   private static final int REGISTER_BYTES = 128;
 
   private final CheckedExpression checked;
+  private final CompilationMemory memory;
   private final List<Register> registers = new ArrayList<>();
 
   /** The constants that no vector can hold, such as the year 9999. */
@@ -27,26 +28,32 @@ final class KernelCompiler {
   private long sizeBytes;
   private boolean isInterpreted;
 
-  private KernelCompiler(CheckedExpression checked) {
+  private KernelCompiler(CheckedExpression checked, CompilationMemory memory) {
+    this.memory = memory;
     this.checked = checked;
   }
 
   static Expression compileExpression(CheckedExpression checked, FieldType type) {
-    KernelCompiler compiler = new KernelCompiler(checked);
-    CelExpr root = checked.tree().getExpr();
-    compiler.compileNode(root);
-    return new Expression(
-        type,
-        compiler.isNullable(root, Set.of()),
-        compiler.isInterpreted,
-        FailureCauses.listFieldNames(checked),
-        RegisterCache.holdRegisters(
-            List.copyOf(compiler.registers), compiler.sizeBytes, () -> compileRegisters(checked)),
-        compiler.sizeBytes);
+    try (CompilationMemory memory = new CompilationMemory()) {
+      KernelCompiler compiler = new KernelCompiler(checked, memory);
+      CelExpr root = checked.tree().getExpr();
+      compiler.compileNode(root);
+      return new Expression(
+          type,
+          compiler.isNullable(root, Set.of()),
+          compiler.isInterpreted,
+          FailureCauses.listFieldNames(checked),
+          RegisterCache.holdRegisters(
+              List.copyOf(compiler.registers),
+              compiler.sizeBytes,
+              laterMemory -> compileRegisters(checked, laterMemory)),
+          compiler.sizeBytes);
+    }
   }
 
-  private static List<Register> compileRegisters(CheckedExpression checked) {
-    KernelCompiler compiler = new KernelCompiler(checked);
+  private static List<Register> compileRegisters(
+      CheckedExpression checked, CompilationMemory memory) {
+    KernelCompiler compiler = new KernelCompiler(checked, memory);
     compiler.compileNode(checked.tree().getExpr());
     return List.copyOf(compiler.registers);
   }
@@ -137,7 +144,9 @@ final class KernelCompiler {
     if (pattern.getKind() != Kind.CONSTANT) {
       return null;
     }
-    MeteredPattern compiled = new MeteredPattern(pattern.constant().stringValue());
+    String text = pattern.constant().stringValue();
+    memory.reserveBytes(sizeBytes + MeteredPattern.estimateSizeBytes(text));
+    MeteredPattern compiled = new MeteredPattern(text);
     addSize(compiled.getSizeBytes());
     isInterpreted = true;
     return StringKernels.createPatternTest(compiled);

@@ -59,6 +59,11 @@ final class MeteredPattern {
         .count();
   }
 
+  /** Returns the size that {@code text} will have when it is compiled, up to a small factor. */
+  static long estimateSizeBytes(String text) {
+    return BYTES_PER_INSTRUCTION * PatternSize.checkInstructionCount(text);
+  }
+
   int getInstructionCount() {
     return pattern.programSize();
   }

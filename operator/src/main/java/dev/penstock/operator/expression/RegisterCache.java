@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import dev.penstock.core.HeapBudget;
 import dev.penstock.operator.WorkMeter;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Bounds the memory of all large regular expressions and constants in a process. A short text can
@@ -13,7 +12,7 @@ import java.util.function.Supplier;
  * Thread-safe.
  */
 final class RegisterCache {
-  private static final int MAX_UNCACHED_BYTES = 16 << 10;
+  static final int MAX_UNCACHED_BYTES = 16 << 10;
 
   /** The cost is charged in advance, so that a long compilation does not start on an event loop. */
   private static final int COMPILATION_COST_PER_BYTE = 4;
@@ -26,13 +25,20 @@ final class RegisterCache {
           .weigher((Entry entry, List<Register> _) -> (int) entry.sizeBytes)
           .build();
 
-  private record Entry(long sizeBytes, Supplier<List<Register>> compiler) {
-    List<Register> getRegisters() {
+  /** Provides the registers of an expression, and reserves what it compiles in {@code memory}. */
+  interface RegisterSource {
+    List<Register> getRegisters(CompilationMemory memory);
+  }
+
+  private record Entry(long sizeBytes, RegisterSource compiler) {
+    List<Register> getRegisters(CompilationMemory memory) {
       List<Register> registers = CACHE.getIfPresent(this);
       if (registers == null) {
         WorkMeter.chargeCost(COMPILATION_COST_PER_BYTE * sizeBytes);
+        memory.reserveBytes(sizeBytes);
         // The budget of the running attempt must not depend on an eviction.
-        registers = AllocationBudget.runAttempt(Long.MAX_VALUE, compiler);
+        registers =
+            AllocationBudget.runAttempt(Long.MAX_VALUE, () -> compiler.getRegisters(memory));
         CACHE.put(this, registers);
       }
       return registers;
@@ -41,11 +47,11 @@ final class RegisterCache {
 
   private RegisterCache() {}
 
-  /** Returns a supplier of {@code registers}, which calls {@code compiler} after their eviction. */
-  static Supplier<List<Register>> holdRegisters(
-      List<Register> registers, long sizeBytes, Supplier<List<Register>> compiler) {
+  /** Returns a source of {@code registers}, which calls {@code compiler} after their eviction. */
+  static RegisterSource holdRegisters(
+      List<Register> registers, long sizeBytes, RegisterSource compiler) {
     if (sizeBytes <= MAX_UNCACHED_BYTES) {
-      return () -> registers;
+      return _ -> registers;
     }
     Entry entry = new Entry(sizeBytes, compiler);
     CACHE.put(entry, registers);
