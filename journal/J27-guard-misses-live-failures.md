@@ -17,4 +17,4 @@ backlog, or if an earlier failure that no sample had depends on state or a windo
 
 **Why no generator reached it.** No random run had a guard.
 
-**Expected failures.** `GuardTest.revertsADropThatOnlyLongLivedStateCauses` and `revertsAnEditUpstreamOfStateThatFailsLikeAFirstRecord`. Both need the live state, which a guard cannot read. No fix was attempted.
+**Expected failures.** `GuardTest.revertsADropThatOnlyLongLivedStateCauses` and `revertsAnEditUpstreamOfStateThatFailsLikeAFirstRecord`. Both need the live state, which a guard cannot read. [A later fix](J27-state-dependencies.md) reports both.

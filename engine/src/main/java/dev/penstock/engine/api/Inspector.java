@@ -130,7 +130,7 @@ public interface Inspector {
    * @param reorderedCount the records that a sort has passed on after a newer one of their key
    * @param warning a risk or loss at an external system that does not stop the task
    * @param heldLanes the lanes that a pause or a hold has stopped
-   * @param revisionStarts an emitter's latest ones, oldest first
+   * @param revisionStarts the latest ones, oldest first
    * @param revision that of the latest change with the node in scope
    * @param sourceCount the records of its streams that an emitter or log owner has passed, whether
    *     or not they reached it
@@ -387,5 +387,5 @@ public interface Inspector {
    * The records that an emitter's sink had accepted and rejected before the first of {@code
    * revision}.
    */
-  record RevisionStart(long revision, long outputCount, long failureCount) {}
+  record RevisionStart(long revision, long outputCount, long failureCount, long inputCount) {}
 }

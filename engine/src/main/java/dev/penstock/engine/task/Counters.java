@@ -112,7 +112,7 @@ final class Counters {
 
   void add(long outputRevision, int inputRowCount, int outputRowCount, int failedRowCount) {
     if (outputRevision > revision) {
-      revision = outputRevision;
+      startRevision(outputRevision);
       inputCountBeforeRevision = inputCount;
       outputCountBeforeRevision = outputCount;
       longestGapCount = 0;
@@ -145,14 +145,19 @@ final class Counters {
   /** Counts the answer of an emitter's sink. */
   void addDelivery(long deliveredRevision, int acceptedCount, int rejectedCount) {
     if (deliveredRevision > revision) {
-      revision = deliveredRevision;
-      revisionStarts.add(new Inspector.RevisionStart(revision, outputCount, failureCount));
-      if (revisionStarts.size() > MAX_REVISION_START_COUNT) {
-        revisionStarts.removeFirst();
-      }
+      startRevision(deliveredRevision);
     }
     outputCount += acceptedCount;
     failureCount += rejectedCount;
+  }
+
+  private void startRevision(long newRevision) {
+    revision = newRevision;
+    revisionStarts.add(
+        new Inspector.RevisionStart(revision, outputCount, failureCount, inputCount));
+    if (revisionStarts.size() > MAX_REVISION_START_COUNT) {
+      revisionStarts.removeFirst();
+    }
   }
 
   List<Inspector.RevisionStart> listRevisionStarts() {

@@ -149,7 +149,10 @@ final class ChangeWatcher implements AutoCloseable {
     return CompletableFuture.allOf(
             baselines,
             job.isLast()
-                ? liveFailures.checkProgress(streamFlows(revert).toList())
+                ? liveFailures
+                    .checkProgress(streamFlows(revert).toList())
+                    .thenComposeAsync(_ -> checkLiveDrops(job), executor)
+                    .thenAcceptAsync(findings::addAll, executor)
                 : CompletableFuture.allOf(),
             letters.thenCompose(
                 pages -> liveFailures.explainFailures(pages, comparisonsByIngestorKey, listLogs())))
@@ -163,6 +166,15 @@ final class ChangeWatcher implements AutoCloseable {
                   failure == null ? sample.error() : describeFailure(failure));
             },
             executor);
+  }
+
+  private CompletableFuture<List<Finding>> checkLiveDrops(Job.WatchChange job) {
+    Map<String, LiveDropCheck.Counts> sampledCounts = new TreeMap<>();
+    comparisonsByIngestorKey
+        .values()
+        .forEach(comparison -> comparison.collectStateFilterCounts(sampledCounts));
+    return new LiveDropCheck(services.control(), services.inspector(), job)
+        .checkJunctions(sampledCounts);
   }
 
   private void applyPlan(Job.WatchChange job, CandidateFlows plan) {

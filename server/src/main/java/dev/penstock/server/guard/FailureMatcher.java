@@ -16,7 +16,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Finds, for each failure with a change, the failure without it that withholds the same record from
@@ -178,29 +177,14 @@ final class FailureMatcher {
         new StepIndex(
             isEarlier,
             failure.nodeId(),
-            path.lookingAt() ? Integer.parseInt(path.group(1)) : Integer.MAX_VALUE),
+            path.lookingAt() ? Integer.parseInt(path.group(1)) : StateDependencies.ALL_STEPS),
         this::listStateSteps);
   }
 
-  /** Returns the steps from the first that takes values from state, up to the {@code last}. */
   private List<JsonNode> listStateSteps(StepIndex last) {
     List<FlowNode> nodes = last.isEarlier() ? earlierNodes : currentNodes;
-    FlowNode failing = NodePairs.getNode(nodes, last.nodeId());
-    Set<String> signatures = new HashSet<>(Set.of(failing.signature()));
-    List<JsonNode> steps = new ArrayList<>();
-    for (FlowNode node : nodes.reversed()) {
-      if (signatures.contains(node.signature())) {
-        node.inputs().forEach(input -> signatures.add(input.signature()));
-        JsonNode logic = JsonMapper.shared().readTree(node.logicJson());
-        List<JsonNode> own = new ArrayList<>(logic.path("steps").values());
-        if (logic.has("routes")) {
-          own.add(logic.path("routes"));
-        }
-        steps.addAll(
-            0, own.stream().limit(node.equals(failing) ? last.index() + 1L : own.size()).toList());
-      }
-    }
-    return steps.stream().dropWhile(step -> !step.has("state") && !step.has("resample")).toList();
+    return StateDependencies.listDecidingSteps(
+        nodes, NodePairs.getNode(nodes, last.nodeId()), last.index());
   }
 
   private static Set<String> collectIds(List<FlowNode> nodes) {

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Evaluates one ingestor's records with and without a change. Confined to one thread. */
 final class FlowComparison implements AutoCloseable {
@@ -65,6 +66,9 @@ final class FlowComparison implements AutoCloseable {
   /** The junctions with state, and the nodes downstream of them. */
   private final Set<String> statefulIds;
 
+  /** The nodes without the change whose successors are {@linkplain #isLaterNode later nodes}. */
+  private final Set<String> laterEarlierIds = new HashSet<>();
+
   private final FailureMatcher matcher;
   private final SampledFailures sampledFailures = new SampledFailures();
   private boolean hadFailures;
@@ -94,9 +98,13 @@ final class FlowComparison implements AutoCloseable {
     nodePairs = new NodePairs(expected.getNodes(), current.nodes());
     matcher = new FailureMatcher(expected.getNodes(), current.nodes(), nodePairs);
     for (FlowNode node : expected.getNodes()) {
+      FlowNode successor = nodePairs.findSuccessor(node);
+      if (successor != null && isLaterNode(successor.nodeId())) {
+        laterEarlierIds.add(node.nodeId());
+      }
       FlowNode window = nodePairs.findWindowSuccessor(node);
       if (node.kind() == NodeKind.EMITTER) {
-        pairs.add(new Pair(node, nodePairs.findSuccessor(node), Measure.OUTPUT_ROWS));
+        pairs.add(new Pair(node, successor, Measure.OUTPUT_ROWS));
       } else if (window != null) {
         boolean hasRecordCounts =
             FlowTally.hasRecordCount(node) && FlowTally.hasRecordCount(window);
@@ -185,8 +193,8 @@ final class FlowComparison implements AutoCloseable {
     unpairedCount += countRows(changed) - countRows(paired);
     List<FailedRecord> expectedFailures = new ArrayList<>();
     List<FailedRecord> actualFailures = new ArrayList<>();
-    expected.addRecords(paired, createCollector(expectedFailures));
-    actual.addRecords(changed, createCollector(actualFailures));
+    expected.addRecords(paired, createCollector(expected, expectedFailures));
+    actual.addRecords(changed, createCollector(actual, actualFailures));
     FailureMatcher.Result result = matcher.matchFailures(expectedFailures, actualFailures);
     result.matches().forEach(this::noteFailure);
     failureSurplus += result.countNewSources() - result.repairedCount();
@@ -249,7 +257,9 @@ final class FlowComparison implements AutoCloseable {
     List<FailedRecord> expectedFailures = new ArrayList<>();
     List<FailedRecord> actualFailures = new ArrayList<>();
     letters.evaluateLetter(
-        failure, createCollector(expectedFailures), createCollector(actualFailures));
+        failure,
+        createCollector(expected, expectedFailures),
+        createCollector(actual, actualFailures));
     return matcher.matchFailures(expectedFailures, actualFailures).matches().entrySet().stream()
         .filter(entry -> entry.getKey().nodeId().equals(failure.nodeId()))
         // The letter has the values of the live state.
@@ -278,17 +288,19 @@ final class FlowComparison implements AutoCloseable {
     List<FailedRecord> failures = new ArrayList<>();
     try (FlowTally tally = new FlowTally(junctions, version.getNodes())) {
       List<Records> accepted = sources.stream().filter(tally::acceptsSchema).toList();
-      tally.addRecords(accepted, createCollector(failures));
+      tally.addRecords(accepted, createCollector(version, failures));
       if (!accepted.isEmpty()) {
-        tally.releaseSortedRecords(accepted.getLast().origin(), createCollector(failures));
+        tally.releaseSortedRecords(accepted.getLast().origin(), createCollector(version, failures));
       }
     }
     return failures;
   }
 
-  private BiConsumer<String, RecordFailure> createCollector(List<FailedRecord> failures) {
+  private BiConsumer<String, RecordFailure> createCollector(
+      FlowTally version, List<FailedRecord> failures) {
     return (nodeId, failure) -> {
-      if (!isLaterNode(nodeId)) {
+      // The scope has only current ids, so it lacks a node that the change renamed or deleted.
+      if (version.equals(expected) ? !laterEarlierIds.contains(nodeId) : !isLaterNode(nodeId)) {
         failures.add(new FailedRecord(nodeId, failure.withData("", null)));
       }
     };
@@ -310,6 +322,32 @@ final class FlowComparison implements AutoCloseable {
           expected.getCount(pair.earlier(), pair.measure())
               + (long) (unpairedCount * earlierRatios.getOrDefault(pair, 0.0)),
           countedIds.add(pair.getNodeId()) ? countSuccessor(actual, pair) : 0);
+    }
+  }
+
+  /**
+   * Adds the sampled counts of each junction that feeds a judged emitter, and in which the change
+   * affects a filter that reads state.
+   */
+  void collectStateFilterCounts(Map<String, LiveDropCheck.Counts> countsByNodeId) {
+    List<FlowNode> nodes = actual.getNodes();
+    for (FlowNode node : nodes) {
+      List<JsonNode> steps = StateDependencies.listFilterSteps(nodes, node);
+      if (!steps.isEmpty()
+          && !node.holdsRows()
+          && !laterLogicIds.contains(node.nodeId())
+          && NodePairs.listDownstream(nodes, node::equals).stream()
+              .anyMatch(other -> pairs.stream().anyMatch(pair -> other.equals(pair.current())))
+          && expected.getNodes().stream()
+              .filter(earlier -> node.equals(nodePairs.findSuccessor(earlier)))
+              .noneMatch(earlier ->
+                  StateDependencies.listFilterSteps(expected.getNodes(), earlier).equals(steps))) {
+        countsByNodeId.merge(
+            node.nodeId(),
+            new LiveDropCheck.Counts(
+                actual.countUpstreamRows(node), actual.getCount(node, Measure.OUTPUT_ROWS)),
+            LiveDropCheck.Counts::add);
+      }
     }
   }
 

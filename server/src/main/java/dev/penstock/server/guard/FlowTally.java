@@ -90,6 +90,15 @@ final class FlowTally implements AutoCloseable {
     return counts.getOrDefault(counter, 0L) + heldCounts.getOrDefault(counter, 0L);
   }
 
+  /** Returns the outputs of the inputs of {@code node}, including those of their other routes. */
+  long countUpstreamRows(FlowNode node) {
+    return nodes.stream()
+        .filter(other ->
+            node.inputs().stream().anyMatch(input -> input.signature().equals(other.signature())))
+        .mapToLong(other -> getCount(other, Measure.OUTPUT_ROWS))
+        .sum();
+  }
+
   long getStateBytes() {
     return stores.values().stream().mapToLong(StateStore::getSizeBytes).sum();
   }

@@ -37,18 +37,7 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
    */
   CompletableFuture<Result> checkEmitter(
       FlowNode emitter, List<String> predecessorIds, boolean searchesServers) {
-    return control
-        .getNode(emitter.nodeId())
-        .thenCompose(node ->
-            collectTasks(
-                node.instances().stream()
-                    .map(NodePlacement.Instance::primary)
-                    .distinct()
-                    .map(server ->
-                        inspector
-                            .getStatus(server, emitter.nodeId())
-                            .thenApply(Inspector.ServerStatus::tasks))
-                    .toList()))
+    return readTasks(control, inspector, emitter.nodeId())
         .thenCompose(tasks ->
             (searchesServers && sumCounts(tasks, 0, job.revision()).recordCount() == 0
                     ? searchTasks(predecessorIds)
@@ -56,6 +45,22 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
                 .thenApply(earlier ->
                     compareCounts(
                         emitter, predecessorIds, sumCounts(earlier, 0, job.revision()), tasks)));
+  }
+
+  static CompletableFuture<List<Inspector.TaskStatus>> readTasks(
+      ControlClient control, Inspector inspector, String nodeId) {
+    return control
+        .getNode(nodeId)
+        .thenCompose(node ->
+            collectTasks(
+                node.instances().stream()
+                    .map(NodePlacement.Instance::primary)
+                    .distinct()
+                    .map(server ->
+                        inspector
+                            .getStatus(server, nodeId)
+                            .thenApply(Inspector.ServerStatus::tasks))
+                    .toList()));
   }
 
   /** Returns the running and the recently removed tasks, of the servers that answer. */
@@ -140,7 +145,9 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
         task.revisionStarts().stream()
             .filter(candidate -> candidate.revision() >= revision)
             .findFirst()
-            .orElse(new Inspector.RevisionStart(revision, task.outputCount(), task.failureCount()));
+            .orElse(
+                new Inspector.RevisionStart(
+                    revision, task.outputCount(), task.failureCount(), task.inputCount()));
     return new SinkCounts(start.outputCount() + start.failureCount(), start.failureCount());
   }
 

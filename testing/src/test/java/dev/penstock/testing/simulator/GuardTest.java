@@ -374,7 +374,7 @@ class GuardTest {
 
   /** The live count is above 10,000, and the temporary one starts from one sample. */
   @Test
-  void revertsADropThatOnlyLongLivedStateCauses() {
+  void reportsADropThatOnlyLongLivedStateCauses() {
     createChain(COUNT);
     for (int count = 0; count < 3; count++) {
       appendKey("k", 5000);
@@ -385,12 +385,12 @@ class GuardTest {
     Guard guard = appendAndWait(change);
 
     assertThat(cluster.getOutputs()).hasSize(15_000);
-    expectFailure("J27", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.PASSED));
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
   }
 
   /** Without the change, only the first record of a key fails. No sample has that of "k". */
   @Test
-  void revertsAnEditUpstreamOfStateThatFailsLikeAFirstRecord() {
+  void reportsAnEditUpstreamOfStateThatFailsLikeAFirstRecord() {
     String amount = "{'set': {'amount': '%d'}}";
     createChain(
         amount.formatted(1),
@@ -406,7 +406,82 @@ class GuardTest {
 
     Guard guard = waitForOutcome(change);
     assertThat(cluster.members.readDeadLetters("p.n2")).hasSize(3);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
+  }
+
+  @Test
+  void passesAnEditedFilterOnStateThatKeepsItsRecords() {
+    createChain(COUNT, "{'filter': 'value < 50'}");
+    appendValues(0, 100);
+
+    Guard guard =
+        appendAndWait(
+            applyGuarded("5s", createChainNode(0, COUNT + ", {'filter': 'state.count > 0'}")));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  /** The live count is above 10,000, and the temporary one starts from one sample. */
+  @Test
+  void reportsARouteThatOnlyLongLivedStateTakes() {
+    String junction =
+        "'kind': 'junction', 'inputs': ['in'], 'steps': ["
+            + COUNT
+            + "], 'routes': [{'name': 'other', 'when': 'state.count > %d'}]";
+    createChain(COUNT);
+    cluster.applyChange(
+        List.of(
+            createNode("p.n0", junction.formatted(1_000_000)),
+            createNode(
+                "p.out",
+                "'kind': 'emitter', 'inputs': ['n0:default'], 'sink': {'type': 'simulated', 'destination': 0}")));
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+
+    Guard guard = appendAndWait(applyGuarded("5s", createNode("p.n0", junction.formatted(10_000))));
+
+    assertThat(cluster.getOutputs()).hasSize(15_000);
     expectFailure("J27", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.PASSED));
+  }
+
+  /** The last junction fails on the value 0, or on the first record of a key. */
+  @ParameterizedTest
+  @CsvSource({"0, value", "2, value", "0, earlier", "2, earlier"})
+  void passesAnEditOfAFieldThatAFailureBehindStateDoesNotRead(int index, String divisor) {
+    String label = "{'set': {'label': '%d'}}";
+    createChain(
+        label.formatted(1),
+        COUNT + ", {'set': {'earlier': 'state.count - 1'}}",
+        label.formatted(1),
+        "{'set': {'rate': '1 / %s'}}".formatted(divisor));
+
+    Guard guard = appendAndWait(applyGuarded("5s", createChainNode(index, label.formatted(2))));
+
+    assertThat(cluster.members.readDeadLetters("p.n3")).hasSize(1);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  @Test
+  void passesTheRenameOfAFailingJunctionBesideALaterChange() {
+    String step = "{'filter': '100 / value > 0'}";
+    createChain(step);
+    ChangeView change =
+        applyGuarded(
+            "10s",
+            Operation.delete("p.n0"),
+            createNode(
+                "p.step",
+                "'kind': 'junction', 'renamedFrom': 'n0', 'inputs': ['in'], 'steps': ["
+                    + step
+                    + "]"),
+            createEmitter(""));
+    cluster.applyChange(List.of(createNode("q.in", INGESTOR)));
+    restartEmitterAndLeader();
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
   }
 
   /** {@code p.quality} fails on the value 0 without the change. */
