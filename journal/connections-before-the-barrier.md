@@ -37,6 +37,3 @@ The goal of 12 ms to `active` is missed. These changes save round trips, which a
 ## What failed
 
 Fourteen servers on eight cores of a shared machine had a median latency of 23 ms at 12,000 readings/s, so that run could not separate a change's cost from the noise.
-
-whole-4 stays open. A junction with another log count copies its state from the former logs, which a paused backlog can still update. A fix
-must move that backlog to the new logs, or keep the count and divide the new input by key.

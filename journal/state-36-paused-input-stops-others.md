@@ -9,7 +9,18 @@ The junction's log also records since when each partition has written state by t
 So an edit of later steps or routes, a move of the junction or a new field of the paused input stops nothing. A log owner upstream counts only if both inputs pass it.
 A junction with a `window` or `sort` keeps the wider wait, because the lagging input's barrier would emit later records. Its complete windows wait for a paused input in any case.
 
-The rest is open. Records that share state cannot both run ahead of a paused backlog and stay invisible to it without a second version of the state,
-and two versions of an arbitrary variable cannot be merged. The wait ends when the input is resumed or its backlog is discarded.
+## Keys that the backlog lacks
 
-Tests: `BarrierAlignmentTest.continuesAnInputWhoseEditDoesNotAffectTheLaggingOne`, `continuesAnInputAfterEditsThatCannotAffectTheState` and `continuesAnInputThatSharesNoReplicatedRelayWithTheLaggingOne`. `holdsAnInputWhoseEditHasTheLaggingOneInScope` has the rest as an expected failure.
+A [review of the limits](limits-refutation.md) showed that the remaining wait was needless for most keys: a lane waited for the whole backlog, although state is per key.
+
+**Fix.** The junction scans each awaited backlog for its keys (`BacklogKeys`, `KeyScan`). A lane whose gate is closed passes its steps up to the first with one of those keys.
+The scan reads the log in which the stream starts, so it also covers a backlog that waits at a stateful junction upstream. It starts at once for a paused lane, and otherwise after 1 s.
+
+**What must wait.** Records that share state cannot both run ahead of a backlog and stay invisible to it without a second version of the state, and two versions of an arbitrary variable cannot be merged.
+The later records of their partition wait behind them, because a log has one position for each partition. A `deduplicate` without the key shares its state among all keys, and the stream of a `window` or `sort` has one barrier.
+
+**Cost.** A second read of the backlog, and up to 500,000 key hashes on a server. Beyond those, or if the log has released a part of the backlog, the lane waits as before.
+
+**Why no generator reached it.** The simulated runs check results, and no delay inside the scope of a change.
+
+Tests: `BarrierAlignmentTest.continuesAnInputWhoseEditDoesNotAffectTheLaggingOne`, `continuesAnInputAfterEditsThatCannotAffectTheState` and `continuesAnInputThatSharesNoReplicatedRelayWithTheLaggingOne`. `PausedInputTest` covers the scan.

@@ -5,11 +5,13 @@ import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
 import com.google.common.math.IntMath;
 import dev.penstock.operator.state.KeyPartitioning;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -18,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  * partitions whose index modulo that count is i, so it has all records of a key if the count
  * divides the partition count of every input stream.
  */
-final class LogCounts {
+public final class LogCounts {
   static final int MAX_LOG_COUNT = 64;
 
   /** A number of logs, and why it is not higher if it is 1. */
@@ -60,6 +62,29 @@ final class LogCounts {
     return obstacle == null ? new Choice(count, null) : Choice.createSingle(obstacle);
   }
 
+  /**
+   * Returns the key's field if every {@code deduplicate} of a flow's junction compares its value,
+   * and otherwise null. What lies upstream of a log owner inside the stream is unknown.
+   *
+   * @param upstreamNodes the nodes as far as the nearest log owners
+   */
+  public static @Nullable String findDeduplicatedKey(
+      FlowNode junction, Collection<FlowNode> upstreamNodes) {
+    List<FlowNode> owners = upstreamNodes.stream().filter(FlowNode::ownsLog).toList();
+    String key =
+        owners.size() == 1
+            ? GraphJson.MAPPER.readTree(owners.getFirst().logicJson()).path("key").asString("")
+            : "";
+    boolean comparesKey =
+        Stream.concat(upstreamNodes.stream(), Stream.of(junction))
+            .flatMap(node -> readSteps(node.logicJson()).valueStream())
+            .allMatch(step ->
+                step.has("deduplicate")
+                    ? listFields(step.get("deduplicate")).contains(key)
+                    : !listWrittenNames(step).contains(key));
+    return comparesKey ? key : null;
+  }
+
   /** Returns why records of different partitions may need the same state, or null. */
   private static @Nullable String findSharedState(Graph graph, GraphNode node) {
     if (node.keyFields().stream().map(key -> key.type().isVariableLength()).distinct().count()
@@ -67,7 +92,7 @@ final class LogCounts {
       return "the keys of its inputs have different types";
     }
     Set<String> writtenNames = new HashSet<>();
-    for (JsonNode step : readSteps(node)) {
+    for (JsonNode step : readSteps(node.logicJson())) {
       String obstacle =
           step.has("deduplicate")
               ? checkDeduplicate(graph, node, step.get("deduplicate"), writtenNames)
@@ -82,7 +107,7 @@ final class LogCounts {
 
   private static @Nullable String checkDeduplicate(
       Graph graph, GraphNode node, JsonNode step, Set<String> writtenNames) {
-    List<String> names = step.path("fields").valueStream().map(JsonNode::asString).toList();
+    List<String> names = listFields(step);
     String key = node.getKeyField();
     if (node.keyFields().size() > 1) {
       return "it has a deduplicate step, and its inputs have different keys";
@@ -113,7 +138,7 @@ final class LogCounts {
         };
     return Streams.stream(Traverser.forGraph(inputs).breadthFirst(node.nodeId()))
         .skip(1)
-        .flatMap(nodeId -> readSteps(graph.getNode(nodeId)).valueStream())
+        .flatMap(nodeId -> readSteps(graph.getNode(nodeId).logicJson()).valueStream())
         .anyMatch(step -> listWrittenNames(step).contains(name));
   }
 
@@ -141,7 +166,11 @@ final class LogCounts {
     return names;
   }
 
-  private static JsonNode readSteps(GraphNode node) {
-    return GraphJson.MAPPER.readTree(node.logicJson()).path("steps");
+  private static List<String> listFields(JsonNode deduplicate) {
+    return deduplicate.path("fields").valueStream().map(JsonNode::asString).toList();
+  }
+
+  private static JsonNode readSteps(String logicJson) {
+    return GraphJson.MAPPER.readTree(logicJson).path("steps");
   }
 }

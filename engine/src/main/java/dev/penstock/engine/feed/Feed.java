@@ -73,7 +73,7 @@ final class Feed {
     readers.remove(reader);
     if (readers.isEmpty()) {
       List.copyOf(entries.values()).forEach(feeds::evict);
-      feeds.removeFeed(key);
+      feeds.removeFeed(key, this);
     }
   }
 

@@ -54,6 +54,17 @@ public final class Feeds {
         onChange);
   }
 
+  /**
+   * Starts to read the log in which a partition's stream starts. No other reader joins its
+   * subscription, so the offset of {@code mark} may be a guess, which is wrong after a declared
+   * loss.
+   */
+  FeedReader openUnsharedReader(
+      long partitionId, Mark mark, FeedBudget.Borrower borrower, Runnable onChange) {
+    return new FeedReader(
+        new Feed(this, new Key(partitionId, partitionId)), mark, borrower, onChange);
+  }
+
   LogLinks getLinks() {
     return links;
   }
@@ -66,8 +77,8 @@ public final class Feeds {
     return limits;
   }
 
-  void removeFeed(Key key) {
-    feeds.remove(key);
+  void removeFeed(Key key, Feed feed) {
+    feeds.remove(key, feed);
   }
 
   void allowEviction(FeedEntry entry) {

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.graph.LogCounts;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.graph.NodeLogic;
 import dev.penstock.operator.Holder;
@@ -58,6 +59,7 @@ public final class Program {
 
   private final Supplier<String> stateLogic;
 
+  private final Supplier<Optional<String>> deduplicatedKey;
   private final boolean hasSort;
   private boolean isCostly;
 
@@ -71,6 +73,9 @@ public final class Program {
     hasSort = holdingStep != null && holdingStep.isSort();
     stateLogic =
         Suppliers.memoize(() -> node.stateId() + " " + StatefulSteps.selectLogic(node.logicJson()));
+    deduplicatedKey =
+        Suppliers.memoize(() ->
+            Optional.ofNullable(LogCounts.findDeduplicatedKey(node, findUpstreamNodes().values())));
     edges.forEach(edge ->
         inputLogOwnersByKey.putAll(
             edge.source() == null
@@ -151,6 +156,14 @@ public final class Program {
     return keptEdges.isEmpty() || omittedKeys.contains(node.nodeKey())
         ? Optional.empty()
         : Optional.of(new Program(variant, logic, junction, keptEdges));
+  }
+
+  /**
+   * Returns the field through which each {@code deduplicate} compares the records' key. It is empty
+   * without such a step, and null if records of different keys may share state.
+   */
+  public @Nullable String findStateKeyField() {
+    return node.hasStep("deduplicate") ? deduplicatedKey.get().orElse(null) : "";
   }
 
   /** Returns a hash of everything that determines what the flow writes to the node's state. */

@@ -7,8 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The protocol by which a junction's logs copy the state of the logs that they replace. */
 public sealed interface StateMessage {
-  /** Asks the log {@code parentId}, which answers once it has processed its last record. */
-  record Request(long parentId, long childId, long requestId, Query query)
+  /**
+   * Asks the log {@code parentId}, which answers once it has processed its last record.
+   *
+   * @param recordKeys if set, it answers as soon as its remaining records share no state with these
+   */
+  record Request(
+      long parentId, long childId, long requestId, Query query, @Nullable RecordKeys recordKeys)
       implements StateMessage {}
 
   /** What a request asks for. */

@@ -4,19 +4,24 @@ import dev.penstock.engine.entry.StateUpdate.StreamLogic;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.program.Programs;
+import dev.penstock.engine.protocol.RecordKeys;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.SliceItem;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * written. Like a predecessor, an awaited segment has closed by the revision at which the waiting
  * one opens, so waits cannot form a cycle. The exception is a segment that held rows follow, so it
  * awaits no lane whose predecessors can be those rows. Its stateful steps are unchanged.
+ *
+ * <p>Meanwhile, a segment passes its records up to the first with a key of those backlogs.
  */
 final class BarrierAlignment {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -39,7 +46,10 @@ final class BarrierAlignment {
   private record WaitingSegment(
       Program program, long revision, long inputLogRevision, boolean precedesHeldRows) {}
 
+  private record LaneSegment(long partitionId, long openRevision) {}
+
   private final EventLoop loop;
+  private final BacklogKeys backlogKeys;
   private final Programs programs;
   private final LogState state;
   private final Collection<Lane> lanes;
@@ -51,13 +61,21 @@ final class BarrierAlignment {
   private boolean isStale = true;
   private final Set<WaitingSegment> waitingSegments = new LinkedHashSet<>();
 
+  /** For each segment that is at a key of a backlog, how many lanes it awaited at that time. */
+  private final Map<LaneSegment, Integer> blockingLaneCounts = new HashMap<>();
+
   /** Set while a lane waits. */
   private EventLoop.@Nullable Timer timer;
 
   private long waitStartNanos;
 
   BarrierAlignment(
-      TaskContext context, LogState state, Collection<Lane> lanes, Runnable wakeLanes) {
+      TaskContext context,
+      LogState state,
+      Collection<Lane> lanes,
+      BacklogKeys backlogKeys,
+      Runnable wakeLanes) {
+    this.backlogKeys = backlogKeys;
     this.state = state;
     this.lanes = lanes;
     this.wakeLanes = wakeLanes;
@@ -67,11 +85,60 @@ final class BarrierAlignment {
 
   /** Returns whether a segment may start. Otherwise it wakes the lanes when to ask again. */
   boolean admitsSegment(Program program, long partitionId, long openRevision) {
+    return admitsLane(createSegment(program, partitionId, openRevision));
+  }
+
+  /** See {@link TaskOutput#admitsUnalignedSegment}. */
+  boolean admitsUnalignedSegment(Program program, long partitionId, long openRevision) {
+    WaitingSegment segment = createSegment(program, partitionId, openRevision);
+    List<Lane> awaitedLanes = streamAwaitedLanes(segment).toList();
+    return awaitedLanes.size()
+            < blockingLaneCounts.getOrDefault(
+                new LaneSegment(partitionId, openRevision), Integer.MAX_VALUE)
+        && awaitedLanes.stream().noneMatch(lane -> lane.getPartitionId() == partitionId)
+        && hasKnownBacklogs(segment);
+  }
+
+  /** See {@link TaskOutput#admitsUnalignedStep}. */
+  boolean admitsUnalignedStep(Program program, long partitionId, long openRevision, Step step) {
+    WaitingSegment segment = createSegment(program, partitionId, openRevision);
+    boolean isAdmitted =
+        Arrays.stream(step.readLogRecords())
+            .filter(Objects::nonNull)
+            .map(output -> RecordKeys.fromRecords(findStateKeyField(program), output.records()))
+            .allMatch(keys -> isIndependentOf(segment, keys));
+    blockingLaneCounts.compute(
+        new LaneSegment(partitionId, openRevision),
+        (_, _) -> isAdmitted ? null : (int) streamAwaitedLanes(segment).count());
+    return isAdmitted;
+  }
+
+  private WaitingSegment createSegment(Program program, long partitionId, long openRevision) {
     StreamState stream = state.getStream(partitionId);
     StreamLogic logic = resolveLogic(stream, program, openRevision);
-    return admitsLane(
-        new WaitingSegment(
-            program, logic.revision(), logic.inputLogRevision(), stream.holdsOlderRows()));
+    return new WaitingSegment(
+        program, logic.revision(), logic.inputLogRevision(), stream.holdsOlderRows());
+  }
+
+  /** The stream of a {@code window} or {@code sort} has one barrier for all keys. */
+  private boolean hasKnownBacklogs(WaitingSegment segment) {
+    return segment.program().getHolder() == null
+        && isIndependentOf(segment, RecordKeys.createEmpty(findStateKeyField(segment.program())));
+  }
+
+  /** Asks for every awaited backlog, so that their scans run concurrently. */
+  private boolean isIndependentOf(WaitingSegment segment, RecordKeys keys) {
+    boolean isIndependent = true;
+    for (Lane lane : streamAwaitedLanes(segment).toList()) {
+      Long revision = Objects.requireNonNull(pendingRevisions.get(lane)).floor(segment.revision());
+      isIndependent &= backlogKeys.isIndependentOf(lane, Objects.requireNonNull(revision), keys);
+    }
+    return isIndependent;
+  }
+
+  /** The planner gives a junction several logs only if its keys share no state. */
+  private static @Nullable String findStateKeyField(Program program) {
+    return program.getNode().logCount() > 1 ? "" : program.findStateKeyField();
   }
 
   /** Returns the logic of the segment that follows the last closed one of {@code stream}. */
@@ -89,9 +156,6 @@ final class BarrierAlignment {
   }
 
   private boolean admitsLane(WaitingSegment segment) {
-    if (isStale) {
-      scanLanes();
-    }
     if (findAwaitedLane(segment) == null) {
       return true;
     }
@@ -118,7 +182,7 @@ final class BarrierAlignment {
   @Nullable String getError() {
     for (WaitingSegment segment : waitingSegments) {
       Lane lane = findAwaitedLane(segment);
-      if (lane != null) {
+      if (lane != null && !(blockingLaneCounts.isEmpty() && hasKnownBacklogs(segment))) {
         return describeWait(
             loop.getMonotonicNanos() - waitStartNanos, segment.revision(), lane.getPartitionId());
       }
@@ -150,24 +214,31 @@ final class BarrierAlignment {
     boolean isAnyAdmitted = waitingSegments.removeIf(segment -> findAwaitedLane(segment) == null);
     if (waitingSegments.isEmpty()) {
       timer = null;
+      blockingLaneCounts.clear();
     } else {
       scheduleCheck(RETRY_NANOS);
     }
-    if (isAnyAdmitted) {
+    if (waitingSegments.stream().anyMatch(this::hasKnownBacklogs) || isAnyAdmitted) {
       wakeLanes.run();
     }
   }
 
   private @Nullable Lane findAwaitedLane(WaitingSegment segment) {
-    for (Map.Entry<Lane, NavigableSet<Long>> entry : pendingRevisions.entrySet()) {
-      Long revision = entry.getValue().floor(segment.revision());
-      if (revision != null
-          && !(segment.precedesHeldRows() && entry.getKey().awaitsPredecessors())
-          && (revision == segment.revision() || !isIndependent(entry.getKey(), segment))) {
-        return entry.getKey();
-      }
+    return streamAwaitedLanes(segment).findFirst().orElse(null);
+  }
+
+  private Stream<Lane> streamAwaitedLanes(WaitingSegment segment) {
+    if (isStale) {
+      scanLanes();
     }
-    return null;
+    return pendingRevisions.entrySet().stream()
+        .filter(entry -> {
+          Long revision = entry.getValue().floor(segment.revision());
+          return revision != null
+              && !(segment.precedesHeldRows() && entry.getKey().awaitsPredecessors())
+              && (revision == segment.revision() || !isIndependent(entry.getKey(), segment));
+        })
+        .map(Map.Entry::getKey);
   }
 
   /**

@@ -63,11 +63,18 @@ final class Gate {
    */
   boolean tryOpen(
       SliceItem.@Nullable Segment segment, long activeRevision, boolean ignoresPredecessors) {
-    if ((ignoresPredecessors || (segment == null ? !needsSlice : havePredecessorsFinished(segment)))
-        && isActive(segment, activeRevision)) {
+    if (canOpen(segment, activeRevision, ignoresPredecessors)) {
       open();
     }
     return isOpen;
+  }
+
+  /** Returns whether {@link #tryOpen} would open the gate. */
+  boolean canOpen(
+      SliceItem.@Nullable Segment segment, long activeRevision, boolean ignoresPredecessors) {
+    return (ignoresPredecessors
+            || (segment == null ? !needsSlice : havePredecessorsFinished(segment)))
+        && isActive(segment, activeRevision);
   }
 
   /** Returns whether the change is active. After a failover, only the slice may tell that. */

@@ -207,6 +207,13 @@ final class InputMerger {
     return passed;
   }
 
+  /** Returns the mark in the log in which the stream starts, if that is an open input. */
+  @Nullable Mark findPartitionLogMark() {
+    int index = readers.isEmpty() ? -1 : logIds.indexOf(partitionId);
+    FeedReader reader = index < 0 ? null : readers.get(index);
+    return reader == null ? null : reader.getMark();
+  }
+
   long getActiveRevision() {
     long revision = 0;
     for (FeedReader reader : readers) {

@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
+import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.RevisionRange;
 import dev.penstock.engine.execution.Scheduler;
 import dev.penstock.engine.link.OrderedSender;
@@ -223,6 +224,11 @@ final class Lane implements Scheduler.Pollable {
 
   boolean hasReaders() {
     return !readers.isEmpty() && readers.getFirst().getState() == State.READING;
+  }
+
+  /** See {@link InputMerger#findPartitionLogMark}. */
+  @Nullable Mark findPartitionLogMark() {
+    return hasReaders() ? readers.getFirst().getInputs().findPartitionLogMark() : null;
   }
 
   /** Asks the partition for its ingest time, as soon as the lane has no unread entries. */

@@ -53,6 +53,7 @@ final class LogOutput implements TaskOutput {
   private final InputWatermark watermark;
   private final UpstreamHeads upstreamHeads;
   private final JunctionServices services;
+  private final BacklogKeys backlogKeys;
   private final BarrierAlignment alignment;
   private final TimeAlignment times;
   private final MemoryAdmission memory;
@@ -85,12 +86,8 @@ final class LogOutput implements TaskOutput {
             context, share.getAccount(), usage, state.getStoreTasks(), state.getStore(), wakeLanes);
     watermark = new InputWatermark(context.links(), log, lanes);
     upstreamHeads = new UpstreamHeads(context.links(), watermark::listInputPartitionIds, false);
-    handover =
-        new StateHandover(
-            context.stateExchange(),
-            log,
-            () -> lanes.stream().anyMatch(Lane::hasInput),
-            this::wakeTask);
+    backlogKeys = new BacklogKeys(context, log, lanes, share, this::onBacklogScanned);
+    handover = new StateHandover(context.stateExchange(), log, backlogKeys, this::wakeTask);
     results =
         new ResultWriter(
             log,
@@ -100,7 +97,7 @@ final class LogOutput implements TaskOutput {
             new OutputHeldTimes(watermark.getHeldTimes(), handover));
     junctionState = new JunctionState(context, log, watermark, handover);
     services = new JunctionServices(runner, junctionState, watermark, results, capacity, handover);
-    alignment = new BarrierAlignment(context, state, lanes, wakeLanes);
+    alignment = new BarrierAlignment(context, state, lanes, backlogKeys, wakeLanes);
     memory = new MemoryAdmission(context.loop(), log, watermark);
     evictor = new StateEvictor(context.loop(), log);
     sweeper = new WindowSweeper(context.loop(), log.getStateAccount(), services);
@@ -144,6 +141,17 @@ final class LogOutput implements TaskOutput {
   public boolean admitsSegment(Program program, long partitionId, long openRevision) {
     return program.getJunction() == null
         || alignment.admitsSegment(program, partitionId, openRevision);
+  }
+
+  @Override
+  public boolean admitsUnalignedSegment(Program program, long partitionId, long openRevision) {
+    return alignment.admitsUnalignedSegment(program, partitionId, openRevision);
+  }
+
+  @Override
+  public boolean admitsUnalignedStep(
+      Program program, long partitionId, long openRevision, Step step) {
+    return alignment.admitsUnalignedStep(program, partitionId, openRevision, step);
   }
 
   @Override
@@ -317,6 +325,7 @@ final class LogOutput implements TaskOutput {
       ownStream.onInputStopped();
       watermark.onLanesChanged();
       alignment.onLanesChanged();
+      backlogKeys.onLanesChanged();
     }
     // A finished segment lets the control plane delete this log, so it waits for the dead letters.
     Barrier.FlowChange change = entry.findFlowChange(log.getNodeKey());
@@ -348,6 +357,7 @@ final class LogOutput implements TaskOutput {
     }
     watermark.onSliceChanged(item, flows, context.predecessors());
     alignment.onLanesChanged();
+    backlogKeys.onLanesChanged();
     memory.setFlows(flows);
     times.setFlows(flows);
     ownStream.setFlows(flows);
@@ -384,6 +394,7 @@ final class LogOutput implements TaskOutput {
     watermark.close();
     upstreamHeads.close();
     alignment.close();
+    backlogKeys.close();
     times.close();
     evictor.close();
     skippedSteps.close();
@@ -421,6 +432,11 @@ final class LogOutput implements TaskOutput {
     runner.finishTasks(input.partitionId());
     Holder.recordGap(state.getStore(), input.ingestTimeNanos());
     junctionState.appendUpdates();
+  }
+
+  private void onBacklogScanned() {
+    wakeLanes.run();
+    handover.checkExport();
   }
 
   private void wakeTask() {

@@ -69,6 +69,13 @@ final class SegmentReader {
   private long firstDeferredNumber = Long.MAX_VALUE;
 
   private boolean awaitsPredecessors;
+
+  /** Whether the gate is closed, but the steps that depend on nothing that it awaits may pass. */
+  private boolean bypassesGate;
+
+  /** Whether the output has admitted the segment. Valid while {@link #bypassesGate}. */
+  private boolean isAligned;
+
   private boolean hasDeferralDelayExpired;
   private boolean hasUncommittedMarks;
   private long closedNanos;
@@ -276,7 +283,9 @@ final class SegmentReader {
         || !output.prepareEntry(entry, opensSegment)) {
       return;
     }
-    if (!isDiscarded && (isBlocked || (!gate.isOpen() && !opensSegment))) {
+    if (!isDiscarded
+        && (isBlocked
+            || (!gate.isOpen() && !opensSegment && !tryBypassGate(current, step, isOwn)))) {
       // Until the change is active, the reader needs its subscription to hear of that.
       if (!gate.isOpen() && gate.isActive(findSliceSegment(), lane.getActiveRevision())) {
         if (!awaitsPredecessors && inputs.getPassedMark().holdsRowsBefore(key.openRevision())) {
@@ -333,12 +342,18 @@ final class SegmentReader {
     // depend on this one through the gate of another lane.
     boolean isRepeated = output.hasClosedSegment(partitionId, openRevision);
     if (!gate.isOpen()) {
-      if (!isRepeated && !output.admitsSegment(current, partitionId, openRevision)) {
+      SliceItem.Segment known = findSliceSegment();
+      isAligned = isRepeated || output.admitsSegment(current, partitionId, openRevision);
+      bypassesGate =
+          !isAligned
+              && output.admitsUnalignedSegment(current, partitionId, openRevision)
+              && gate.canOpen(known, lane.getActiveRevision(), ignoresPredecessors(current));
+      if (!isAligned && !bypassesGate) {
         // A new flow first passes its opening barrier, because eviction needs its time.
         return awaitsPredecessors || output.hasPassedBarrier(partitionId, openRevision);
       }
-      if (!gate.tryOpen(
-          findSliceSegment(), lane.getActiveRevision(), ignoresPredecessors(current))) {
+      if (isAligned
+          && !gate.tryOpen(known, lane.getActiveRevision(), ignoresPredecessors(current))) {
         return awaitsPredecessors;
       }
     }
@@ -346,6 +361,22 @@ final class SegmentReader {
         || (!isRepeated && !output.hasCapacity(current, partitionId))
         || lane.getOrder().isDeferred(this)
         || !context.sharing().admitsRecords(output.isPaused());
+  }
+
+  /** Returns whether {@code step} may pass although the gate is closed. */
+  private boolean tryBypassGate(Program current, Step step, boolean isOwn) {
+    if (!bypassesGate) {
+      return false;
+    }
+    boolean isAdmitted =
+        !isOwn
+            || isAligned
+            || output.admitsUnalignedStep(current, key.partitionId(), key.openRevision(), step);
+    if (!isAdmitted) {
+      // The awaited lanes may need the task's loan.
+      inputs.releaseLoans();
+    }
+    return isAdmitted;
   }
 
   /**

@@ -60,6 +60,20 @@ interface TaskOutput {
     return true;
   }
 
+  /**
+   * Returns whether a segment that {@link #admitsSegment} has refused can have a step that {@link
+   * #admitsUnalignedStep} admits.
+   */
+  default boolean admitsUnalignedSegment(Program program, long partitionId, long openRevision) {
+    return false;
+  }
+
+  /** Returns whether {@code step} shares no state with the backlogs that its segment awaits. */
+  default boolean admitsUnalignedStep(
+      Program program, long partitionId, long openRevision, Step step) {
+    return false;
+  }
+
   /** Returns whether an operator or the leader has paused an emitter. */
   default boolean isPaused() {
     return false;

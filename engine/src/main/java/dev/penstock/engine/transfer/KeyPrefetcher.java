@@ -3,6 +3,7 @@ package dev.penstock.engine.transfer;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.feed.FeedEntry;
 import dev.penstock.engine.program.Program;
+import dev.penstock.engine.protocol.RecordKeys;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.KeyIndex;
 import java.nio.ByteBuffer;
@@ -54,16 +55,22 @@ final class KeyPrefetcher {
     if (stateImport.isComplete() || program.getNode().stateId() != stateImport.getStateId()) {
       return true;
     }
-    if (!stateImport.isOpen()) {
+    boolean isEarly = !stateImport.isOpen();
+    if (isEarly && (!stateImport.isOpenEarly() || program.getHolder() != null)) {
       return false;
     }
+    RecordKeys recordKeys =
+        isEarly ? RecordKeys.fromRecords(program.findStateKeyField(), input) : null;
     boolean isReady = true;
     for (var table :
         Objects.requireNonNull(program.getJunction())
             .getKeyReaders(stateImport.getStateId())
             .entrySet()) {
-      if (stateImport.getTableNames().contains(table.getKey())) {
-        isReady &= prepareTable(table.getKey(), table.getValue(), input, entries);
+      // The remaining input of a parent can create any table, and can have the later entries' keys.
+      if (isEarly || stateImport.getTableNames().contains(table.getKey())) {
+        isReady &=
+            prepareTable(
+                table.getKey(), table.getValue(), input, recordKeys, isEarly ? List::of : entries);
       }
     }
     return isReady;
@@ -73,6 +80,7 @@ final class KeyPrefetcher {
       String tableName,
       Function<Records, @Nullable KeyIndex> keyReader,
       Records input,
+      @Nullable RecordKeys recordKeys,
       Supplier<List<FeedEntry>> entries) {
     Lookup lookup =
         lookups.computeIfAbsent(
@@ -110,6 +118,7 @@ final class KeyPrefetcher {
     stateImport.fetchKeys(
         tableName,
         requestedKeys,
+        recordKeys,
         () -> {
           lookup.isPending = false;
           wakeLanes.run();

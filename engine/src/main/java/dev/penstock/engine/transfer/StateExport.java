@@ -19,14 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the children of a removed junction's log, once that has committed its last record. The
- * children share the pages of one scan while they advance together. Used only on the event loop.
+ * children share the pages of one scan while they advance together. Until then, it answers for the
+ * keys that its backlog lacks. Used only on the event loop.
  */
 final class StateExport {
   private static final int MAX_CACHED_PAGE_COUNT = 16;
@@ -37,6 +37,7 @@ final class StateExport {
     final Consumer<StateMessage.Answer> reply;
     boolean isFetching;
     boolean isFetched;
+    boolean isAnswered;
 
     Pending(StateMessage.Request request, Consumer<StateMessage.Answer> reply) {
       this.request = request;
@@ -49,7 +50,7 @@ final class StateExport {
   private final StateExchange exchange;
   private final LogWriter writer;
   private final StateAccount account;
-  private final BooleanSupplier hasInput;
+  private final RemainingInput remainingInput;
   private final Supplier<@Nullable StateImport> runningImport;
   private final Runnable retry = this::answerRequests;
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
@@ -63,10 +64,10 @@ final class StateExport {
   StateExport(
       StateExchange exchange,
       ServingLog log,
-      BooleanSupplier hasInput,
+      RemainingInput remainingInput,
       Supplier<@Nullable StateImport> runningImport) {
     this.exchange = exchange;
-    this.hasInput = hasInput;
+    this.remainingInput = remainingInput;
     this.runningImport = runningImport;
     writer = log.getWriter();
     account = log.getStateAccount();
@@ -80,7 +81,7 @@ final class StateExport {
   void answerRequests() {
     if (!isClosed
         && !isFinishing
-        && !hasInput.getAsBoolean()
+        && !remainingInput.hasInput()
         && !writer.getState().getStoreTasks().waitIfLent(retry)) {
       isFinishing = true;
       writer.getState().getStoreTasks().finishAll();
@@ -89,7 +90,7 @@ final class StateExport {
         exchange.loop.execute(retry);
       });
     }
-    if (isClosed || !isFinished) {
+    if (isClosed) {
       return;
     }
     StateImport own = runningImport.get();
@@ -97,6 +98,9 @@ final class StateExport {
         own != null && !own.isOpen() ? List.<Pending>of() : List.copyOf(pendingById.values())) {
       if (writer.getState().getStoreTasks().waitIfLent(retry)) {
         return;
+      }
+      if (pending.isAnswered || !(isFinished || (own == null && isFinal(pending.request)))) {
+        continue;
       }
       switch (pending.request.query()) {
         case StateMessage.Open _ -> answerOpening(pending, own);
@@ -112,6 +116,15 @@ final class StateExport {
 
   void close() {
     isClosed = true;
+  }
+
+  /** Returns whether no remaining record can update the state that {@code request} is for. */
+  private boolean isFinal(StateMessage.Request request) {
+    if (request.recordKeys() == null || !remainingInput.isIndependentOf(request.recordKeys())) {
+      return false;
+    }
+    writer.getState().getStoreTasks().finishAll();
+    return true;
   }
 
   private void answerOpening(Pending pending, @Nullable StateImport own) {
@@ -133,6 +146,7 @@ final class StateExport {
       own.fetchKeys(
           lookup.tableName(),
           absentKeys,
+          null,
           () -> {
             pending.isFetched = true;
             answerRequests();
@@ -219,9 +233,18 @@ final class StateExport {
       List<String> tableNames,
       StateMessage.@Nullable Query remainder) {
     StateMessage.Request request = pending.request;
-    pendingById.remove(request.requestId());
-    pending.reply.accept(
-        new StateMessage.Answer(
-            request.childId(), request.requestId(), delta, tableNames, remainder));
+    pending.isAnswered = true;
+    Runnable send =
+        () -> {
+          pendingById.remove(request.requestId());
+          pending.reply.accept(
+              new StateMessage.Answer(
+                  request.childId(), request.requestId(), delta, tableNames, remainder));
+        };
+    if (isFinished) {
+      send.run();
+    } else {
+      writer.runAfterCommit(send);
+    }
   }
 }

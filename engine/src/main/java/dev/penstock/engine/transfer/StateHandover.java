@@ -10,7 +10,6 @@ import dev.penstock.slice.SliceItem;
 import dev.penstock.slice.StateParent;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +23,17 @@ public final class StateHandover {
 
   private final StateExchange exchange;
   private final ServingLog log;
-  private final BooleanSupplier hasInput;
+  private final RemainingInput remainingInput;
   private final Runnable wakeLanes;
   private @Nullable StateImport stateImport;
   private @Nullable KeyPrefetcher prefetcher;
   private @Nullable StateExport export;
 
-  /** {@code hasInput} tests whether the log's task may process further records. */
   public StateHandover(
-      StateExchange exchange, ServingLog log, BooleanSupplier hasInput, Runnable wakeLanes) {
+      StateExchange exchange, ServingLog log, RemainingInput remainingInput, Runnable wakeLanes) {
     this.exchange = exchange;
     this.log = log;
-    this.hasInput = hasInput;
+    this.remainingInput = remainingInput;
     this.wakeLanes = wakeLanes;
     exchange.setHandover(log.getLogId(), this);
     if (log.getWriter().getState().getStreams().isEmpty()) {
@@ -55,7 +53,7 @@ public final class StateHandover {
       wakeWaiters();
     }
     if (item.exportsState() && export == null) {
-      export = new StateExport(exchange, log, hasInput, this::findRunningImport);
+      export = new StateExport(exchange, log, remainingInput, this::findRunningImport);
     } else if (!item.exportsState()) {
       closeExport();
     }

@@ -3,6 +3,7 @@ package dev.penstock.engine.transfer;
 import dev.penstock.engine.entry.StateUpdate;
 import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.owner.StateAccount;
+import dev.penstock.engine.protocol.RecordKeys;
 import dev.penstock.engine.protocol.StateMessage;
 import dev.penstock.engine.state.StoreCall;
 import dev.penstock.engine.state.StoreTasks;
@@ -39,6 +40,9 @@ final class StateImport {
 
   /** The first request can arrive before the parent's slice. */
   private static final long MIN_OPEN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Parents that take longer to finish their input are asked for single keys meanwhile. */
+  private static final long EARLY_OPEN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A request that is repeated until its answer arrives. */
   private final class Call {
@@ -80,6 +84,10 @@ final class StateImport {
   private final Set<String> tableNames = new TreeSet<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private int unopenedCount;
+
+  /** The number of parents that do not know the keys of their remaining input. */
+  private int unscannedBacklogCount;
+
   private long nextRequestId;
   private boolean isDurable;
   private boolean isClosed;
@@ -97,7 +105,9 @@ final class StateImport {
     parentIds = parent.listLogIds(log.getLogId());
     unscannedIds = new ArrayDeque<>(parentIds);
     unopenedCount = parentIds.size();
-    parentIds.forEach(id -> startCall(id, new StateMessage.Open(), this::finishOpening));
+    unscannedBacklogCount = parentIds.size();
+    parentIds.forEach(id -> startCall(id, new StateMessage.Open(), null, this::finishOpening));
+    loop.schedule(EARLY_OPEN_DELAY_NANOS, this::openEarly);
   }
 
   long getStateId() {
@@ -107,6 +117,14 @@ final class StateImport {
   /** Returns whether every parent has finished its input, and has sent its shared entries. */
   boolean isOpen() {
     return unopenedCount == 0;
+  }
+
+  /**
+   * Returns whether the parents answer for the keys that their remaining input lacks, and have sent
+   * their shared entries so far.
+   */
+  boolean isOpenEarly() {
+    return unscannedBacklogCount == 0;
   }
 
   /** Returns the parents' tables, once the import {@link #isOpen}. */
@@ -135,8 +153,11 @@ final class StateImport {
   /**
    * Runs {@code onStored} once the store has the entries of {@code keys}, which pass the lookup
    * test.
+   *
+   * @param recordKeys the keys of the records that read them, unless the import {@link #isOpen}
    */
-  void fetchKeys(String tableName, List<byte[]> keys, Runnable onStored) {
+  void fetchKeys(
+      String tableName, List<byte[]> keys, @Nullable RecordKeys recordKeys, Runnable onStored) {
     ToIntFunction<byte[]> selector = parent.partitioning().createSelector(tableName);
     Map<Integer, List<byte[]>> pendingKeys =
         keys.stream().collect(Collectors.groupingBy(selector::applyAsInt));
@@ -145,6 +166,7 @@ final class StateImport {
             lookUpKeys(
                 parent.nodeKey() + index,
                 new StateMessage.Lookup(tableName, share),
+                recordKeys,
                 () -> {
                   pendingKeys.remove(index);
                   if (pendingKeys.isEmpty()) {
@@ -161,9 +183,13 @@ final class StateImport {
     }
   }
 
-  /** Returns for how long the oldest request has had no answer. */
+  /** Returns for how long the oldest request that holds up records has had no answer. */
   long getWaitNanos() {
-    return calls.values().stream().findFirst().map(Call::getAgeNanos).orElse(0L);
+    return calls.values().stream()
+        .filter(call -> !(isOpenEarly() && call.request.query() instanceof StateMessage.Open))
+        .findFirst()
+        .map(Call::getAgeNanos)
+        .orElse(0L);
   }
 
   @Nullable String findMemoryShortage() {
@@ -176,6 +202,22 @@ final class StateImport {
     calls.clear();
   }
 
+  private void openEarly() {
+    if (isClosed || isOpen()) {
+      return;
+    }
+    for (long parentId : parentIds) {
+      startCall(
+          parentId,
+          new StateMessage.Open(),
+          RecordKeys.createEmpty(""),
+          _ -> {
+            unscannedBacklogCount--;
+            onProgress.run();
+          });
+    }
+  }
+
   private void finishOpening(StateMessage.Answer answer) {
     tableNames.addAll(answer.tableNames());
     if (--unopenedCount == 0) {
@@ -184,19 +226,24 @@ final class StateImport {
     }
   }
 
-  private void lookUpKeys(long parentId, StateMessage.@Nullable Query query, Runnable onStored) {
+  private void lookUpKeys(
+      long parentId,
+      StateMessage.@Nullable Query query,
+      @Nullable RecordKeys recordKeys,
+      Runnable onStored) {
     if (query == null) {
       onStored.run();
     } else {
       startCall(
           parentId,
           query,
+          recordKeys,
           answer -> {
             if (answer.delta().length == 0
                 && answer.remainder() instanceof StateMessage.Lookup remainder) {
               loop.schedule(CAPACITY_RETRY_NANOS, () -> retryLookup(parentId, remainder, onStored));
             } else {
-              lookUpKeys(parentId, answer.remainder(), onStored);
+              lookUpKeys(parentId, answer.remainder(), recordKeys, onStored);
             }
           });
     }
@@ -211,6 +258,7 @@ final class StateImport {
       lookUpKeys(
           parentId,
           keys.isEmpty() ? null : new StateMessage.Lookup(lookup.tableName(), keys),
+          null,
           onStored);
     }
   }
@@ -237,6 +285,7 @@ final class StateImport {
               ? query
               : new StateMessage.Scan(
                   parent.childPartitioning(), StateTransfer.ScanPosition.START, 0),
+          null,
           this::finishPage);
     }
   }
@@ -250,10 +299,14 @@ final class StateImport {
   }
 
   private void startCall(
-      long parentId, StateMessage.Query query, Consumer<StateMessage.Answer> onStored) {
+      long parentId,
+      StateMessage.Query query,
+      @Nullable RecordKeys recordKeys,
+      Consumer<StateMessage.Answer> onStored) {
     Call call =
         new Call(
-            new StateMessage.Request(parentId, log.getLogId(), nextRequestId++, query), onStored);
+            new StateMessage.Request(parentId, log.getLogId(), nextRequestId++, query, recordKeys),
+            onStored);
     calls.put(call.request.requestId(), call);
     call.sendRequest();
   }

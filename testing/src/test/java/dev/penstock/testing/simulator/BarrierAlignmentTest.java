@@ -98,7 +98,7 @@ final class BarrierAlignmentTest {
   }
 
   @Test
-  void holdsAnInputWhoseEditHasTheLaggingOneInScope() {
+  void holdsAnInputWhoseEditHasTheLaggingOneInScopeAtTheFirstKeyOfTheBacklog() {
     startGraph(COUNTER);
     setPaused(true);
     cluster.appendRecords("p.b", List.of("b"));
@@ -106,12 +106,10 @@ final class BarrierAlignmentTest {
     applyChange(createJunction("left", "'a'", FILTER), createJunction("right", "'b'", FILTER));
     cluster.appendRecords("p.a", List.of("a"));
     cluster.appendRecords("p.a", List.of("b"));
-    List<Object> valuesDuringLag = awaitValues();
-    setPaused(false);
 
-    assertThat(valuesDuringLag).hasSizeLessThan(2);
+    assertThat(awaitValues()).containsExactly(1L);
+    setPaused(false);
     assertThat(awaitValues()).containsExactlyInAnyOrder(1L, 1L, 2L);
-    expectFailure("state-36", () -> assertThat(valuesDuringLag).containsExactly(1L));
   }
 
   @Test

@@ -1,0 +1,176 @@
+package dev.penstock.testing.simulator;
+
+import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
+import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.penstock.engine.api.Partitions.AppendResult;
+import dev.penstock.graph.Operation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A change reaches a stateful junction while its input {@code lagging} has a backlog at the paused
+ * junction {@code clean}. Its input {@code healthy} continues up to the first key of that backlog.
+ */
+final class PausedInputTest {
+  private static final String COUNTER =
+      "{'state': {'n': {'initial': 0, 'update': 'state.n + %d'}}}, {'set': {'n': 'state.n'}}";
+  private static final String DEDUPLICATE =
+      "{'deduplicate': {'fields': [%s], 'within': '1h'}}, {'set': {'n': %d}}";
+  private static final String INPUTS = "'healthy', 'clean'";
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+
+  @ParameterizedTest
+  @CsvSource({"1, false, false", "2, false, true", "1, true, true", "2, true, false"})
+  void continuesOtherKeysThroughEditsOfTheState(
+      int partitionCount, boolean isCleanStateful, boolean failsOver) {
+    startGraph(partitionCount, isCleanStateful ? COUNTER.formatted(0) : "", COUNTER.formatted(1));
+    appendKeys("p.healthy", "own");
+    createBacklog();
+
+    applyChange(createCounter(INPUTS, 10));
+    appendKeys("p.healthy", "own");
+    appendKeys("p.lagging", "later");
+    failOver(failsOver);
+    applyChange(createCounter(INPUTS, 100));
+    appendKeys("p.healthy", "own", "later", "shared");
+
+    assertThat(awaitValues("own")).containsExactly(1L, 11L, 111L);
+    assertThat(awaitValues("shared")).isEmpty();
+    assertThat(awaitValues("later")).isEmpty();
+    cluster.setPaused("p.clean", false);
+    assertThat(awaitValues("shared")).containsExactly(1L, 101L);
+    assertThat(awaitValues("later")).containsExactly(10L, 110L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add, false", "add, true", "lagging, false", "lagging, true", "both, false"})
+  void continuesOtherKeysThroughAnotherInstanceCount(String edit, boolean failsOver) {
+    startGraph(2, "", COUNTER.formatted(1));
+    appendKeys("p.healthy", "own", "idle", "shared");
+    createBacklog();
+
+    switch (edit) {
+      case "add" ->
+          applyChange(createIngestor("added", 1), createCounter(INPUTS + ", 'added'", 10));
+      case "lagging" -> applyChange(createIngestor("lagging", 3), createCounter(INPUTS, 10));
+      default ->
+          applyChange(
+              createIngestor("lagging", 4),
+              createIngestor("healthy", 4),
+              createCounter(INPUTS, 10));
+    }
+    appendKeys("p.healthy", "own");
+    failOver(failsOver);
+    appendKeys("p.healthy", "own", "new", "shared");
+
+    assertThat(cluster.getNode("p.state").instances()).hasSize(edit.equals("both") ? 4 : 1);
+    assertThat(awaitValues("own")).containsExactly(1L, 11L, 21L);
+    assertThat(awaitValues("new")).containsExactly(10L);
+    assertThat(awaitValues("shared")).containsExactly(1L);
+    cluster.setPaused("p.clean", false);
+    appendKeys("p.healthy", "own", "idle");
+    assertThat(awaitValues("shared")).containsExactly(1L, 2L, 12L);
+    assertThat(awaitValues("own")).containsExactly(1L, 11L, 21L, 31L);
+    assertThat(awaitValues("idle")).containsExactly(1L, 11L);
+  }
+
+  @Test
+  void looksUpATableThatOnlyTheBacklogCreates() {
+    startGraph(2, "", COUNTER.formatted(1));
+    createBacklog();
+
+    applyChange(createIngestor("added", 1), createCounter(INPUTS + ", 'added'", 10));
+    appendKeys("p.healthy", "own", "shared");
+
+    assertThat(awaitValues("own")).containsExactly(10L);
+    cluster.setPaused("p.clean", false);
+    assertThat(awaitValues("shared")).containsExactly(1L, 11L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "time"})
+  void passesABacklogOnlyIfADeduplicateComparesTheKey(String field) {
+    String fields = "'" + field + "'";
+    startGraph(1, "", DEDUPLICATE.formatted(fields, 1));
+    createBacklog();
+
+    applyChange(
+        createJunction("state", INPUTS, DEDUPLICATE.formatted(fields, 2).replace("1h", "2h")));
+    appendKeys("p.healthy", "own", "shared");
+    List<Long> valuesDuringPause = awaitValues("own");
+    cluster.setPaused("p.clean", false);
+
+    assertThat(valuesDuringPause).hasSize(field.equals("key") ? 1 : 0);
+    assertThat(awaitValues("own")).isEqualTo(valuesDuringPause);
+    assertThat(awaitValues("shared")).containsExactly(1L);
+  }
+
+  private void startGraph(int partitionCount, String cleanSteps, String steps) {
+    applyChange(
+        createIngestor("healthy", partitionCount),
+        createIngestor("lagging", partitionCount),
+        createJunction("clean", "'lagging'", cleanSteps),
+        createJunction("state", INPUTS, steps),
+        SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
+  }
+
+  private void createBacklog() {
+    cluster.setPaused("p.clean", true);
+    appendKeys("p.lagging", "shared");
+  }
+
+  private void failOver(boolean failsOver) {
+    if (failsOver) {
+      cluster.simulation.runFor(Duration.ofSeconds(5));
+      cluster.simulation.getServer("data-3").kill();
+      cluster.simulation.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  private static Operation createIngestor(String name, int partitionCount) {
+    return createNode("p." + name, "data-1", INGESTOR + ", 'partitions': " + partitionCount);
+  }
+
+  private static Operation createCounter(String inputs, int increment) {
+    return createJunction("state", inputs, COUNTER.formatted(increment));
+  }
+
+  private static Operation createJunction(String name, String inputs, String steps) {
+    return createNode(
+        "p." + name,
+        "data-3",
+        "'kind': 'junction', 'inputs': [%s], 'steps': [%s]".formatted(inputs, steps));
+  }
+
+  private void applyChange(Operation... operations) {
+    cluster.applyChange(List.of(operations));
+  }
+
+  private void appendKeys(String ingestorId, String... keys) {
+    for (String key : keys) {
+      assertThat(
+              cluster.submitToKeyPartition(
+                  cluster.getNode(ingestorId), ScriptedCluster.createBatch(List.of(key))))
+          .isInstanceOf(AppendResult.Accepted.class);
+    }
+  }
+
+  /** Returns the values of the key's distinct outputs, in ascending order. */
+  private List<Long> awaitValues(String key) {
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    return cluster.getOutputs().stream()
+        .map(RunHistory.Output::fields)
+        .filter(fields -> fields.get("key").equals(key))
+        .map(fields -> (Long) fields.get("n"))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}
