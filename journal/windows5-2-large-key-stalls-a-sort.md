@@ -8,7 +8,11 @@ An independent test of the fixes of windows found it with 60,000 samples of one 
 
 **Test.** `KeyLimitTest.keepsTheEntryOfALargeKeyBelowTheLimitOfABatch`. The test of the former limit now sorts 12,000 records instead of 30,000.
 
-**Cost.** A key is drained, and its later records are reordered, from about 15,000 small records. Storing a key's records in pages would remove the limit.
+**Cost.** A key is drained, and its later records are reordered, from about 15,000 small records.
 
 **Large records.** Their fields are stored beside the entry, but each batch was charged for all of them, and so was divided at the limit of 8 MiB. It is now charged only for those that it emits.
 Test: `KeyLimitTest.processesWholeBatchesAtTheSizeLimitOfLargeRecords`.
+
+**Several large keys.** Four interleaved keys at the limit exceeded a batch again. Runs of 128 held records are now stored as pages beside the entry (`RecordPages`), and are read only when one of them becomes due, leaves, or gets a record in between.
+Tests: `KeyLimitTest.rewritesASmallPartOfEachOfManyLargeKeys` and `sortsTheRecordsOfPagesStably`. It costs a flag in the stored entry. Records that are due but wait for a lagging source stay in the entry, so the limit of a key stays too.
+No generator holds hundreds of records for one key.

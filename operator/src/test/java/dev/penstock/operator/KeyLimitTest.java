@@ -4,12 +4,17 @@ import static dev.penstock.operator.JunctionFixture.SECOND;
 import static dev.penstock.operator.JunctionFixture.createReading;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limit on what one key holds makes no record late. */
 final class KeyLimitTest {
@@ -51,6 +56,79 @@ final class KeyLimitTest {
     processRange(sort, 0, 80_000, "");
 
     assertThat(sort.maxDeltaBytes).isLessThan(3 << 20);
+  }
+
+  @Test
+  void rewritesASmallPartOfEachOfManyLargeKeys() {
+    JunctionFixture sort = new JunctionFixture(SORT);
+    for (long first = 0; first < 20_000; first += 1000) {
+      sort.processRows(createInterleavedRows(first, first + 1000), "value");
+    }
+    sort.maxDeltaBytes = 0;
+
+    assertThat(sort.processRows(createInterleavedRows(20_000, 20_010), "value")).hasSize(80);
+    assertThat(sort.maxDeltaBytes).isLessThan(512 << 10);
+  }
+
+  /** Returns one reading for each second of each of eight keys. */
+  private static List<List<Object>> createInterleavedRows(long start, long end) {
+    return LongStream.range(8 * start, 8 * end)
+        .mapToObj(index -> List.<Object>of("m" + index % 8, index / 8 * SECOND, index, 0.0, ""))
+        .toList();
+  }
+
+  /** Times repeat and are out of order, some records are large, and each seed ends another way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void sortsTheRecordsOfPagesStably(int seed) {
+    Random random = new Random(seed);
+    JunctionFixture sort =
+        new JunctionFixture(
+            "{steps: [{sort: {time: 'time', lateness: '1000s', idleTimeout: '1h', maxHoldTime: '%s'}}]}"
+                .formatted(seed % 4 == 3 ? "30m" : "1d"));
+    List<List<Object>> rows = new ArrayList<>();
+    List<String> lines = new ArrayList<>();
+    while (rows.size() < 9000) {
+      int start = rows.size();
+      for (int count = random.nextInt(1, 300); count > 0; count--) {
+        long second = rows.size() / 3 + (random.nextInt(50) == 0 ? random.nextInt(900) : 900);
+        String status = "x".repeat(random.nextInt(20) == 0 ? 300 : 0);
+        rows.add(List.of("m", second * SECOND, (long) rows.size(), 0.0, status));
+      }
+      lines.addAll(sort.processRows(rows.subList(start, rows.size()), "value"));
+      switch (random.nextInt(12)) {
+        case 0 -> sort.promoteFollower();
+        case 1 -> sort.passBarrier(false);
+        default -> {}
+      }
+    }
+    assertThat(countStoredFields(sort)).isPositive();
+    if (seed % 4 == 0) {
+      lines.addAll(sort.drain(700, "value"));
+    } else if (seed % 4 == 1) {
+      lines.addAll(processRange(sort, 10_000, 10_001, ""));
+    } else {
+      sort.ingestTimeNanos += (seed % 4 == 2 ? 3601 : 1801) * SECOND;
+      lines.addAll(
+          sort.processRows(
+              List.of(List.of(seed < 4 ? "m" : "other", 10_000 * SECOND, 0L, 0.0, "")), "value"));
+    }
+
+    assertThat(sort.failures).isEmpty();
+    assertThat(lines)
+        .isEqualTo(
+            rows.stream()
+                .sorted(Comparator.comparing(row -> (Long) row.get(1)))
+                .map(row -> "1-%d default %<d".formatted((Long) row.get(2)))
+                .toList());
+    assertThat(countStoredFields(sort)).isZero();
+  }
+
+  private static long countStoredFields(JunctionFixture sort) {
+    return sort.store.getTableUsages().stream()
+        .filter(table -> table.tableName().endsWith(StateTable.FIELDS_SUFFIX))
+        .mapToLong(StateStore.TableUsage::keyCount)
+        .sum();
   }
 
   @Test

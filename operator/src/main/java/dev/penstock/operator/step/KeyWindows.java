@@ -5,6 +5,7 @@ import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StreamHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,17 @@ import org.jspecify.annotations.Nullable;
  * change, and so that the part of a window after a split is known to be partial.
  */
 final class KeyWindows {
-  /** Ordered by start, after any {@link ReleasedRecords}. */
+  /**
+   * Ordered by start, after any {@link ReleasedRecords}. An element can be one of the {@link
+   * RecordPages}, which must be loaded before its records become due or leave.
+   */
   final List<OpenWindow> windows = new ArrayList<>(2);
+
+  /** Null if the stored entry had no page. */
+  @Nullable RecordPages pages;
+
+  /** By how many the records in pages exceed the pages. */
+  int hiddenRecordCount;
 
   /** A record is late for a window that ends at or before this. */
   long watermarkNanos = Long.MIN_VALUE;
@@ -174,7 +184,48 @@ final class KeyWindows {
 
   /** Inserts a window after those that start no later. */
   void insertWindow(OpenWindow added) {
-    windows.add(countWindowsUntil(added.startNanos), added);
+    int index = countWindowsUntil(added.startNanos);
+    if (index > 0 && windows.get(index - 1).endNanos > added.endNanos && loadPage(index - 1)) {
+      index = countWindowsUntil(added.startNanos);
+    }
+    windows.add(index, added);
+  }
+
+  /** Returns the number of windows or records, with those in pages. */
+  int countElements() {
+    return windows.size() + hiddenRecordCount;
+  }
+
+  /** Returns the window or record at {@code index}, after loading any page there. */
+  OpenWindow loadElement(int index) {
+    loadPage(index);
+    return windows.get(index);
+  }
+
+  /** Replaces the element at {@code index} by its records, and returns whether it was a page. */
+  boolean loadPage(int index) {
+    if (windows.get(index).page == null) {
+      return false;
+    }
+    List<OpenWindow> records = Objects.requireNonNull(pages).loadRecords(windows.get(index));
+    windows.remove(index);
+    windows.addAll(index, records);
+    hiddenRecordCount -= records.size() - 1;
+    return true;
+  }
+
+  /** Loads the pages among the first {@code elementCount} elements. */
+  void loadPages(int elementCount) {
+    for (int i = elementCount - 1; i >= 0 && hiddenRecordCount > 0; i--) {
+      loadPage(i);
+    }
+  }
+
+  /** Call it when the entry is written, and before any of its fields is stored. */
+  void deleteLoadedPages() {
+    if (pages != null) {
+      pages.deleteLoadedPages();
+    }
   }
 
   /** Returns the number of windows that start at or before {@code startNanos}. */

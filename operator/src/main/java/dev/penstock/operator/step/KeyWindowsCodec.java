@@ -5,6 +5,7 @@ import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.OpenWindowCounts;
 import dev.penstock.operator.state.StateTable;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ final class KeyWindowsCodec {
   private static final int RELEASED_RECORD_FLAG = 32;
   private static final int REORDERED_RECORD_FLAG = 64;
 
+  /** The element is one of the {@link RecordPages}. The header counts its records. */
+  private static final int PAGE_FLAG = 128;
+
   private KeyWindowsCodec() {}
 
   /** {@code step} may be null unless it is a sort. */
@@ -56,6 +60,10 @@ final class KeyWindowsCodec {
     }
     KeyWindows entry = readFields(input, version);
     entry.lastNanos = table.getTimeNanos(address);
+    if (entry.hiddenRecordCount > 0 && step != null) {
+      entry.pages =
+          new RecordPages(new LargeFields(step.declaration(), state), table.copyKey(address));
+    }
     return entry;
   }
 
@@ -95,8 +103,9 @@ final class KeyWindowsCodec {
     } else if ((flags & RETAINED_FLAG) != 0) {
       entry.retained = RetainedWindows.readWindows(input);
     }
-    for (int i = 0; i < windowCount; i++) {
+    while (entry.countElements() < windowCount) {
       entry.windows.add(readWindow(input, (flags & SORT_FLAG) != 0));
+      entry.hiddenRecordCount += entry.windows.getLast().getElementCount() - 1;
     }
     return entry;
   }
@@ -137,6 +146,7 @@ final class KeyWindowsCodec {
     ByteWriter value = new ByteWriter(64);
     writeEntry(entry, step, value, new ByteWriter(0));
     table.replaceValue(address, value);
+    entry.deleteLoadedPages();
     return value.getLength();
   }
 
@@ -161,6 +171,7 @@ final class KeyWindowsCodec {
         isSort && entry.barrierUntilNanos > Math.max(entry.watermarkNanos, entry.drainedUntilNanos);
     output.clear();
     output.writeByte(VERSION);
+    output.writeVarint(entry.countElements());
     writeWindowCounts(entry.windows, output);
     if (!entry.windows.isEmpty()) {
       writeTimes(entry.windows, output);
@@ -217,6 +228,23 @@ final class KeyWindowsCodec {
     return readWindow(new ByteReader(page, 0), false);
   }
 
+  /** Returns the content of one of the {@link RecordPages}. */
+  static byte[] encodeRecords(List<OpenWindow> records) {
+    ByteWriter output = new ByteWriter(96 * records.size());
+    ByteWriter scratch = new ByteWriter(0);
+    records.forEach(record -> writeWindow(record, true, List.of(), output, scratch));
+    return output.toByteArray();
+  }
+
+  static List<OpenWindow> decodeRecords(byte[] page) {
+    List<OpenWindow> records = new ArrayList<>();
+    ByteReader input = new ByteReader(page, 0);
+    while (input.getPosition() < page.length) {
+      records.add(readWindow(input, true));
+    }
+    return records;
+  }
+
   private static long getSizeUnitNanos(boolean isSession) {
     return isSession ? 1 : SIZE_UNIT_NANOS;
   }
@@ -236,8 +264,10 @@ final class KeyWindowsCodec {
     long firstEndNanos = Long.MAX_VALUE;
     long lastEndNanos = Long.MIN_VALUE;
     for (int i = 0; i < windows.size(); i++) {
-      firstEndNanos = Math.min(firstEndNanos, windows.get(i).endNanos);
-      lastEndNanos = Math.max(lastEndNanos, windows.get(i).endNanos);
+      OpenWindow window = windows.get(i);
+      firstEndNanos =
+          Math.min(firstEndNanos, window.page == null ? window.endNanos : window.startNanos + 1);
+      lastEndNanos = Math.max(lastEndNanos, window.endNanos);
     }
     long startUnit = getTimeUnit(windows.getFirst().startNanos);
     long firstEndUnit = getTimeUnit(firstEndNanos - 1);
@@ -251,15 +281,16 @@ final class KeyWindowsCodec {
   }
 
   private static void writeWindowCounts(List<OpenWindow> windows, ByteWriter output) {
-    output.writeVarint(windows.size());
     for (int start = 0, end; start < windows.size(); start = end) {
       long revision = windows.get(start).streamRevision;
-      end = start + 1;
-      while (end < windows.size() && windows.get(end).streamRevision == revision) {
-        end++;
+      long count = 0;
+      for (end = start;
+          end < windows.size() && windows.get(end).streamRevision == revision;
+          end++) {
+        count += windows.get(end).getElementCount();
       }
       output.writeVarint(revision);
-      output.writeVarint((long) end - start);
+      output.writeVarint(count);
     }
   }
 
@@ -295,6 +326,10 @@ final class KeyWindowsCodec {
       if (window.isReleased) {
         window.laggingInputNanos = input.readVarint();
       }
+      if ((flags & PAGE_FLAG) != 0) {
+        window.endNanos = input.readLong();
+        window.page = new RecordPages.Summary(input.readLength(), input.readVarint());
+      }
     } else {
       window.slideIndex = input.readLength();
       window.recordCount = input.readVarint();
@@ -315,6 +350,7 @@ final class KeyWindowsCodec {
             | (reference != null ? REFERENCE_WINDOW_FLAG : 0)
             | (window.isSession ? SESSION_WINDOW_FLAG : 0)
             | (window.version != 0 ? VERSION_WINDOW_FLAG : 0)
+            | (window.page != null ? PAGE_FLAG : 0)
             | (window.isReleased ? RELEASED_RECORD_FLAG : 0)
             | (window.isReordered ? REORDERED_RECORD_FLAG : 0)
             | (window.isPartialRecord ? PARTIAL_RECORD_FLAG : 0));
@@ -342,6 +378,11 @@ final class KeyWindowsCodec {
       output.writeLong(window.arrivalNanos);
       if (window.isReleased) {
         output.writeVarint(window.laggingInputNanos);
+      }
+      if (window.page != null) {
+        output.writeLong(window.endNanos);
+        output.writeVarint(window.page.recordCount());
+        output.writeVarint(window.page.heldBytes());
       }
     } else {
       output.writeVarint(window.slideIndex);

@@ -23,23 +23,32 @@ public record LargeFields(StateDeclaration declaration, Junction.StateContext st
 
   /** Moves the large fields out of {@code entry}. Call it before the entry is written. */
   void storeFields(KeyWindows entry, byte[] key) {
+    long lastId = findLastId(entry);
+    for (OpenWindow window : entry.windows) {
+      if (window.fieldsReference == null && window.encodedFields.length >= MIN_BYTES) {
+        storeFields(window, key, ++lastId);
+      }
+    }
+  }
+
+  static long findLastId(KeyWindows entry) {
     long lastId = 0;
     for (OpenWindow window : entry.windows) {
       lastId = Math.max(lastId, window.fieldsReference == null ? 0 : window.fieldsReference.id());
     }
-    for (OpenWindow window : entry.windows) {
-      int sizeBytes = window.encodedFields.length;
-      if (window.fieldsReference == null && sizeBytes >= MIN_BYTES) {
-        Reference reference = new Reference(++lastId, sizeBytes);
-        ByteWriter value = new ByteWriter(sizeBytes);
-        value.writeBytes(window.encodedFields, 0, sizeBytes);
-        declaration
-            .openFieldsTable(state)
-            .putEntry(StateTable.ABSENT, createKey(key, reference), 0, value);
-        window.fieldsReference = reference;
-        window.encodedFields = new byte[0];
-      }
-    }
+    return lastId;
+  }
+
+  void storeFields(OpenWindow window, byte[] key, long id) {
+    int sizeBytes = window.encodedFields.length;
+    Reference reference = new Reference(id, sizeBytes);
+    ByteWriter value = new ByteWriter(sizeBytes);
+    value.writeBytes(window.encodedFields, 0, sizeBytes);
+    declaration
+        .openFieldsTable(state)
+        .putEntry(StateTable.ABSENT, createKey(key, reference), 0, value);
+    window.fieldsReference = reference;
+    window.encodedFields = new byte[0];
   }
 
   /** Returns the encoded fields of {@code window}, wherever they are stored. */

@@ -73,6 +73,9 @@ final class OpenWindow {
 
   LargeFields.@Nullable Reference fieldsReference;
 
+  /** Not null if this stands for several records, which are its fields. */
+  RecordPages.@Nullable Summary page;
+
   /** Only the logic that opened the window can decode its aggregates. */
   byte[] encodedAggregates = NO_BYTES;
 
@@ -111,6 +114,11 @@ final class OpenWindow {
     for (int i = 0; i < accumulators.length; i++) {
       aggregates.get(i).writeAccumulator(accumulators[i], output);
     }
+  }
+
+  /** Returns the number of windows or records that this stands for. */
+  int getElementCount() {
+    return page == null ? 1 : page.recordCount();
   }
 
   int getFieldBytes() {

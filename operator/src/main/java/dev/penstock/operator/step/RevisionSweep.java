@@ -61,6 +61,7 @@ final class RevisionSweep {
   private boolean visitEntry(int address) {
     KeyWindows entry = KeyWindowsCodec.readEntry(step, table, address, state);
     RetainedWindows.prepareEntry(entry, step);
+    entry.loadPages(entry.windows.size());
     boolean hasEarlierWindow = false;
     for (OpenWindow window : entry.windows) {
       hasEarlierWindow |= window.streamRevision < endRevision;

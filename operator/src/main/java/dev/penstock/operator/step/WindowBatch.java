@@ -150,6 +150,7 @@ final class WindowBatch {
       emitWindows(entry, closer.removeDueWindows(entry, lastNanos, closer.progressNanos), row);
     }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
+      attempt.deferWrite(entry::deleteLoadedPages);
       entry = new KeyWindows();
       RetainedWindows.prepareEntry(entry, step);
     }
@@ -490,8 +491,13 @@ final class WindowBatch {
     LargeFields largeFields = new LargeFields(step.declaration(), attempt.getState());
     ByteWriter value = new ByteWriter(256);
     for (int group = 0; group < entries.length; group++) {
+      entries[group].deleteLoadedPages();
       if (entries[group].windows.size() > MAX_INLINE_WINDOW_COUNT) {
-        largeFields.storeFields(entries[group], keys.copyKey(group));
+        byte[] key = keys.copyKey(group);
+        largeFields.storeFields(entries[group], key);
+        if (timing.isSort()) {
+          RecordPages.storePages(entries[group], largeFields, key);
+        }
       }
       int keyGroup = group;
       entries[group].flushRetained(

@@ -29,8 +29,8 @@ final class WindowCloser {
   private static final long MAX_HELD_BYTES = 8 << 20;
 
   /**
-   * The same for more than {@link #MAX_WINDOW_COUNT} records. An entry near the size limit of a
-   * batch would be rewritten for each record.
+   * The same for more than {@link #MAX_WINDOW_COUNT} records. Those that are due stay in the key's
+   * entry, which must be well below the size limit of a batch.
    */
   private static final long MAX_SMALL_RECORD_BYTES = 2 << 20;
 
@@ -138,14 +138,16 @@ final class WindowCloser {
   void markDueWindows(KeyWindows entry, long watermarkNanos) {
     // Release 0.4.0 can have stored a window that is not due before one that is.
     if (!entry.windows.isEmpty()
-        && entry.windows.getFirst().dueNanos == 0
+        && entry.loadElement(0).dueNanos == 0
         && entry.windows.getFirst().endNanos <= watermarkNanos) {
       markIfDue(entry.windows.getFirst(), entry);
     }
     // Windows of one logic end in the order in which they start.
     for (int i = entry.countWindowsUntil(watermarkNanos) - 1; i >= 0; i--) {
       OpenWindow window = entry.windows.get(i);
-      if (isEmittable(window)) {
+      if (entry.loadPage(i)) {
+        i += window.getElementCount();
+      } else if (isEmittable(window)) {
         long dueNanos = getDueNanos(window, nowNanos);
         if (window.endNanos > watermarkNanos) {
           continue;
@@ -193,7 +195,7 @@ final class WindowCloser {
   List<OpenWindow> removeCompleteWindows(KeyWindows entry, long untilNanos) {
     List<OpenWindow> removed = new ArrayList<>(0);
     for (int i = 0; i < entry.windows.size(); ) {
-      OpenWindow window = entry.windows.get(i);
+      OpenWindow window = entry.loadElement(i);
       if (!isEmittable(window)) {
         i++;
         continue;
@@ -269,7 +271,9 @@ final class WindowCloser {
 
   /** Returns what {@code record} adds to {@link KeyWindows#heldBytes}. */
   static long getHeldBytes(OpenWindow record) {
-    return (long) HELD_RECORD_BYTES + record.idSuffix.length + record.getFieldBytes();
+    return record.page != null
+        ? record.page.heldBytes()
+        : (long) HELD_RECORD_BYTES + record.idSuffix.length + record.getFieldBytes();
   }
 
   /**
@@ -279,12 +283,12 @@ final class WindowCloser {
   List<OpenWindow> removeExcessWindows(KeyWindows entry) {
     boolean isSort = step.timing().isSort();
     long heldBytes = entry.heldBytes;
-    if (!exceedsLimit(entry.windows.size(), heldBytes)) {
+    if (!exceedsLimit(entry.countElements(), heldBytes)) {
       return List.of();
     }
     List<OpenWindow> removed = new ArrayList<>(1);
-    for (int i = 0; i < entry.windows.size() && exceedsLimit(entry.windows.size(), heldBytes); ) {
-      if (isEmittable(entry.windows.get(i))) {
+    for (int i = 0; i < entry.windows.size() && exceedsLimit(entry.countElements(), heldBytes); ) {
+      if (isEmittable(entry.loadElement(i))) {
         removed.add(entry.windows.remove(i));
         heldBytes -= getHeldBytes(removed.getLast());
       } else {
@@ -327,6 +331,7 @@ final class WindowCloser {
                   .subtractUptime(Math.min(untilNanos, idleFromNanos - 1), timing.maxHoldNanos())));
     }
     if (untilNanos >= idleFromNanos) {
+      entry.loadPages(entry.windows.size());
       // After a restore, the source has yet to send again what the original had accepted in time.
       removed.addAll(
           setLaggingInputs(
@@ -349,14 +354,20 @@ final class WindowCloser {
 
   /** Removes the held records that arrived until {@code arrivalNanos}, and all that precede one. */
   private List<OpenWindow> removeOverdueRecords(KeyWindows entry, long arrivalNanos) {
-    int[] count = {entry.windows.size()};
-    while (count[0] > 0 && entry.windows.get(count[0] - 1).arrivalNanos > arrivalNanos) {
-      count[0]--;
-    }
+    entry.loadPages(countOverdueElements(entry, arrivalNanos));
+    int[] count = {countOverdueElements(entry, arrivalNanos)};
     return count[0] == 0
         ? List.of()
         : setLaggingInputs(
             entry, entry.drainRecords(window -> count[0]-- > 0 && isEmittable(window)));
+  }
+
+  private static int countOverdueElements(KeyWindows entry, long arrivalNanos) {
+    int count = entry.windows.size();
+    while (count > 0 && entry.windows.get(count - 1).arrivalNanos > arrivalNanos) {
+      count--;
+    }
+    return count;
   }
 
   /** Removes and returns the windows that a barrier has split, oldest first. */
