@@ -40,7 +40,7 @@ final class SortHolds {
    * that flow side by side.
    */
   static boolean forwardsHeldRecords(
-      Graph oldGraph, Graph graph, FlowChange change, boolean isSplit) {
+      Graph oldGraph, Graph graph, FlowChange change, Renames renames, boolean isSplit) {
     FlowNode old = Objects.requireNonNull(change.oldNode());
     FlowNode node = change.newNode();
     return node != null
@@ -48,14 +48,15 @@ final class SortHolds {
         && node.stateId() == old.stateId()
         && canForward(node.getLogic())
         && Objects.equals(old.getLogic().holdingStep(), node.getLogic().holdingStep())
-        && keepsInput(oldGraph, graph, change);
+        && keepsInput(oldGraph, graph, change, renames);
   }
 
   /**
    * Returns whether the junction of {@code change} is in scope only for an edit upstream. Its
    * version of the held records then treats an open window or a sort like the current one.
    */
-  static boolean hasUnchangedHolder(Graph oldGraph, Graph graph, FlowChange change) {
+  static boolean hasUnchangedHolder(
+      Graph oldGraph, Graph graph, FlowChange change, Renames renames) {
     FlowNode old = Objects.requireNonNull(change.oldNode());
     FlowNode node = change.newNode();
     return node != null
@@ -65,21 +66,23 @@ final class SortHolds {
         && node.logicJson().equals(old.logicJson())
         && node.inputSchema().equals(old.inputSchema())
         && node.outputSchema().equals(old.outputSchema())
-        && keepsInput(oldGraph, graph, change)
+        && keepsInput(oldGraph, graph, change, renames)
         && !canMoveKeys(oldGraph, graph, old.nodeKey());
   }
 
-  private static boolean keepsInput(Graph oldGraph, Graph graph, FlowChange change) {
+  private static boolean keepsInput(
+      Graph oldGraph, Graph graph, FlowChange change, Renames renames) {
     return listInputLogKeys(oldGraph, change).equals(listInputLogKeys(graph, change))
-        && !losesIngestor(oldGraph, graph, change.ingestorKey());
+        && !losesIngestor(oldGraph, graph, change.ingestorKey(), renames);
   }
 
   /** A later change could connect it elsewhere, and make that input wait for the held records. */
-  private static boolean losesIngestor(Graph oldGraph, Graph graph, long streamKey) {
-    return !graph
-        .getFlows(graph.getNodeByKey(streamKey).nodeId())
-        .keySet()
-        .containsAll(oldGraph.getFlows(oldGraph.getNodeByKey(streamKey).nodeId()).keySet());
+  private static boolean losesIngestor(
+      Graph oldGraph, Graph graph, long streamKey, Renames renames) {
+    Set<Long> keys = graph.getFlows(graph.getNodeByKey(streamKey).nodeId()).keySet();
+    return oldGraph.getFlows(oldGraph.getNodeByKey(streamKey).nodeId()).values().stream()
+        .map(flow -> graph.findNode(renames.getNewId(flow.getIngestorId())))
+        .anyMatch(ingestor -> ingestor == null || !keys.contains(ingestor.nodeKey()));
   }
 
   private static List<Long> listInputLogKeys(Graph graph, FlowChange change) {

@@ -25,6 +25,7 @@ final class StreamEffects {
   private final Graph oldGraph;
   private final Graph graph;
   private final WindowSplits splits;
+  private final Renames renames;
   private final SourceChanges sources;
   private final Set<Long> ingestorKeys = new HashSet<>();
 
@@ -54,6 +55,7 @@ final class StreamEffects {
     this.isOnlyRepartitioned = isOnlyRepartitioned;
     this.oldGraph = oldGraph;
     this.splits = splits;
+    this.renames = renames;
     graph = transition.graph();
     sources = new SourceChanges(oldGraph, graph, renames);
     this.receivingKeys = receivingKeys;
@@ -265,7 +267,8 @@ final class StreamEffects {
     }
     return oldGraph.getNodeByKey(change.ingestorKey()).getLogic().reordersRecords()
         && ((old.holdsRows() || old.stateId() == 0)
-            ? SortHolds.forwardsHeldRecords(oldGraph, graph, change, splits.isSplit(old.nodeKey()))
+            ? SortHolds.forwardsHeldRecords(
+                    oldGraph, graph, change, renames, splits.isSplit(old.nodeKey()))
                 || joinsUnchangedHolder(change)
             : SortHolds.acceptsHeldRecords(oldGraph, graph, change, parentKeys));
   }
@@ -273,7 +276,7 @@ final class StreamEffects {
   /** As before a split, a sort is still drained where {@link #prefersDrain}. */
   private boolean joinsUnchangedHolder(FlowChange change) {
     return !splits.isSplit(change.nodeKey())
-        && SortHolds.hasUnchangedHolder(oldGraph, graph, change)
+        && SortHolds.hasUnchangedHolder(oldGraph, graph, change, renames)
         && !SortedPaths.findSorts(oldGraph, change.ingestorKey()).stream()
             .allMatch(this::prefersDrain);
   }

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
@@ -376,10 +377,7 @@ final class SortedOrderTest {
   void acceptsAnotherSortedIngestorOfASinkAfterARename() {
     createSort(SORT);
     cluster.appendTimes("p.a", 5);
-    applyChange(
-        Operation.delete("p.a"),
-        createNode("p.renamed", "data-1", INGESTOR + ", 'renamedFrom': 'a'"),
-        createJunction("sort", "'renamed'", SORT));
+    applyChange(createIngestorRename());
 
     applyChange(
         createNode("p.b", "data-1", INGESTOR),
@@ -415,28 +413,73 @@ final class SortedOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void addsHeldRecordsToAnOpenSessionThroughAnEditUpstream(boolean failsOver) {
-    String session =
-        "{'window': {'time': 'time', 'gap': '30s', 'idleTimeout': '30s', 'aggregates': {'n': {'sum': '1'}}}}";
-    applyChange(
-        createNode("p.a", "data-1", INGESTOR),
-        createJunction("sort", "'a'", SORT),
-        createJunction("totals", "'sort'", session),
-        createEmitter("out", "totals"));
-    cluster.appendTimes("p.a", 0, 20);
-    applyChange(createJunction("sort", "'a'", FILTER + ", " + SORT));
+  @CsvSource({"a, false", "a, true", "renamed, false", "renamed, true"})
+  void addsHeldRecordsToAnOpenSessionThroughAnEditUpstream(String ingestor, boolean failsOver) {
+    createSortBeforeSession();
+    if (ingestor.equals("a")) {
+      applyChange(createJunction("sort", "'a'", FILTER + ", " + SORT));
+    } else {
+      applyChange(createIngestorRename());
+    }
     if (failsOver) {
       killPrimary("p.totals");
     }
     cluster.simulation.runFor(Duration.ofSeconds(40));
-    cluster.appendTimes("p.a", 10, 30, 100);
+    cluster.appendTimes("p." + ingestor, 10, 30, 100);
     cluster.simulation.runFor(Duration.ofMinutes(5));
 
     assertThat(cluster.getOutputs())
         .extracting(output -> output.fields().get("n"))
         .containsExactly(4L, 1L);
     assertRetired();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"relay", "sort"})
+  void holdsRecordsBeforeAnotherStreamThroughARenameOfTheIngestor(String kind) {
+    createSort(SORT);
+    applyChange(
+        kind.equals("relay")
+            ? createKeyedRelay("sort")
+            : createJunction("spread", "'sort'", SORT.replace("60s", "1s")),
+        createJunction("count", "'spread'", COUNTER),
+        createEmitter("out", "count"));
+    cluster.appendTimes("p.a", 0, 2);
+    applyChange(createIngestorRename());
+    cluster.appendTimes("p.renamed", 1, 3);
+
+    checkCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"field", "partitions"})
+  void acceptsAnEditOfTheIngestorBeforeASortAndASession(String edit) {
+    createSortBeforeSession();
+
+    ChangeView.Refusal refusal =
+        submitChange(
+            createNode(
+                "p.a",
+                "data-1",
+                edit.equals("field")
+                    ? INGESTOR.replace("'schema': {", "'schema': {'note': 'string?', ")
+                    : INGESTOR + ", 'partitions': 3"));
+
+    assertThat(refusal == null || refusal.detail().contains("allowReorder=true")).isTrue();
+    expectFailure("last8-4", () -> assertThat(refusal).isNull());
+  }
+
+  @Test
+  void acceptsTheRemovalOfAKeyedRelayBehindASort() {
+    createSort(SORT);
+    applyChange(
+        createKeyedRelay("sort"), createEmitter("spreadOut", "spread"), Operation.delete("p.out"));
+    cluster.appendTimes("p.a", 5);
+
+    ChangeView.Refusal refusal =
+        submitChange(Operation.delete("p.spread"), createEmitter("spreadOut", "sort"));
+
+    expectFailure("edits5-4", () -> assertThat(refusal).isNull());
   }
 
   @ParameterizedTest
@@ -610,6 +653,25 @@ final class SortedOrderTest {
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(listSeconds()).containsExactly(3L, 5L);
+  }
+
+  private void createSortBeforeSession() {
+    String session =
+        "{'window': {'time': 'time', 'gap': '30s', 'idleTimeout': '30s', 'aggregates': {'n': {'sum': '1'}}}}";
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createJunction("sort", "'a'", SORT),
+        createJunction("totals", "'sort'", session),
+        createEmitter("out", "totals"));
+    cluster.appendTimes("p.a", 0, 20);
+  }
+
+  private static Operation[] createIngestorRename() {
+    return new Operation[] {
+      Operation.delete("p.a"),
+      createNode("p.renamed", "data-1", INGESTOR + ", 'renamedFrom': 'a'"),
+      createJunction("sort", "'renamed'", SORT)
+    };
   }
 
   private void createTwoSorts() {
