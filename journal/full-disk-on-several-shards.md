@@ -6,4 +6,4 @@
 
 **Tests.** `DegradedDiskTest.movesALogOfAnyShardOffAFullDisk` passes without a change to the product.
 
-**Lead.** A write that fails while the file system reports free space, as under some quotas, is an I/O error and halts the server. That showed only on a modified simulated disk.
+**Lead.** A write that fails while the file system reports free space, as under some quotas, is an I/O error and halts the server. It became [quota-1](quota-1-failed-write-halts-the-server.md), and all shards now report.

@@ -99,6 +99,11 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
     member = new Member(server, admission);
   }
 
+  /** Refuses every call until the next {@link #open}. */
+  void suspend() {
+    member = null;
+  }
+
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     if (request.getPreVote() && System.nanoTime() - lastLeaderCallNanos < stallToleranceNanos) {
@@ -297,7 +302,7 @@ final class MeshTransport implements ServerFactory, RaftServerRpc {
   private Member getMember() throws IOException {
     Member current = member;
     if (current == null) {
-      throw new IOException("The control server is starting");
+      throw new IOException("The control server is starting, or its disk is full");
     }
     return current;
   }

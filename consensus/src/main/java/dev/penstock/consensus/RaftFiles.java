@@ -75,7 +75,8 @@ final class RaftFiles {
 
   /**
    * Throws if Ratis has failed to store {@code term}, after which it holds no further election.
-   * Ratis raises the term before it writes it, so a lower stored term counts only after many calls.
+   * Ratis raises the term before it writes it, so a lower stored term counts only after many calls,
+   * or on a full disk.
    */
   synchronized void checkStoredTerm(long term) throws IOException {
     long storedTerm = readStoredTerm(logDirectory);
@@ -83,11 +84,17 @@ final class RaftFiles {
       lastStoredTerm = storedTerm;
       staleTermCheckCount = 0;
     }
-    if (storedTerm < 0 || ++staleTermCheckCount > MAX_STALE_TERM_CHECK_COUNT) {
+    if (storedTerm < 0
+        || ++staleTermCheckCount > MAX_STALE_TERM_CHECK_COUNT
+        || (storedTerm < term && !hasSpace())) {
       throw new IOException(
           "Cannot store term=%d in %s: usableBytes=%d"
               .formatted(term, logDirectory, logDirectory.toFile().getUsableSpace()));
     }
+  }
+
+  boolean hasSpace() {
+    return SpaceProbe.hasSpace(Objects.requireNonNull(group.getParent()));
   }
 
   /** Syncs all files, which a killed predecessor may have left unsynced, and their directories. */

@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
@@ -43,7 +46,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  private record Running(RaftMember member, Admission admission) {}
+  private record Running(
+      RaftMember member,
+      Admission admission,
+      Thread admissionThread,
+      CompletableFuture<Throwable> failure) {}
 
   private record Submission(CompletableFuture<Boolean> outcome, long lastIndex) {}
 
@@ -52,6 +59,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private static final long APPLY_POLL_NANOS = 200_000;
   private static final long WAKE_UP_INTERVAL_NANOS = 5_000_000;
   private static final long ELECTION_STAGGER_NANOS = 150_000_000;
+  private static final Duration SPACE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
 
   private final EventLoop loop;
@@ -62,7 +70,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final MeshTransport transport;
   private final Worker worker;
   private final FlushMonitor flushes = new FlushMonitor();
-  private final Thread admissionThread;
+  private final Thread memberThread;
+  private final AtomicLong stateIndex = new AtomicLong(-1);
   private final List<Consumer<Boolean>> confirmationCallbacks = new ArrayList<>();
   private volatile @Nullable Running running;
   private volatile boolean closed;
@@ -83,7 +92,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.files = new RaftFiles(options.directory);
     this.transport = new MeshTransport(loop, network, options.members, files);
     this.worker = loop.createWorker("raft-requests");
-    this.admissionThread = Thread.ofPlatform().name("raft-admission").daemon().unstarted(this::run);
+    this.memberThread = Thread.ofPlatform().name("raft-member").daemon().unstarted(this::run);
     network.addPeerListener(this::onPeerReset);
   }
 
@@ -98,7 +107,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   void start(StateMachine stateMachine, EventLoop stateLoop) {
     this.stateMachine = stateMachine;
     this.stateLoop = stateLoop;
-    admissionThread.start();
+    memberThread.start();
     pollRole();
     scheduleTermCheck();
   }
@@ -222,57 +231,104 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   public void close() throws IOException {
     closed = true;
     transport.getChannel().close();
-    admissionThread.interrupt();
-    try {
-      admissionThread.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    Running current = running;
-    if (current != null) {
-      current.member.server().close();
-    }
+    stopThread(memberThread);
+    stopMember();
   }
 
   RaftFiles getFiles() {
     return files;
   }
 
+  /** Runs Ratis, which cannot continue after a failed write, and restarts it after a full disk. */
   private void run() {
-    StateMachine target = Objects.requireNonNull(stateMachine);
     try {
-      RaftMember member =
-          RaftMember.start(
-              name,
-              options,
-              transport,
-              files,
-              () ->
-                  new StateMachineAdapter(
-                      Objects.requireNonNull(stateLoop),
-                      target,
-                      files,
-                      () -> loop.execute(this::refreshLeader),
-                      this::haltServer));
-      if (!member.getMemberNames().equals(options.members)) {
-        throw new IOException(
-            "controlServers=%s, but the cluster was created with %s"
-                .formatted(options.members, member.getMemberNames()));
+      while (!closed) {
+        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        try {
+          startMember(failure);
+        } catch (IOException | RuntimeException e) {
+          failure.complete(e);
+        }
+        Throwable cause = failure.get();
+        transport.suspend();
+        if (closed || files.hasSpace()) {
+          haltServer(cause);
+          return;
+        }
+        LOG.error("The disk is full; leaving consensus until it has space: {}", cause.toString());
+        stopMember();
+        loop.execute(this::refreshLeader);
+        do {
+          Thread.sleep(SPACE_POLL_INTERVAL);
+        } while (!files.hasSpace());
+        LOG.info("The disk has space; rejoining consensus");
       }
-      Admission admission =
-          new Admission(
-              name,
-              new SecureRandom().nextLong(),
-              member,
-              (peer, survey) ->
-                  transport.getChannel().callAsync(peer, RaftMessage.Procedure.SURVEY, survey),
-              options.members,
-              options.bootstrap);
-      running = new Running(member, admission);
-      transport.open(member.server(), admission);
-      admission.runUntilInterrupted();
-    } catch (IOException | InterruptedException | RuntimeException e) {
+    } catch (ExecutionException | IOException | InterruptedException | RuntimeException e) {
       haltServer(e);
+    }
+  }
+
+  private void startMember(CompletableFuture<Throwable> failure) throws IOException {
+    RaftMember member =
+        RaftMember.start(
+            name,
+            options,
+            transport,
+            files,
+            () ->
+                new StateMachineAdapter(
+                    Objects.requireNonNull(stateLoop),
+                    Objects.requireNonNull(stateMachine),
+                    stateIndex,
+                    files,
+                    () -> loop.execute(this::refreshLeader),
+                    failure::complete));
+    if (!member.getMemberNames().equals(options.members)) {
+      member.server().close();
+      throw new IOException(
+          "controlServers=%s, but the cluster was created with %s"
+              .formatted(options.members, member.getMemberNames()));
+    }
+    Admission admission =
+        new Admission(
+            name,
+            new SecureRandom().nextLong(),
+            member,
+            (peer, survey) ->
+                transport.getChannel().callAsync(peer, RaftMessage.Procedure.SURVEY, survey),
+            options.members,
+            options.bootstrap);
+    Thread admissionThread =
+        Thread.ofPlatform()
+            .name("raft-admission")
+            .daemon()
+            .unstarted(() -> {
+              try {
+                admission.runUntilInterrupted();
+              } catch (InterruptedException | RuntimeException e) {
+                failure.complete(e);
+              }
+            });
+    running = new Running(member, admission, admissionThread, failure);
+    transport.open(member.server(), admission);
+    admissionThread.start();
+  }
+
+  private void stopMember() throws IOException {
+    Running current = running;
+    running = null;
+    if (current != null) {
+      stopThread(current.admissionThread);
+      current.member.server().close();
+    }
+  }
+
+  private static void stopThread(Thread thread) {
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -292,7 +348,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
                 () -> {
                   Running current = running;
                   if (current != null) {
-                    files.checkStoredTerm(current.member.getTerm());
+                    try {
+                      files.checkStoredTerm(current.member.getTerm());
+                    } catch (IOException e) {
+                      current.failure.complete(e);
+                    }
                   }
                   return true;
                 },
@@ -340,12 +400,19 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   private void refreshLeader() {
     Running current = running;
-    if (current == null || closed) {
+    if (closed) {
+      return;
+    }
+    if (current == null || current.failure.isDone()) {
+      setLeader(null, term);
       return;
     }
     DivisionInfo info = current.member.division().getInfo();
     if (info.getLifeCycleState().isClosingOrClosed()) {
-      throw new IllegalStateException("Ratis has stopped after a failure; see the log above");
+      current.failure.complete(
+          new IOException("Ratis has stopped after a failure; see the log above"));
+      setLeader(null, term);
+      return;
     }
     long newTerm = info.getCurrentTerm();
     RaftPeerId leaderId = info.getLeaderId();
@@ -353,6 +420,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     if ((name.equals(newLeader) && !info.isLeaderReady()) || info.getCurrentTerm() != newTerm) {
       newLeader = null;
     }
+    setLeader(newLeader, newTerm);
+  }
+
+  private void setLeader(@Nullable String newLeader, long newTerm) {
     if (!Objects.equals(newLeader, leader) || (newLeader != null && newTerm != term)) {
       leader = newLeader;
       term = newTerm;

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.io.MD5Hash;
@@ -49,6 +50,10 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   private final EventLoop loop;
   private final Consensus.StateMachine target;
+
+  /** The index of the target's state. A restarted Ratis server replays what precedes it. */
+  private final AtomicLong targetIndex;
+
   private final RaftFiles files;
   private final Runnable onRoleChanged;
   private final Consumer<Throwable> onFailure;
@@ -63,6 +68,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   StateMachineAdapter(
       EventLoop loop,
       Consensus.StateMachine target,
+      AtomicLong targetIndex,
       RaftFiles files,
       Runnable onRoleChanged,
       Consumer<Throwable> onFailure) {
@@ -70,6 +76,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     this.files = files;
     this.loop = loop;
     this.target = target;
+    this.targetIndex = targetIndex;
     this.onRoleChanged = onRoleChanged;
   }
 
@@ -155,7 +162,7 @@ final class StateMachineAdapter extends BaseStateMachine {
       byte[] command = Chunk.joinCommand(partialCommand);
       partialCommand.clear();
       callOnLoop(() -> {
-        target.apply(entry.getIndex(), command);
+        advanceTarget(entry.getIndex(), () -> target.apply(entry.getIndex(), command));
         return true;
       });
     }
@@ -166,7 +173,9 @@ final class StateMachineAdapter extends BaseStateMachine {
   /** Ratis repeats this call after each batch of commands, until it returns a valid index. */
   @Override
   public long takeSnapshot() throws IOException {
-    if (pendingSnapshot == null && partialCommand.isEmpty()) {
+    if (pendingSnapshot == null
+        && partialCommand.isEmpty()
+        && getLastAppliedTermIndex().getIndex() >= targetIndex.get()) {
       pendingSnapshot = startSnapshot();
     }
     if (pendingSnapshot == null || !pendingSnapshot.state.isDone()) {
@@ -231,7 +240,18 @@ final class StateMachineAdapter extends BaseStateMachine {
     byte[] state = SnapshotFile.readState(snapshot.getFile().getPath());
     setLastAppliedTermIndex(snapshot.getTermIndex());
     synchronized (restoreLock) {
-      pendingRestore = () -> target.restoreSnapshot(snapshot.getIndex(), state);
+      pendingRestore =
+          () ->
+              advanceTarget(
+                  snapshot.getIndex(), () -> target.restoreSnapshot(snapshot.getIndex(), state));
+    }
+  }
+
+  /** Runs {@code update} unless the target already has the state of {@code index}. */
+  private void advanceTarget(long index, Runnable update) {
+    if (index > targetIndex.get()) {
+      targetIndex.set(index);
+      update.run();
     }
   }
 

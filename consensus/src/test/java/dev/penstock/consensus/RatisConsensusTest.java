@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -427,6 +428,34 @@ class RatisConsensusTest {
     commitCommands(1);
     waitForConvergence();
     assertThat(root).isDirectoryNotContaining("glob:**.unreadable-*");
+  }
+
+  /** With 70 commands the replay starts from a snapshot. */
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 70", "3, 3", "3, 70"})
+  void appliesEachCommandOnceAfterEveryDiskWasFull(int memberCount, int commandCount)
+      throws IOException {
+    startCluster(memberCount, true);
+    commitCommands(commandCount);
+    waitForConvergence();
+    List<Path> obstacles = new ArrayList<>();
+    for (String name : members.keySet()) {
+      obstacles.add(Files.createDirectories(root.resolve(name + ".space-probe/child")));
+      Files.write(getGroupDirectory(name).resolve("current/raft-meta"), new byte[0]);
+    }
+    waitUntil(() -> members.values().stream().noneMatch(member -> member.consensus.isCaughtUp()));
+    waitUntil(() -> members.values().stream().allMatch(member -> member.leader == null));
+
+    for (Path obstacle : obstacles) {
+      Files.delete(obstacle);
+    }
+    commitCommands(60);
+    waitForConvergence();
+
+    stopMembers();
+    addresses.keySet().forEach(this::restartMember);
+    commitCommands(1);
+    waitForConvergence();
   }
 
   @Test

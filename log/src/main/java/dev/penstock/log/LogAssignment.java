@@ -21,6 +21,8 @@ import java.util.function.UnaryOperator;
  *     when the log was created. A replica still in that incarnation cannot have forgotten anything,
  *     so it is trusted from the start. Any other replica without entries has an emptied disk
  * @param lostServers replicas that an operator has declared lost, for which a seal does not wait
+ * @param servedGeneration the latest generation in which the log has served with one replica, or 0.
+ *     An only replica without an entry of it has an outdated disk
  */
 public record LogAssignment(
     long logId,
@@ -30,7 +32,20 @@ public record LogAssignment(
     List<String> nextReplicas,
     List<String> learners,
     Map<String, Long> founders,
-    List<String> lostServers) {
+    List<String> lostServers,
+    long servedGeneration) {
+  public LogAssignment(
+      long logId,
+      long generation,
+      String primary,
+      List<String> replicas,
+      List<String> nextReplicas,
+      List<String> learners,
+      Map<String, Long> founders,
+      List<String> lostServers) {
+    this(logId, generation, primary, replicas, nextReplicas, learners, founders, lostServers, 0);
+  }
+
   /** Returns a copy in which {@code mapper} has replaced each server's name. */
   public LogAssignment mapServers(UnaryOperator<String> mapper) {
     Map<String, Long> mappedFounders = new TreeMap<>();
@@ -44,6 +59,7 @@ public record LogAssignment(
         nextReplicas.stream().map(mapper).toList(),
         learners.stream().map(mapper).toList(),
         mappedFounders,
-        lostServers.stream().map(mapper).toList());
+        lostServers.stream().map(mapper).toList(),
+        servedGeneration);
   }
 }

@@ -139,6 +139,9 @@ final class Primary {
     long offset = log.getEndOffset();
     int charge = Entries.getCharge(payload);
     log.appendEntry(getGeneration(), payload);
+    if (assignment.replicas().size() == 1) {
+      log.markEnd();
+    }
     if (uncommittedSizes.isEmpty()) {
       progressNanos = context.loop().getMonotonicNanos();
     }
@@ -399,20 +402,32 @@ final class Primary {
   private boolean isOnlyReplicaDamaged() {
     return assignment.replicas().size() == 1
         && !replica.isTrusted()
-        && context.store().hasUnreadableSegment();
+        && (context.store().hasUnreadableSegment()
+            || log.hasLostMarkedEntries()
+            || log.getGenerationAt(log.getEndOffset() - 1) < assignment.servedGeneration());
   }
 
   private void logEmptiedReplicas() {
     if (!hasLoggedEmptiedReplicas) {
       hasLoggedEmptiedReplicas = true;
-      if (isOnlyReplicaDamaged()) {
+      if (isOnlyReplicaDamaged() && context.store().hasUnreadableSegment()) {
         LOGGER.error(
             "Not serving logId={}: its only replica has a segment with a corrupt header",
             log.getLogId());
         return;
       }
+      if (log.hasLostMarkedEntries() && log.getEndOffset() > 0) {
+        LOGGER.error(
+            "Not serving logId={}: its only replica has lost committed entries after offset={}."
+                + " Restore the data directory, or stop the server and accept the loss with:"
+                + " penstock admin declare-lost. On the only control server, delete the files"
+                + " log/*sync-marks instead",
+            log.getLogId(),
+            log.getEndOffset() - 1);
+        return;
+      }
       LOGGER.error(
-          "Not serving logId={}: the disks of servers={} no longer hold it. Restore their data"
+          "Not serving logId={}: the disks of servers={} no longer hold all its committed entries. Restore their data"
               + " directories, or stop them and accept the loss with: penstock admin declare-lost",
           log.getLogId(),
           listMissing(assignment.replicas(), this::isEmptied));

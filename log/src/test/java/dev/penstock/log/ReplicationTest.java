@@ -189,7 +189,7 @@ class ReplicationTest {
   void terminatesTheServerAfterAFailedSync() {
     cluster.getMachine("b").getDisk().failNextSyncs(1);
     cluster.getServer("a").appendEntry(1, 100);
-    assertThatThrownBy(cluster::waitUntilConverged).hasMessageContaining("Cannot write or sync");
+    assertThatThrownBy(cluster::waitUntilConverged).hasMessageContaining("Cannot sync");
     cluster.getMachine("b").restart();
     cluster.waitUntilConverged();
   }

@@ -8,7 +8,6 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.log.LogConfig;
 import dev.penstock.log.LogService;
 import dev.penstock.log.ReplicaManager;
-import dev.penstock.log.storage.Resharding;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.system.CycleClock;
@@ -17,7 +16,6 @@ import dev.penstock.server.backup.BackupPeers;
 import dev.penstock.server.backup.BackupRuntime;
 import dev.penstock.server.state.FileStateDisk;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +45,6 @@ final class DataShards {
   /** Recovers the logs of every shard. Blocks. */
   void createPlanes(Disk disk, FileStateDisk stateDisk, LogConfig serverConfig, long incarnation)
       throws IOException {
-    Resharding.convertDirectory(disk, loops.shards.size(), new SecureRandom());
     LogConfig config =
         serverConfig.withCacheBytes(serverConfig.storage().cacheBytes() / loops.shards.size());
     for (ServerLoops.ShardLoop shard : loops.shards) {
@@ -111,9 +108,9 @@ final class DataShards {
     return logServices.stream().mapToLong(ReplicaManager::getWriteAgeNanos).max().orElse(0);
   }
 
-  /** Asks the first shard, because all share the disk budget. Thread-safe. */
+  /** Returns whether a shard is out of disk space. Thread-safe. */
   boolean pollDiskFull() {
-    return logServices.getFirst().pollDiskFull();
+    return logServices.stream().anyMatch(ReplicaManager::pollDiskFull);
   }
 
   /** Returns the load of the busiest shard. Thread-safe. */

@@ -20,6 +20,7 @@ import dev.penstock.engine.api.Inspector;
 import dev.penstock.graph.Planner;
 import dev.penstock.ingest.IngestService;
 import dev.penstock.log.LogConfig;
+import dev.penstock.log.storage.Resharding;
 import dev.penstock.operator.step.JunctionCompiler;
 import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.mesh.HostPort;
@@ -114,8 +115,7 @@ public final class Server {
             LOCK_TIMEOUT);
     certificates = new CertificateStore(identity, configDirectory, dataDirectory);
     loops =
-        new ServerLoops(
-            certificates.getIdentity(), config.toPeerAddress(), config.resolveShardCount());
+        new ServerLoops(certificates.getIdentity(), config.toPeerAddress(), convertLogDirectory());
     String secrets = config.secretsDirectory();
     connectors =
         new ConnectorRegistry(
@@ -218,6 +218,16 @@ public final class Server {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Returns the number of shards for which the log directory is then valid. */
+  private int convertLogDirectory() throws IOException {
+    return config.hasRole(ServerConfig.DATA_ROLE)
+        ? Resharding.convertDirectory(
+            new FileDisk(dataDirectory.getLogDirectory()),
+            config.resolveShardCount(),
+            new SecureRandom())
+        : config.resolveShardCount();
   }
 
   /** Runs on the supervisor's loop. The agent starts after the shard is assembled. */

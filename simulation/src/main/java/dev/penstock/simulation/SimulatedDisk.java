@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, Inode> durableFiles = new TreeMap<>();
   private final List<Runnable> unsyncedDirectoryOperations = new ArrayList<>();
   private long capacityBytes = 1L << 40;
+  private long quotaBytes = 1L << 40;
   private long extraLatencyNanos;
   private long syncDelayNanos;
   private long busyNanos;
@@ -112,6 +113,11 @@ public final class SimulatedDisk implements Disk {
   /** Makes writes fail that would grow the files beyond {@code capacityBytes} in total. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Like {@link #setCapacityBytes}, but {@link #getUsableBytes} does not show the limit. */
+  public void setQuotaBytes(long quotaBytes) {
+    this.quotaBytes = quotaBytes;
   }
 
   /** Fails the next {@code count} syncs. Their writes stay readable but may never be durable. */
@@ -257,7 +263,8 @@ public final class SimulatedDisk implements Disk {
       beginOperation();
       int length = source.remaining();
       if (position + length > size) {
-        length = Math.clamp(size + getUsableBytes() - position, 0, length);
+        long freeBytes = Math.max(0, Math.min(capacityBytes, quotaBytes) - getUsedBytes());
+        length = Math.clamp(size + freeBytes - position, 0, length);
       }
       if (length > 0) {
         byte[] bytes = new byte[length];

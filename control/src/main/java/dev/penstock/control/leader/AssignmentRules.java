@@ -148,8 +148,9 @@ final class AssignmentRules {
       }
     }
     Map<String, Long> founders = findFounders(log);
-    if (!founders.equals(log.members().founders())) {
-      draft.put(log.withFounders(founders));
+    Assignment recorded = isServedAlone(log) ? log.withServedGeneration() : log;
+    if (!founders.equals(log.members().founders()) || !recorded.equals(log)) {
+      draft.put(recorded.withFounders(founders));
       return false;
     }
     if (!log.members().nextReplicas().isEmpty()) {
@@ -202,6 +203,17 @@ final class AssignmentRules {
       }
     }
     return founders;
+  }
+
+  /**
+   * Such a log has no peer that would notice an outdated copy of its disk. A control server's copy
+   * would also restore the record.
+   */
+  private boolean isServedAlone(Assignment log) {
+    return log.members().replicas().size() == 1
+        && log.members().nextReplicas().isEmpty()
+        && !state.getServer(log.primary()).info().control()
+        && statuses.holdsCommittedEntry(log, log.primary());
   }
 
   /** Returns whether the log's current generation does not serve yet, but can. */

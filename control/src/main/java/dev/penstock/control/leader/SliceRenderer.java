@@ -275,7 +275,8 @@ final class SliceRenderer {
             members.nextReplicas(),
             members.learners(),
             members.founders(),
-            members.getServers().stream().filter(name -> state.getServer(name).lost()).toList());
+            members.getServers().stream().filter(name -> state.getServer(name).lost()).toList(),
+            members.servedGeneration());
     NodeRecord node = state.findNode(FlowNode.getNodeKey(log.id()));
     if (node == null) {
       return new SliceItem.Log(

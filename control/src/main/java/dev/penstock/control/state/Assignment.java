@@ -30,7 +30,8 @@ public record Assignment(
       List<String> replicas,
       List<String> nextReplicas,
       List<String> learners,
-      Map<String, Long> founders) {
+      Map<String, Long> founders,
+      long servedGeneration) {
     /** Returns every server that holds a copy. */
     public Set<String> getServers() {
       Set<String> servers = new LinkedHashSet<>(replicas);
@@ -43,7 +44,7 @@ public record Assignment(
   /** Creates generation 1. {@code replicas} is empty for a task without a log. */
   public static Assignment create(
       long id, String primary, List<String> replicas, @Nullable String preferred, long anchorId) {
-    Members members = new Members(replicas, List.of(), List.of(), Map.of());
+    Members members = new Members(replicas, List.of(), List.of(), Map.of(), 0);
     return new Assignment(id, 1, 1, primary, members, preferred, anchorId);
   }
 
@@ -65,18 +66,40 @@ public record Assignment(
       List<String> replicas, List<String> nextReplicas, String newPrimary) {
     Map<String, Long> founders = new TreeMap<>(members.founders());
     founders.keySet().retainAll(replicas);
-    return withMembers(new Members(replicas, nextReplicas, List.of(), founders))
+    return withMembers(
+            new Members(replicas, nextReplicas, List.of(), founders, members.servedGeneration()))
         .withPrimary(newPrimary);
   }
 
   public Assignment withLearners(List<String> learners) {
     return withMembers(
-        new Members(members.replicas(), members.nextReplicas(), learners, members.founders()));
+        new Members(
+            members.replicas(),
+            members.nextReplicas(),
+            learners,
+            members.founders(),
+            members.servedGeneration()));
   }
 
   public Assignment withFounders(Map<String, Long> founders) {
     return withMembers(
-        new Members(members.replicas(), members.nextReplicas(), members.learners(), founders));
+        new Members(
+            members.replicas(),
+            members.nextReplicas(),
+            members.learners(),
+            founders,
+            members.servedGeneration()));
+  }
+
+  /** Records that the only replica holds an entry of the current generation. */
+  public Assignment withServedGeneration() {
+    return withMembers(
+        new Members(
+            members.replicas(),
+            members.nextReplicas(),
+            members.learners(),
+            members.founders(),
+            generation));
   }
 
   public Assignment withPreferred(@Nullable String server) {

@@ -27,7 +27,8 @@ final class AssignmentEditor {
     Map<String, Long> founders = new TreeMap<>();
     replicas.forEach(name -> founders.put(name, state.getServer(name).incarnation()));
     updateAssignment(
-        assignment.withMembers(new Assignment.Members(replicas, List.of(), List.of(), founders)));
+        assignment.withMembers(
+            new Assignment.Members(replicas, List.of(), List.of(), founders, 0)));
   }
 
   void updateAssignment(Assignment assignment) {

@@ -1,13 +1,13 @@
 package dev.penstock.log.storage;
 
 import dev.penstock.runtime.DelayStage;
-import dev.penstock.runtime.Disk;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes and syncs records in groups, one group at a time, on a dedicated worker. Used only on the
  * event loop. A failed sync terminates the server, because the page cache may then differ from the
- * disk; a write that finds the disk full is repeated.
+ * disk. A failed write is repeated, and counts as a full disk: under a quota, the file system
+ * reports free space.
  */
 final class GroupCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupCommitter.class);
@@ -30,10 +31,11 @@ final class GroupCommitter {
     final List<Runnable> callbacks = new ArrayList<>();
     final Long2LongHashMap byteCountsByLogId = new Long2LongHashMap(0);
     long byteCount;
+    @Nullable ByteBuffer marks;
   }
 
   private final EventLoop loop;
-  private final Disk disk;
+  private final SyncMarks marks;
   private final Worker worker;
   private final Runnable onProgress;
 
@@ -51,9 +53,9 @@ final class GroupCommitter {
   private boolean isOutOfSpace;
 
   /** {@code onProgress} runs after each attempt to write a group. */
-  GroupCommitter(EventLoop loop, Disk disk, StorageConfig config, Runnable onProgress) {
+  GroupCommitter(EventLoop loop, SyncMarks marks, StorageConfig config, Runnable onProgress) {
     this.loop = loop;
-    this.disk = disk;
+    this.marks = marks;
     this.onProgress = onProgress;
     this.worker = loop.createWorker("log-writer");
     this.buffer = ByteBuffer.allocateDirect(Math.min(MAX_BUFFER_BYTES, config.maxSegmentBytes()));
@@ -130,6 +132,7 @@ final class GroupCommitter {
     if (writing == null) {
       Group group = open;
       writing = group;
+      group.marks = marks.encodeIfChanged();
       open = new Group();
       openGroupNumber++;
       submitGroup(group);
@@ -145,17 +148,20 @@ final class GroupCommitter {
 
   private void submitGroup(Group group) {
     worker.submit(
-        () -> writeGroup(group.writes, group.byteCount),
-        isWritten -> finishAttempt(group, isWritten),
+        () -> writeGroup(group),
+        writeFailure -> finishAttempt(group, writeFailure),
         failure -> {
-          throw new IllegalStateException("Cannot write or sync the write-ahead log", failure);
+          throw new IllegalStateException("Cannot sync the write-ahead log", failure);
         });
   }
 
-  private void finishAttempt(Group group, boolean isWritten) {
-    if (!isWritten) {
+  private void finishAttempt(Group group, Optional<IOException> writeFailure) {
+    if (writeFailure.isPresent()) {
       if (!isOutOfSpace) {
-        LOGGER.error("The disk is full; retrying a write of byteCount={}", group.byteCount);
+        LOGGER.error(
+            "The disk is full; retrying a write of byteCount={}: {}",
+            group.byteCount,
+            writeFailure.get().toString());
       }
       isOutOfSpace = true;
       loop.schedule(RETRY_NANOS, () -> submitGroup(group));
@@ -175,22 +181,22 @@ final class GroupCommitter {
     onProgress.run();
   }
 
-  /** Runs on the worker. Returns false if the disk is full. */
-  private boolean writeGroup(List<SegmentWrite> writes, long byteCount) throws IOException {
+  /** Runs on the worker. Returns the failure of a write, and throws that of a sync. */
+  private Optional<IOException> writeGroup(Group group) throws IOException {
     try {
-      for (SegmentWrite write : writes) {
+      for (SegmentWrite write : group.writes) {
         writeRecords(write);
       }
     } catch (IOException e) {
-      if (disk.getUsableBytes() > byteCount + buffer.capacity()) {
-        throw e;
-      }
-      return false;
+      return Optional.of(e);
     }
-    for (SegmentWrite write : writes) {
-      write.segment.file.getHandle().sync();
+    for (SegmentWrite write : group.writes) {
+      write.segment.file.sync();
     }
-    return true;
+    if (group.marks != null) {
+      marks.writeContent(group.marks);
+    }
+    return Optional.empty();
   }
 
   private void writeRecords(SegmentWrite write) throws IOException {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -47,6 +48,7 @@ public final class LogStore {
   final TailCache cache;
   final DiskBudget budget;
   final GroupCommitter committer;
+  final SyncMarks marks;
   final WriteAheadLog wal;
   final BacklogShares shares;
   final RetentionPool retention;
@@ -82,7 +84,8 @@ public final class LogStore {
     this.maintenance = loop.createWorker("log-maintenance");
     this.cache = new TailCache(config.cacheBytes());
     this.budget = new DiskBudget(config, loop.getShard());
-    this.committer = new GroupCommitter(loop, disk, config, this::handleWriteProgress);
+    this.marks = new SyncMarks(this.disk);
+    this.committer = new GroupCommitter(loop, marks, config, this::handleWriteProgress);
     this.shares = new BacklogShares(budget, loop.getShard());
     this.retention = new RetentionPool(this);
     this.files =
@@ -94,6 +97,8 @@ public final class LogStore {
     this.wal = new WriteAheadLog(this);
     StorageScan scan = StorageScan.scanDisk(files);
     wal.restoreFiles(scan.getSegments(), scan.getUnusedFiles());
+    // The deletion of an unreadable segment accepts the loss of its entries.
+    marks.restoreMarks(scan.hasUnreadableSegment() ? Set.of() : scan.getLogs().keySet());
     hasUnreadableSegment = scan.hasUnreadableSegment();
     nextSpillSequence = scan.getNextSpillSequence();
     scan.getLogs()
@@ -157,6 +162,7 @@ public final class LogStore {
     logs.remove(log.getLogId());
     logCount.setUsage(logs.size());
     wal.appendRecord(new DiskRecord(DiskRecord.REMOVAL, log.getLogId(), 0, 0, 0, new byte[0]));
+    marks.removeMark(log.getLogId());
     log.markRemoved();
     committer.scheduleFlush();
   }
@@ -329,7 +335,10 @@ public final class LogStore {
     maintenance.submit(
         disk::getUsableBytes,
         usableBytes -> {
-          budget.updateBudget(wal.getDiskBytes(), externalSize.getAsLong(), usableBytes);
+          // A quota shows only in failed writes.
+          boolean isOverQuota = committer.isOutOfSpace() && usableBytes > config.reserveBytes();
+          budget.updateBudget(
+              wal.getDiskBytes(), externalSize.getAsLong(), isOverQuota ? 0 : usableBytes);
           retention.evictExcess();
           budget.expireRequiredBytes(loop.getMonotonicNanos());
           reclaimer.reclaimIfNeeded();

@@ -23,7 +23,12 @@ public final class Resharding {
   private static final Logger LOGGER = LoggerFactory.getLogger(Resharding.class);
   private static final String MARKER_PREFIX = "valid-shard-count-";
   private static final Pattern SEGMENT_NAME =
-      Pattern.compile("(?:shard-\\d+-of-(\\d+)\\.|" + SegmentFile.NAME_PREFIX + ").*");
+      Pattern.compile(
+          "(?:shard-\\d+-of-(\\d+)\\.|"
+              + SegmentFile.NAME_PREFIX
+              + "|"
+              + SyncMarks.FILE_NAME
+              + ").*");
   private static final int BUFFER_BYTES = 1 << 20;
 
   private Resharding() {}
@@ -60,12 +65,15 @@ public final class Resharding {
     return counts.isEmpty() ? 0 : counts.getFirst();
   }
 
-  /** After a failure or a crash, the directory is complete for either the old or the new count. */
-  public static void convertDirectory(Disk disk, int shardCount, RandomGenerator random)
+  /**
+   * Returns the count to start with: {@code shardCount}, or the stored one if the rewrite fails, as
+   * on a full disk. After a crash, the directory is complete for one of the two.
+   */
+  public static int convertDirectory(Disk disk, int shardCount, RandomGenerator random)
       throws IOException {
     int storedCount = recoverShardCount(disk);
     if (storedCount == 0 || storedCount == shardCount) {
-      return;
+      return shardCount;
     }
     LOGGER.info(
         "Rewriting the write-ahead log: storedShards={}, shards={}", storedCount, shardCount);
@@ -75,12 +83,16 @@ public final class Resharding {
       // The partial copy would keep a full disk full.
       int validCount = recoverShardCount(disk);
       if (validCount != shardCount) {
-        throw new IOException(
-            "Cannot rewrite the write-ahead log for shards=%d: %s; free as much disk space as it occupies, or start with shards=%d"
-                .formatted(shardCount, e.getMessage(), validCount),
-            e);
+        LOGGER.error(
+            "Cannot rewrite the write-ahead log for shards={}, so the server starts with shards={}:"
+                + " {}. A rewrite needs as much free disk space as that log occupies",
+            shardCount,
+            validCount,
+            e.getMessage());
       }
+      return validCount;
     }
+    return shardCount;
   }
 
   private static void rewriteSegments(
@@ -101,9 +113,13 @@ public final class Resharding {
                 writers
                     .get(ShardSlots.selectShard(record.logId(), shardCount))
                     .appendRecord(record, segment.file.getCapacity()));
+        SyncMarks.readMarks(ShardDisk.selectFiles(disk, source))
+            .forEach((logId, mark) ->
+                writers.get(ShardSlots.selectShard(logId, shardCount)).marks.putMark(logId, mark));
       }
       for (SegmentWriter writer : writers) {
         writer.finishSegment();
+        writer.marks.writeDurably();
       }
     } finally {
       for (SegmentWriter writer : writers) {
@@ -115,7 +131,7 @@ public final class Resharding {
     var _ = recoverShardCount(disk);
   }
 
-  /** Returns 0 if {@code name} is neither a segment nor the temporary file of a shard. */
+  /** Returns 0 if {@code name} belongs to no shard count. */
   private static int parseShardCount(String name) {
     Matcher matcher = SEGMENT_NAME.matcher(name);
     return matcher.matches()
@@ -127,6 +143,7 @@ public final class Resharding {
   private static final class SegmentWriter {
     private final Disk disk;
     private final RandomGenerator random;
+    private final SyncMarks marks;
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private Disk.@Nullable File file;
     private byte[] seed = new byte[0];
@@ -136,6 +153,7 @@ public final class Resharding {
     SegmentWriter(Disk disk, RandomGenerator random) {
       this.disk = disk;
       this.random = random;
+      this.marks = new SyncMarks(disk);
     }
 
     void appendRecord(DiskRecord record, int maxSegmentBytes) throws IOException {

@@ -17,12 +17,14 @@ final class SegmentFile {
   private final String name;
   private final int capacity;
   private volatile Disk.@Nullable File handle;
+  private volatile boolean isNameSynced;
 
   SegmentFile(Disk disk, String name, int capacity, Disk.@Nullable File handle) {
     this.disk = disk;
     this.name = name;
     this.capacity = capacity;
     this.handle = handle;
+    this.isNameSynced = handle != null;
   }
 
   String getName() {
@@ -37,10 +39,18 @@ final class SegmentFile {
     Disk.File file = handle;
     if (file == null) {
       file = disk.openFile(name);
-      disk.syncDirectory();
       handle = file;
     }
     return file;
+  }
+
+  /** Syncs the content, and the name of a new file. */
+  void sync() throws IOException {
+    if (!isNameSynced) {
+      disk.syncDirectory();
+      isNameSynced = true;
+    }
+    getHandle().sync();
   }
 
   /** Writes every block, in small synced steps so that commits do not wait behind them. */
@@ -49,7 +59,7 @@ final class SegmentFile {
     ByteBuffer zeros = ByteBuffer.allocate(Math.min(capacity, ZERO_FILL_BYTES));
     for (int position = 0; position < capacity; position += zeros.capacity()) {
       file.write(position, zeros.clear().limit(Math.min(zeros.capacity(), capacity - position)));
-      file.sync();
+      sync();
     }
   }
 

@@ -192,6 +192,20 @@ public final class StoredLog {
     store.cache.putPayload(logId, endOffset++, payload, store.committer.getOpenGroupNumber());
   }
 
+  /** Records the current end with the next sync, for {@link #hasLostMarkedEntries}. */
+  public void markEnd() {
+    store.marks.putMark(logId, getEnd());
+  }
+
+  /** Returns whether the log ends before an end that has been marked and synced. */
+  public boolean hasLostMarkedEntries() {
+    return store.marks.isAheadOf(logId, getEnd());
+  }
+
+  private SyncMarks.Mark getEnd() {
+    return new SyncMarks.Mark(history.getLastGeneration(), endOffset);
+  }
+
   /** Moves the end past {@code count} entries of {@code generation} that a peer has released. */
   public void skipReleasedEntries(long generation, long count) {
     startGeneration(generation);

@@ -52,8 +52,12 @@ final class WriteAheadLog {
     }
     if (spareFiles.isEmpty() && store.disk.getUsableBytes() > 2L * store.config.minSegmentBytes()) {
       SegmentFile file = createFile(store.config.minSegmentBytes());
-      file.preallocate();
-      spareFiles.add(file);
+      try {
+        file.preallocate();
+        spareFiles.add(file);
+      } catch (IOException failure) {
+        discardSpare(file, failure);
+      }
     }
   }
 
@@ -172,8 +176,12 @@ final class WriteAheadLog {
         },
         failure -> {
           isAllocating = false;
-          LOGGER.warn("Cannot preallocate file={}: {}", file.getName(), failure.toString());
-          store.deleteInBackground(file::delete);
+          discardSpare(file, failure);
         });
+  }
+
+  private void discardSpare(SegmentFile file, Exception failure) {
+    LOGGER.warn("Cannot preallocate file={}: {}", file.getName(), failure.toString());
+    store.deleteInBackground(file::delete);
   }
 }

@@ -217,6 +217,15 @@ final class TestCluster implements AutoCloseable {
     pausedServers.remove(name);
   }
 
+  /** Makes each write of a running server fail while its disk reports free space, or ends that. */
+  void setWritesFailing(String name, boolean isFailing) throws IOException {
+    String pid = Long.toString(findProcess(name).orElseThrow().pid());
+    Process prlimit =
+        new ProcessBuilder("prlimit", "--pid", pid, isFailing ? "--fsize=0:" : "--fsize=unlimited:")
+            .start();
+    assertThat(prlimit.onExit().join().exitValue()).isZero();
+  }
+
   /** Launches a server again, after SIGTERM if it runs. */
   void launchServer(String name) {
     runPenstock("local", "restart", "--dir", directory.toString(), name);

@@ -107,6 +107,28 @@ final class DegradedDiskTest {
         .satisfies(server -> assertThat(server.slowness().detail()).contains("Its disk is full"));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void movesALogOffADiskAtItsQuotaAndRestartsThere(long seed) {
+    SimulatedCluster members = new SimulatedCluster(new Simulation(seed), 3, EngineLimits.DEFAULT);
+    members.maxShardCount = 4;
+    ScriptedCluster cluster = createCluster(members);
+    getDisk(cluster, "data-1").setQuotaBytes(0);
+    cluster.appendRecords("p.in", List.of("x".repeat(200_000)));
+
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isNotEqualTo("data-1");
+    cluster.simulation.getServer("data-1").restart();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.appendRecords("p.in", List.of("a"));
+
+    getDisk(cluster, "data-1").setQuotaBytes(Long.MAX_VALUE);
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getNode("p.in").instances().getFirst().primary()).isEqualTo("data-1");
+    cluster.appendRecords("p.in", List.of("b"));
+  }
+
   @Test
   void placesNoPartitionOnAnIdleServerBelowItsReserve() {
     ScriptedCluster cluster = createCluster(4);

@@ -437,7 +437,7 @@ final class SimulatedCluster {
           agent[0].startHealthMonitor(
               process.createMachineProbe(),
               () -> logs.stream().mapToLong(ReplicaManager::getWriteAgeNanos).max().orElseThrow(),
-              () -> logs.getFirst().pollDiskFull()));
+              () -> logs.stream().anyMatch(ReplicaManager::pollDiskFull)));
     }
     SimulatedDataPlanes dataPlane = hasDataRole ? new SimulatedDataPlanes(shards, planes) : null;
     ServerInfo info =

@@ -20,17 +20,9 @@ record SimulatedDataPlanes(List<SimulatedShard> shards, List<DataPlane> planes)
    */
   static int convertDirectory(SimulatedProcess process, int shardCount) {
     try {
-      Resharding.convertDirectory(process.getDisk(), shardCount, process.getRandom());
-      return shardCount;
-    } catch (IOException failure) {
-      if (!String.valueOf(failure.getMessage()).contains("No space left")) {
-        throw new UncheckedIOException(failure);
-      }
-      try {
-        return Resharding.recoverShardCount(process.getDisk());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      return Resharding.convertDirectory(process.getDisk(), shardCount, process.getRandom());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.simulation.SimulatedDisk;
 import dev.penstock.simulation.SimulatedServer;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** The disk of the only data server is replaced by an earlier copy. */
 final class SingleReplicaDiskTest {
   @Test
-  void noticesARestoredDisk() {
+  void waitsForADeclaredLossAfterARestoreOfItsDisk() {
     ScriptedCluster cluster = new ScriptedCluster(new SimulatedCluster(new Simulation(1), 1));
     cluster.applyChange(
         List.of(ScriptedCluster.createNode("p.in", "data-1", ScriptedCluster.INGESTOR)));
@@ -31,6 +31,19 @@ final class SingleReplicaDiskTest {
 
     AppendResult result = cluster.submitRecords(cluster.getNode("p.in"), List.of("later"));
 
-    expectFailure("J4", () -> assertThat(result).isInstanceOf(AppendResult.Refused.class));
+    assertThat(result).isInstanceOf(AppendResult.Refused.class);
+    server.kill();
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    cluster.members.awaitAt(
+        () -> "control-1",
+        member ->
+            member.control().runCommand("operator", new AdminCommand.DeclareServerLost("data-1")));
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      server.start();
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      cluster.appendRecords("p.in", List.of("later"));
+      server.kill();
+    }
   }
 }
