@@ -14,4 +14,6 @@
 
 **Why no generator reached it.** No test limited the bandwidth to a broker.
 
-**Remaining.** A batch above the source's share of memory must still arrive within the 10 s of its reservation.
+**Second fix.** A batch above the source's share of memory still had to arrive within the 10 s of its reservation. A response that is still arriving after 1 s now moves to a pool for slow ones,
+and each byte postpones the deadline. Postponing it in the common pool would have made fast sources wait, or left the memory uncharged once the reservation had expired. If the slow pool is full, the session ends
+after 10 s as before, and a later one gets its turn. It costs another sixteenth of the heap while such responses arrive. The test has a second case, among 10,000 sources.

@@ -14,4 +14,8 @@
 
 **Why no generator reached it.** No test had a proxy before the sink.
 
-**Remaining.** A custom error page with status 400 still counts as a rejection.
+**Second fix.** A custom error page still counted as a rejection. Before an HTML page with status 400 makes a dead letter, the lane now sends `OPTIONS` without records. If that gets the same page,
+the records are not the cause, and it waits. Probing every 400 was rejected: a handler that ignores the method and answers `bad request` to an empty body would stop the emitter at its first invalid record.
+The tests are `rejectsNoRecordWhileAProxyAnswersEveryRequestWithItsOwnPage` and the one after it. Each such dead letter costs two more requests.
+
+**What cannot be detected.** A refusal that is not HTML, or that differs in each answer, is what such a handler sends too. Its records become dead letters, which can be replayed.

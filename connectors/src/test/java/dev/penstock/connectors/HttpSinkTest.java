@@ -176,6 +176,27 @@ class HttpSinkTest {
   }
 
   @Test
+  void rejectsNoRecordWhileAProxyAnswersEveryRequestWithItsOwnPage() {
+    errorText = "<!DOCTYPE html><html><body>Contact the help desk</body></html>";
+    behavior = _ -> requests.size() <= 8 ? 400 : 200;
+    var _ = fixture.sendRecords(openSink(""), 4, "json", true);
+    fixture.assertDeliveredInOrder();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {405, DROP_CONNECTION})
+  void rejectsARecordWithAnHtmlPageThatOtherRequestsDoNotGet(int probeStatus) {
+    errorText = "<html><body>Bad Request</body></html>";
+    behavior =
+        request ->
+            request.body.isEmpty()
+                ? probeStatus
+                : request.body.matches("(?s).*\"7-[56]\".*") ? 400 : 200;
+    var _ = fixture.sendRecords(openSink(""), 20, "json", true);
+    fixture.assertDeliveredInOrder(5L, 6L);
+  }
+
+  @Test
   void rejectsARecordWhoseQuotedTextIsThatOfATlsRefusal() {
     errorText = "{\"invalid\":\"The SSL certificate error\"}";
     behavior = request -> request.body.contains("\"7-5\"") ? 400 : 200;

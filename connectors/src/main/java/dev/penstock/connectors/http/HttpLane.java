@@ -44,6 +44,7 @@ final class HttpLane implements HttpConnection.Listener {
               + "|<!DOCTYPE (?s:.*)Reason: You're speaking plain HTTP to an SSL-enabled server port\\.<br />"
               + "|Client sent an HTTP request to an HTTPS server");
 
+  private static final Pattern HTML_PAGE = Pattern.compile("(?i)\\s*<(!DOCTYPE html|html)");
   private static final long LEASE_CHECK_INTERVAL_MILLIS = 100;
 
   private record Request(
@@ -60,6 +61,15 @@ final class HttpLane implements HttpConnection.Listener {
   private @Nullable Future<?> leaseTimer;
   private @Nullable String error;
   private boolean isConnectionUsed;
+
+  /**
+   * The HTML page of a 400 that would have made a dead letter. While it is set, {@code OPTIONS}
+   * replaces each request: a proxy that refuses the connection answers that with the same page.
+   */
+  private @Nullable String suspectPage;
+
+  /** Whether the last request was an {@code OPTIONS} that got another answer. */
+  private boolean hasPassedProbe;
 
   /** When the current request was sent, or else when the connection became idle. */
   private long activityNanos;
@@ -93,6 +103,7 @@ final class HttpLane implements HttpConnection.Listener {
 
   void resetLimits() {
     sizer = new RequestSizer();
+    hasPassedProbe = false;
     quota.getBackoff().reset();
   }
 
@@ -165,7 +176,14 @@ final class HttpLane implements HttpConnection.Listener {
       closeConnection();
     }
     Chunk chunk = answered.chunk;
-    if (status / 100 == 2) {
+    boolean mayReject = hasPassedProbe;
+    hasPassedProbe = false;
+    if (suspectPage != null) {
+      handleProbeResponse(answered, status, body);
+    } else if (status == 400 && !mayReject && needsProbe(chunk, body)) {
+      suspectPage = body;
+      queue.restoreChunk(chunk);
+    } else if (status / 100 == 2) {
       boolean full = chunk.isFull() && !bisector.isLimiting(chunk.getRowCount());
       sink.recordResponse(latencyNanos, answered.bodyBytes, full);
       sizer.recordSuccess(chunk.getEstimatedBytes());
@@ -179,6 +197,29 @@ final class HttpLane implements HttpConnection.Listener {
     sink.dispatch();
   }
 
+  private static boolean needsProbe(Chunk chunk, String body) {
+    return chunk.getRowCount() == 1
+        && chunk.isolatesRejected()
+        && HTML_PAGE.matcher(body).lookingAt()
+        && !CONNECTION_REFUSAL.matcher(body).lookingAt();
+  }
+
+  private void handleProbeResponse(Request answered, int status, String body) {
+    if (status == 400 && body.equals(suspectPage)) {
+      closeConnection();
+      retryLater(
+          answered.chunk,
+          "HTTP 400 for %s, and for an OPTIONS request without records: %s"
+              .formatted(
+                  answered.chunk.describeRecords(),
+                  StreamSink.quoteAnswer(body, answered.credentials)));
+    } else {
+      suspectPage = null;
+      hasPassedProbe = true;
+      queue.restoreChunk(answered.chunk);
+    }
+  }
+
   @Override
   public void handleClose(String cause) {
     failConnection(cause);
@@ -188,7 +229,7 @@ final class HttpLane implements HttpConnection.Listener {
       HttpConnection target, Chunk chunk, int maxBytes, Credentials credentials) {
     ByteBuffer body;
     try {
-      body = chunk.encodeBody();
+      body = suspectPage == null ? chunk.encodeBody() : ByteBuffer.allocate(0);
     } catch (RuntimeException e) {
       quota.releaseBuffer();
       handleRejection(
@@ -210,7 +251,13 @@ final class HttpLane implements HttpConnection.Listener {
     String contentType = Formats.getByName(chunk.getFormat()).getContentType();
     try {
       target.sendRequest(
-          sink.formatHead(contentType, body.remaining(), chunk.getHeaders(), credentials), body);
+          sink.formatHead(
+              suspectPage == null ? "POST" : "OPTIONS",
+              contentType,
+              body.remaining(),
+              chunk.getHeaders(),
+              credentials),
+          body);
     } catch (OutOfMemoryError e) {
       failConnection("Cannot allocate the request: " + e.getMessage());
     }
@@ -271,6 +318,11 @@ final class HttpLane implements HttpConnection.Listener {
     Request failed = request;
     boolean wasUsed = isConnectionUsed;
     request = null;
+    if (failed != null && suspectPage != null) {
+      // A sink may drop every OPTIONS request.
+      suspectPage = null;
+      hasPassedProbe = true;
+    }
     if (connection != null && (failed != null || !wasUsed)) {
       connection.reportFailure();
     }

@@ -150,13 +150,15 @@ final class HttpSink extends StreamSink {
 
   /** Returns the request line and the headers. */
   String formatHead(
+      String method,
       String contentType,
       int contentLength,
       SinkConnection.@Nullable Headers deliveryHeaders,
       Credentials credentials) {
     StringBuilder head =
         new StringBuilder(192)
-            .append("POST ")
+            .append(method)
+            .append(' ')
             .append(target.pathAndQuery())
             .append(" HTTP/1.1\r\nHost: ")
             .append(target.authority())

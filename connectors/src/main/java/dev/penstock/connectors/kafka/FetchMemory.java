@@ -14,6 +14,8 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.CompletedFetch;
@@ -22,6 +24,7 @@ import org.apache.kafka.clients.consumer.internals.FetchBuffer;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -36,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 final class FetchMemory implements MemoryPool, AutoCloseable {
   /** A reservation expires, so the session then ends, and the next one fetches the data again. */
   private static final Duration MAX_HOLD_DURATION = Duration.ofSeconds(10);
+
+  private static final long SLOW_RECEPTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * Every reservation covers decompressed messages of this size, which is Kafka's default limit.
@@ -55,6 +60,10 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
   private volatile @Nullable Runnable receptionRelease;
   private volatile @Nullable Runnable decompressionRelease;
   private boolean allowsSeveralResponses;
+  private int reservedBytes;
+  private long reservationNanos;
+  private long receivedBytes;
+  private boolean isReceptionSlow;
 
   private FetchMemory(
       Session session, SourceWriter<?> writer, Selector selector, Object fetchBuffer) {
@@ -109,9 +118,9 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
       if (needsDecompressionPool) {
         decompressionRelease = DecodeReservation.reserveDecompression(session);
       } else {
-        receptionRelease =
-            DecodeReservation.reservePayload(
-                Math.clamp(sizeBytes, MIN_RESERVED_BYTES, SourceWriter.MAX_MESSAGE_BYTES));
+        reservedBytes = Math.clamp(sizeBytes, MIN_RESERVED_BYTES, SourceWriter.MAX_MESSAGE_BYTES);
+        receptionRelease = DecodeReservation.reservePayload(reservedBytes);
+        reservationNanos = System.nanoTime();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -122,13 +131,38 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
     }
   }
 
+  /**
+   * Postpones the session's deadline while a large response keeps arriving, under a reservation
+   * that does not expire. Must follow each poll.
+   */
+  void recordProgress() {
+    long previousBytes = receivedBytes;
+    Runnable release = receptionRelease;
+    receivedBytes =
+        release == null ? 0 : streamLargeReceives().mapToLong(NetworkReceive::bytesRead).sum();
+    if (release == null || receivedBytes <= previousBytes) {
+      return;
+    }
+    if (!isReceptionSlow && System.nanoTime() - reservationNanos > SLOW_RECEPTION_NANOS) {
+      Runnable slowRelease = DecodeReservation.tryReserveSlowPayload(reservedBytes);
+      if (slowRelease != null) {
+        isReceptionSlow = true;
+        receptionRelease = slowRelease;
+        release.run();
+      }
+    }
+    if (isReceptionSlow) {
+      session.setDeadline(MAX_HOLD_DURATION);
+    }
+  }
+
   /** Must be called only while every polled message has been submitted. */
   void releaseUnusedMemory() throws IllegalAccessException {
     // The consumer would retain its last response for as long as its partitions are idle.
     if (CURRENT_FETCH.get(fetchBuffer) instanceof CompletedFetch fetch && fetch.isConsumed()) {
       CURRENT_FETCH.set(fetchBuffer, null);
     }
-    if (hasReservation() && !isReceivingLargeResponse() && !hasLargeFetch()) {
+    if (hasReservation() && streamLargeReceives().findAny().isEmpty() && !hasLargeFetch()) {
       selector.clearCompletedReceives();
       close();
     }
@@ -182,6 +216,8 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
       decompressionRelease = null;
     }
     largeResponses.clear();
+    isReceptionSlow = false;
+    receivedBytes = 0;
     writer.endLargeInput();
     session.setDeadline(null);
   }
@@ -191,10 +227,10 @@ final class FetchMemory implements MemoryPool, AutoCloseable {
         && DecodeReservation.needsReservation(Math.min(sizeBytes, SourceWriter.MAX_MESSAGE_BYTES));
   }
 
-  private boolean isReceivingLargeResponse() {
+  private Stream<NetworkReceive> streamLargeReceives() {
     return selector.channels().stream()
         .map(KafkaChannel::currentReceive)
-        .anyMatch(receive -> receive != null && isInLargeResponse(receive.payload()));
+        .filter(receive -> receive != null && isInLargeResponse(receive.payload()));
   }
 
   private boolean hasLargeFetch() throws IllegalAccessException {

@@ -71,6 +71,7 @@ final class MessagePoller {
     pollLimit.startPoll();
     ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL_TIMEOUT);
     receptions.recordProgress();
+    memory.recordProgress();
     return polled;
   }
 

@@ -24,6 +24,9 @@ public final class DecodeReservation {
   /** A pool of its own, since the holder of a compressed response waits for it. */
   private static final Semaphore FREE_DECOMPRESSION_KIB = new Semaphore(POOL_KIB, true);
 
+  /** The responses that are still arriving. These reservations do not expire. */
+  private static final Semaphore FREE_SLOW_RECEPTION_KIB = new Semaphore(POOL_KIB);
+
   /** A payload up to this size, or up to the source's queue, needs no reservation. */
   private static final int MAX_UNRESERVED_BYTES = 256 << 10;
 
@@ -61,6 +64,20 @@ public final class DecodeReservation {
     int sizeKib = PAYLOAD_COPY_COUNT * (sizeBytes >> 10);
     FREE_RECEPTION_KIB.acquireUninterruptibly(sizeKib);
     reservation.holdMemory(sizeKib);
+    return () -> reservation.releaseMemory(0);
+  }
+
+  /**
+   * Reserves a payload that arrives slowly, in a pool for which no fast one waits. Returns the
+   * release, or null if that pool is full.
+   */
+  public static @Nullable Runnable tryReserveSlowPayload(int sizeBytes) {
+    int sizeKib = PAYLOAD_COPY_COUNT * (sizeBytes >> 10);
+    if (!FREE_SLOW_RECEPTION_KIB.tryAcquire(sizeKib)) {
+      return null;
+    }
+    DecodeReservation reservation = new DecodeReservation(FREE_SLOW_RECEPTION_KIB);
+    reservation.heldKib = sizeKib;
     return () -> reservation.releaseMemory(0);
   }
 

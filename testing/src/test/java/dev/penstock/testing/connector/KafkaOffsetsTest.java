@@ -619,7 +619,7 @@ final class KafkaOffsetsTest {
     return (Semaphore) field.get(null);
   }
 
-  private static void addSources(int deltaCount) throws ReflectiveOperationException {
+  static void addSources(int deltaCount) throws ReflectiveOperationException {
     Method method = SourceMemory.class.getDeclaredMethod("addSources", int.class);
     method.setAccessible(true);
     method.invoke(null, deltaCount);

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -114,14 +116,24 @@ final class KafkaSlowLinkTest {
     sink.close();
   }
 
-  /** The response takes at least 14 s. */
-  @Test
-  void readsAResponseThatOutlastsTheRequestTimeout() throws Exception {
-    kafka.createTopic("slow", 1 << 20);
+  /** The response takes at least 14 s. Among many sources, it needs a reservation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000})
+  void readsAResponseThatOutlastsTheRequestTimeout(int otherSourceCount) throws Exception {
+    KafkaOffsetsTest.addSources(otherSourceCount);
+    try {
+      readSlowResponse("slow" + otherSourceCount);
+    } finally {
+      KafkaOffsetsTest.addSources(-otherSourceCount);
+    }
+  }
+
+  private void readSlowResponse(String topic) throws Exception {
+    kafka.createTopic(topic, 1 << 20);
     byte[] message = ("{\"meter\":\"a\"}" + " ".repeat(700 << 10)).getBytes(StandardCharsets.UTF_8);
     try (KafkaProducer<byte[], byte[]> producer =
         new KafkaProducer<>(kafka.createProducerConfig())) {
-      producer.send(new ProducerRecord<>("slow", 0, null, message)).get();
+      producer.send(new ProducerRecord<>(topic, 0, null, message)).get();
     }
     proxy.responseDelayMillis = 20;
     CompletableFuture<Batch> received = new CompletableFuture<>();
@@ -138,9 +150,9 @@ final class KafkaSlowLinkTest {
                             "brokers",
                             brokers,
                             "topics",
-                            List.of("slow"),
+                            List.of(topic),
                             "group",
-                            "slow",
+                            topic,
                             "start",
                             "earliest"))),
                 SCHEMA,
