@@ -2,7 +2,6 @@
 
 From independent tests of the fixes of 0.5.0, not reduced or not run:
 
-- replay7-10: a keyed relay, a window and an edited total gave 469 instead of 535 in an exact replay, in one of four runs of a random pipeline. That fits a window with the former price, which may still have waited after an edit of `partitions`.
 - A pause alone made a chained window's row late in one random pipeline.
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
 - The Java client's `send` refuses large longs after an edit of a field's type. Edits of a source overshoot `maxBacklog`.

@@ -13,7 +13,4 @@ Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`
 
 Cost: That refusal, which an unavailable or disconnected partition can cause too.
 
-Still open: The check of each partition omits a junction with several instances and no keyed relay, whose partitions get heartbeats independently. That needs a sweep for each partition, which is not built.
-No check applies after the start of an earlier replay, because that replay's rows caused no heartbeats.
-
 Generator: `ReplayGraph` has no idle key before later state. That gap is open.

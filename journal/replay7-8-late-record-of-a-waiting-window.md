@@ -15,5 +15,3 @@ Cost: The refusal also applies if the record was late in the live graph too. `--
 Still open, from reading the code: The check omits sessions, windows with `correctFor`, and a record that is too old for a `sort`.
 
 Generator: The `replays` run did not find it, because it needs an out-of-order record within the lag of another partition. That gap is open.
-
-With the fix, one of eight reruns of those pipelines still ended as exact with a row that differed from the live one. It had a keyed relay and edits of `partitions`, the price and the window's `size`. It is not reduced, and has no test.

@@ -3,6 +3,7 @@ package dev.penstock.slice;
 import dev.penstock.log.LogStatus;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A fact that a data server tells the control plane. Repeating a report is harmless. */
 public sealed interface Report {
@@ -56,12 +57,24 @@ public sealed interface Report {
       implements Report {}
 
   /**
-   * A junction's log has committed the split of its windows at {@code revision}.
+   * A junction's log has committed the barrier {@code revision}, and split or kept its windows.
    *
    * @param nextNumbers for each input partition without that barrier, the first record after the
    *     split
+   * @param kept null if the windows were split
    */
-  record WindowsSplit(long revision, long logId, Map<Long, Long> nextNumbers) implements Report {}
+  record WindowsSplit(
+      long revision, long logId, Map<Long, Long> nextNumbers, @Nullable KeptWindows kept)
+      implements Report {
+    /**
+     * The windows that were open at the barrier.
+     *
+     * @param logCount the junction's number of logs before the barrier
+     * @param countsByRevision by the stream revision at which the windows opened
+     * @param dueNanos the earliest ingest time that a window awaited, or {@link Long#MAX_VALUE}
+     */
+    public record KeptWindows(int logCount, Map<Long, Long> countsByRevision, long dueNanos) {}
+  }
 
   /** The new costs of some of the sender's primaries, by log id or task id. */
   record CostsChanged(Map<Long, Cost> costsById) implements Report {}

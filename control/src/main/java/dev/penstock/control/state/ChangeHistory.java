@@ -313,11 +313,11 @@ public final class ChangeHistory {
     removeOldestChanges();
   }
 
-  /** Splits leave room for repairs, and so can be missing. */
+  /** Kept windows leave room for splits, and splits for repairs, so both can be missing. */
   void addSplit(Report.WindowsSplit split) {
     ChangeRecord change = committed.get(split.revision());
     List<RepairEvent> repairs = change == null ? null : change.view().repairs();
-    if (repairs != null && repairs.size() < MAX_REPAIR_COUNT / 2) {
+    if (repairs != null && repairs.size() < MAX_REPAIR_COUNT / (split.kept() == null ? 2 : 4)) {
       addRepair(split.revision(), RepairEvent.fromSplit(split));
     }
   }

@@ -327,11 +327,12 @@ final class JunctionStream implements Scheduler.Pollable {
         .forEach(arrival ->
             flowRevisionsByInputKey.put(
                 FlowNode.getNodeKey(arrival.header().origin().partitionId()), revision));
-    if (endsHeldRows
-        && !wasPassed
-        && previous != null
-        && previous.getNode().getLogic().hasWindow()) {
-      splits.reportSplit(due);
+    if (!wasPassed && previous != null && previous.getNode().getLogic().hasWindow()) {
+      if (endsHeldRows) {
+        splits.reportSplit(due);
+      } else if (services.handover().hasAllEntries()) {
+        splits.reportKeptWindows(revision, previous.getNode().logCount());
+      }
     }
     alignment.removeArrivals(revision);
     activation.addBarrier(due);

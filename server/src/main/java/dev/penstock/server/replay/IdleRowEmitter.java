@@ -198,26 +198,6 @@ final class IdleRowEmitter {
     return scratch.countHeldRows(holder) < rowCount;
   }
 
-  /** Emits the idle rows that reached the state which {@code boundary} resets. */
-  void passReset(StateHistory.Boundary boundary, boolean precedesRange) {
-    if (boundary.startedNames().isEmpty() || context.ignoresResets(boundary.node())) {
-      return;
-    }
-    for (FlowNode holder : listHoldersBefore(boundary.node())) {
-      if (holder.nodeKey() == boundary.node().nodeKey()
-          && ScratchJunctions.releasesRows(boundary.stream())) {
-        continue;
-      }
-      emitCertainRows(holder, boundary.timeNanos());
-      // In the range, the others count as emitted after the reset, and are corrected.
-      if (precedesRange && emitUncertainRows(holder, boundary.timeNanos())) {
-        context.reportGap(
-            "A key of %s became idle just before revision %d reset %s, and no log stores which state got its rows. Start at that revision"
-                .formatted(holder.nodeId(), boundary.revision(), boundary.node().nodeId()));
-      }
-    }
-  }
-
   private long getDelayNanos(FlowNode holder) {
     return IDLE_HEARTBEAT_COUNT * getHeartbeatNanos(holder);
   }

@@ -111,6 +111,22 @@ final class ScratchJunctions implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  /** Returns the keys of the nodes whose windows wait for the slowest of several partitions. */
+  static Set<Long> findWaitingKeys(Collection<FlowGraph> flows) {
+    Set<Long> keys = new HashSet<>(findMergingKeys(flows));
+    for (FlowGraph flow : flows) {
+      flow.nodes().stream()
+          .dropWhile(node -> node.getLogic().relayKey() == null)
+          .forEach(node -> keys.add(node.nodeKey()));
+    }
+    return keys;
+  }
+
+  /** Returns the revision that has last split the windows of {@code node}, or 0. */
+  long getSplitRevision(FlowNode node) {
+    return splitRevisions.getOrDefault(node.nodeKey(), 0L);
+  }
+
   /** Returns whether a window can have the records of several partitions at a time. */
   boolean mergesPartitions() {
     return !mergingKeys.isEmpty()
@@ -262,9 +278,8 @@ final class ScratchJunctions implements AutoCloseable {
         .withStreams(streams, lineage)
         .withHeldRowListener(heldRowListener)
         .withPendingTime(() -> pendingNanos)
-        .withIntervalListener((node, intervals) ->
-            listener.addIntervals(
-                node, splitRevisions.getOrDefault(node.nodeKey(), 0L), intervals));
+        .withIntervalListener(
+            (node, intervals) -> listener.addIntervals(node, getSplitRevision(node), intervals));
   }
 
   /** Continues with other node versions, and drops the state that they lack. */

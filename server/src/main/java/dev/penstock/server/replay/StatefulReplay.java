@@ -156,6 +156,7 @@ final class StatefulReplay implements AutoCloseable {
             context,
             scratch,
             idleRows,
+            new KeptWindowCheck(context, scratch, idleRows, history),
             new FormerFlows(context, history, replay.warmUpLogic(), new FormerFlowPlanner(context)),
             new DiscardedRecords(
                 context,

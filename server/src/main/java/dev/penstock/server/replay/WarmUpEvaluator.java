@@ -48,6 +48,7 @@ final class WarmUpEvaluator {
   private final ReplayRequest request;
   private final ScratchJunctions scratch;
   private final IdleRowEmitter idleRows;
+  private final KeptWindowCheck keptWindows;
   private final FormerFlows formerFlows;
   private final DiscardedRecords discards;
   private final BooleanSupplier hasReachedRange;
@@ -72,12 +73,14 @@ final class WarmUpEvaluator {
       ReplayContext context,
       ScratchJunctions scratch,
       IdleRowEmitter idleRows,
+      KeptWindowCheck keptWindows,
       FormerFlows formerFlows,
       DiscardedRecords discards,
       BooleanSupplier hasReachedRange) {
     this.context = context;
     this.scratch = scratch;
     this.idleRows = idleRows;
+    this.keptWindows = keptWindows;
     this.formerFlows = formerFlows;
     this.discards = discards;
     this.hasReachedRange = hasReachedRange;
@@ -111,7 +114,7 @@ final class WarmUpEvaluator {
 
   /** Call it before {@link ScratchJunctions#passBoundary}. */
   void passBoundary(StateHistory.Boundary boundary) {
-    idleRows.passReset(boundary, !isInRange(boundary));
+    passReset(boundary);
     if (hasReachedRange.getAsBoolean()) {
       return;
     }
@@ -135,17 +138,40 @@ final class WarmUpEvaluator {
     FlowGraph flow = findFlow(window.nodeKey(), boundary.revision() - 1).flow;
     Version before = findVersion(flow, boundary.revision() - 1);
     Version after = startsRange ? new Version(flow, null) : findVersion(flow, boundary.revision());
+    if (startsRange) {
+      keptWindows.alignStart(boundary, !before.isSame(after));
+      return;
+    }
     if (before.isSame(after)) {
       return;
     }
-    idleRows.emitCertainRows(window, boundary.timeNanos());
-    // At the start of the range, the others count as emitted in it, and are corrected.
-    if (!startsRange
-        && !listStepsToState(window, before).equals(listStepsToState(window, after))
-        && idleRows.emitUncertainRows(window, boundary.timeNanos())) {
+    if (listStepsToState(window, before).equals(listStepsToState(window, after))) {
+      idleRows.emitCertainRows(window, boundary.timeNanos());
+    } else if (!keptWindows.alignRows(window, boundary)) {
       context.reportGap(
-          "A window of %s became idle just before revision %d edited the steps between it and a state, and no log stores which of those it passed. Start at that revision to give it the current steps"
+          "A window of %s became idle or complete just before revision %d edited the steps between it and a state, and no log stores which of those it passed. Start before that revision to give it the current steps"
               .formatted(window.nodeId(), boundary.revision()));
+    }
+  }
+
+  /** Emits the idle rows that reached the state which {@code boundary} resets. */
+  private void passReset(StateHistory.Boundary boundary) {
+    if (boundary.startedNames().isEmpty() || context.ignoresResets(boundary.node())) {
+      return;
+    }
+    for (FlowNode holder : idleRows.listHoldersBefore(boundary.node())) {
+      if (holder.nodeKey() == boundary.node().nodeKey()
+          && ScratchJunctions.releasesRows(boundary.stream())) {
+        continue;
+      }
+      if (isInRange(boundary)) {
+        // The others count as emitted after the reset, and are corrected.
+        idleRows.emitCertainRows(holder, boundary.timeNanos());
+      } else if (!keptWindows.alignRows(holder, boundary)) {
+        context.reportGap(
+            "A row of %s became idle or complete just before revision %d reset %s, and no log stores which state got it. Start before that revision"
+                .formatted(holder.nodeId(), boundary.revision(), boundary.node().nodeId()));
+      }
     }
   }
 
@@ -174,6 +200,7 @@ final class WarmUpEvaluator {
    */
   @Nullable FlowGraph passEntry(FlowGraph flow, LogReader.Entry entry, boolean hasStarted) {
     idleRows.passEntry(entry);
+    keptWindows.passEntry(entry);
     if (formerFlows.isEmpty()) {
       return null;
     }

@@ -1,7 +1,6 @@
 package dev.penstock.server.replay;
 
 import com.google.common.hash.Hashing;
-import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.graph.FlowNode;
@@ -14,7 +13,6 @@ import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +41,7 @@ final class WindowParts implements AutoCloseable {
   private final StateTable partCounts = store.openTable("parts");
 
   /** The windows without correctFor whose emission waits for the slowest of several inputs. */
-  private final Set<Long> waitingKeys = new HashSet<>();
+  private final Set<Long> waitingKeys;
 
   /** By the id of such a node, when its idle timeout last divided a window of the replay. */
   private final Map<String, Long> dividedNanosByNodeId = new TreeMap<>();
@@ -79,17 +77,10 @@ final class WindowParts implements AutoCloseable {
     this.context = context;
     this.horizonNanos = horizonNanos;
     movesRows = context.movesRowsBetweenWindows();
-    Set<Long> mergingKeys = ScratchJunctions.findMergingKeys(context.flows.flows());
-    for (FlowGraph flow : context.flows.flows()) {
-      boolean followsRelay = false;
-      for (FlowNode node : flow.nodes()) {
-        followsRelay |= node.getLogic().relayKey() != null;
-        if ((followsRelay || mergingKeys.contains(node.nodeKey()))
-            && !node.getLogic().correctsWindows()) {
-          waitingKeys.add(node.nodeKey());
-        }
-      }
-    }
+    waitingKeys = ScratchJunctions.findWaitingKeys(context.flows.flows());
+    context.listNodes().stream()
+        .filter(node -> node.getLogic().correctsWindows())
+        .forEach(node -> waitingKeys.remove(node.nodeKey()));
   }
 
   /** {@code isOpen} tells that the windows are emitted only for this comparison. */

@@ -60,6 +60,7 @@ class ReplayHistoryTest extends ReplayFixture {
     String steps;
     String furtherNodes = "";
     String key = "k";
+    String sourceProperties = "";
 
     Graph(String name, String steps) {
       this.name = name;
@@ -73,7 +74,7 @@ class ReplayHistoryTest extends ReplayFixture {
           pipelines:
             %s:
               nodes:
-                source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+                source: {%skind: ingestor, key: key, schema: {key: string, value: int}}
                 other: {kind: ingestor, key: key, schema: {key: string, value: int}}
                 clean: {kind: junction, inputs: [%s], steps: [%s]}
                 %s: {%skind: junction, inputs: [%s], steps: [%s]}
@@ -82,6 +83,7 @@ class ReplayHistoryTest extends ReplayFixture {
           """
               .formatted(
                   name,
+                  sourceProperties,
                   cleanInputs,
                   cleanSteps,
                   stepName,
@@ -118,6 +120,11 @@ class ReplayHistoryTest extends ReplayFixture {
 
     void waitForTotals(Long... totals) {
       waitUntil(() -> assertTotals(totals));
+    }
+
+    long waitForFirstTotal() {
+      waitUntil(() -> assertThat(getLatestById(name)).isNotEmpty());
+      return sink.getDeliveries(name).getFirst().path("total").asLong();
     }
 
     void assertTotals(Long... totals) {
@@ -579,6 +586,66 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertUntouched(repricePausedWindow(graph, "1s", "other"), "became idle");
   }
 
+  /** The paused input usually delays the first window until after the edit of its price. */
+  @Test
+  void refusesAWindowThatWaitedThroughAnEditOfItsPrice() throws Exception {
+    Graph graph = new Graph("waitingPrice", TOTAL);
+    repriceWaitingWindow(graph, 20);
+    long firstTotal = graph.waitForFirstTotal();
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 300);
+    graph.applySteps(PASS);
+    graph.waitForTotals(firstTotal, firstTotal + 3000);
+
+    if (firstTotal == 20) {
+      graph.assertUntouched(badRevision, "became idle or complete");
+    } else {
+      graph.replayExactly(badRevision);
+      graph.assertTotals(10L, 3010L, 9010L);
+    }
+  }
+
+  @Test
+  void correctsAWindowThatWaitedUntilTheBadChange() throws Exception {
+    Graph graph = new Graph("waitingStart", TOTAL);
+    long badRevision = Long.parseLong(repriceWaitingWindow(graph, 1000));
+    long firstTotal = graph.waitForFirstTotal();
+    graph.furtherNodes = graph.furtherNodes.replace(multiplyValue(1000), multiplyValue(10));
+    graph.applySteps(PASS);
+    graph.sendValues("source", 300);
+    graph.waitForTotals(firstTotal, firstTotal + 1500);
+
+    if (firstTotal == 1000) {
+      graph.assertUntouched(Long.toString(badRevision), "Start earlier");
+    }
+    graph.replayExactly(Long.toString(badRevision - 1));
+    graph.assertTotals(10L, 1510L);
+  }
+
+  /** Returns the revision of the edit. */
+  private String repriceWaitingWindow(Graph graph, int price) throws IOException {
+    String nodes =
+        PRICED_WINDOW.replace("[clean]", "[clean, lagging]")
+            + "\n      lagging: {kind: junction, inputs: [other], steps: [{deduplicate: {fields: [value], within: 1h}}]}";
+    graph.stepInputs = "priced";
+    graph.furtherNodes = nodes.formatted(multiplyValue(10));
+    graph.applySteps(PASS);
+    graph.pipeline.runJson("pause", graph.name + ".lagging", "--yes");
+    graph.sendValues("source", 1, 150);
+    graph.furtherNodes = nodes.formatted(multiplyValue(price));
+    String revision = graph.applySteps(PASS);
+    graph.pipeline.runJson("resume", graph.name + ".lagging", "--yes");
+    return revision;
+  }
+
+  /** The filtered records of the other partition show no heartbeat of the window's partition. */
+  @Test
+  void refusesTheWindowOfAPausedJunctionWithSeveralInstances() throws Exception {
+    Graph graph = new Graph("pausedInstances", TOTAL);
+    graph.sourceProperties = "partitions: 4, ";
+    graph.assertUntouched(repricePausedWindow(graph, "1s", "source"), "became idle");
+  }
+
   /**
    * Returns the revision of a later bad change. {@code activeIngestor} gets a filtered record at
    * the end of the pause, unless it is null.
@@ -593,7 +660,9 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.sendValues("source", 1);
     Thread.sleep(6100);
     if (activeIngestor != null) {
+      graph.key = "filtered";
       graph.sendValues(activeIngestor, -1);
+      graph.key = "k";
     }
     graph.furtherNodes = nodes.formatted(multiplyValue(20));
     graph.applySteps(PASS);

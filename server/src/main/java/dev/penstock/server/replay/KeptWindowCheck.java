@@ -1,0 +1,150 @@
+package dev.penstock.server.replay;
+
+import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
+import dev.penstock.engine.entry.EntryFormat;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.server.inspection.LogReader;
+import dev.penstock.server.replay.StateHistory.Boundary;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A window passes the steps and the state of its emission, and timing decides on which side of a
+ * barrier that falls. So a replay is exact only if it holds the same windows at such a barrier as
+ * the live junction did, which reports their number. Once the replay has emitted every window that
+ * can have left, equal numbers prove equal windows. Blocks; confined to one thread.
+ */
+final class KeptWindowCheck {
+  private final ReplayContext context;
+  private final ScratchJunctions scratch;
+  private final IdleRowEmitter idleRows;
+  private final StateHistory history;
+  private final Set<Long> waitingKeys;
+  private final Set<Long> readPartitionIds = new HashSet<>();
+  private long firstEntryNanos = Long.MAX_VALUE;
+
+  /** Whether the first entry of a partition follows records that the state may have. */
+  private boolean omitsRecords;
+
+  KeptWindowCheck(
+      ReplayContext context,
+      ScratchJunctions scratch,
+      IdleRowEmitter idleRows,
+      StateHistory history) {
+    this.context = context;
+    this.scratch = scratch;
+    this.idleRows = idleRows;
+    this.history = history;
+    waitingKeys = ScratchJunctions.findWaitingKeys(context.flows.flows());
+  }
+
+  void passEntry(LogReader.Entry entry) {
+    if (readPartitionIds.add(entry.getOrigin().partitionId())) {
+      firstEntryNanos = Math.min(firstEntryNanos, entry.getOrigin().ingestTimeNanos());
+      omitsRecords |=
+          entry.getPrecedingRecordCount() > 0 && EntryFormat.readBarrier(entry.payload()) == null;
+    }
+  }
+
+  /**
+   * Emits the rows that had left {@code holder} at the change of {@code boundary}, which precedes
+   * the range. Returns false unless those are certain.
+   */
+  boolean alignRows(FlowNode holder, Boundary boundary) {
+    Boundary own = findKeptBoundary(holder, boundary.revision());
+    OptionalLong liveCount = own == null ? OptionalLong.empty() : readLiveCount(own);
+    if (liveCount.isEmpty()) {
+      idleRows.emitCertainRows(holder, boundary.timeNanos());
+      return !idleRows.emitUncertainRows(holder, boundary.timeNanos())
+          && (own == null || !(isWaiting(holder) || holder.logCount() > 1));
+    }
+    var _ = idleRows.emitUncertainRows(holder, boundary.timeNanos());
+    return scratch.countHeldRows(holder) == liveCount.getAsLong();
+  }
+
+  /**
+   * Emits the windows that had certainly left at {@code start}, the first change of the range. The
+   * others count as emitted in it, and are corrected.
+   *
+   * @param changesVersion whether the warm-up has other steps than the range
+   */
+  void alignStart(Boundary start, boolean changesVersion) {
+    FlowNode window = start.node();
+    boolean isChecked =
+        (changesVersion || isWaiting(window) || window.logCount() > 1)
+            && findKeptBoundary(window, start.revision()) != null
+            && editsLaterSteps(start);
+    OptionalLong liveCount = isChecked ? readLiveCount(start) : OptionalLong.empty();
+    if (isChecked || changesVersion) {
+      idleRows.emitCertainRows(window, start.timeNanos());
+    }
+    if (liveCount.isPresent()
+        ? scratch.countHeldRows(window) < liveCount.getAsLong()
+        : isChecked && isWaiting(window)) {
+      context.reportGap(
+          "A window of %s can have left after revision %d edited its later steps, and would not be corrected, because it was complete or idle before. Start earlier"
+              .formatted(window.nodeId(), start.revision()));
+    }
+  }
+
+  private boolean isWaiting(FlowNode window) {
+    return waitingKeys.contains(window.nodeKey());
+  }
+
+  private OptionalLong readLiveCount(Boundary kept) {
+    return BarrierReports.countKeptWindows(context, kept, scratch.getSplitRevision(kept.node()));
+  }
+
+  /** Returns null unless the live junction kept windows of the same records as the replay has. */
+  private @Nullable Boundary findKeptBoundary(FlowNode holder, long revision) {
+    return history.getBoundaries().stream()
+        .filter(kept -> kept.revision() == revision && kept.node().nodeKey() == holder.nodeKey())
+        .filter(kept -> kept.stream() != null && !ScratchJunctions.releasesRows(kept.stream()))
+        .filter(kept -> holder.getLogic().hasWindow() && !context.raisesVersions())
+        .filter(kept -> hasAllRecords(kept) && !isReplayed(kept))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A warm-up that omits records has the open windows after their horizon. */
+  private boolean hasAllRecords(Boundary kept) {
+    long horizonNanos = WarmUpPlanner.computeHorizonNanos(context, List.of(kept.node()));
+    return firstEntryNanos != Long.MAX_VALUE
+        && (!omitsRecords
+            || WarmUpPlanner.computeHorizonNanos(context, context.listStatefulNodes())
+                == Long.MAX_VALUE
+            || LongMath.saturatedAdd(firstEntryNanos, horizonNanos) <= kept.timeNanos());
+  }
+
+  /** Returns whether an earlier replay has replaced the outputs on both sides of the barrier. */
+  private boolean isReplayed(Boundary kept) {
+    return history.getPathHistory().getRepairs().stream()
+        .filter(repair -> repair.isAppliedTo(kept.node(), context.request.nodeId()))
+        .anyMatch(replay ->
+            replay.event().fromRevision() < kept.revision()
+                && replay.event().fromNanos() < kept.timeNanos()
+                && kept.revision() <= Math.min(replay.revision(), replay.getEndRevision()));
+  }
+
+  private boolean editsLaterSteps(Boundary kept) {
+    return !selectLaterNodes(kept.node(), kept.revision() - 1)
+        .equals(selectLaterNodes(kept.node(), kept.revision()));
+  }
+
+  /** Returns the definitions of {@code window} and the nodes behind it at {@code revision}. */
+  private Map<String, JsonNode> selectLaterNodes(FlowNode window, long revision) {
+    PathHistory.Period period = history.getPathHistory().findPeriod(revision);
+    return period == null
+        ? Map.of()
+        : Maps.filterKeys(
+            period.path().nodes(),
+            nodeId ->
+                period.path().selectUpstream(List.of(nodeId)).nodes().containsKey(window.nodeId()));
+  }
+}
