@@ -289,6 +289,41 @@ class RegistryDecodingTest {
   }
 
   @Test
+  void readsTheElementsOfAnAvroMessageThatIsAnArrayAsRecords() throws IOException {
+    byte[] message =
+        encodeAvro(
+            "{'type':'array','items':{'type':'record','name':'R','fields':[{'name':'energy','aliases':['wh'],'type':'int'},"
+                + "{'name':'tags','type':{'type':'map','values':'bytes'}}]}}",
+            "[{'energy':2,'tags':{'site.id':'north'}}]");
+
+    assertThat(decodeRows(createDecoder("avro", "wh:int? tags_site_id:string", ""), null, message))
+        .isEqualTo("{'wh':2,'tags_site_id':'north'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "long, timestamp-millis, 1970-01-01T00:00:00Z",
+    "long, local-timestamp-millis, 1969-12-31T23:00:00Z",
+    "int, date, 1969-12-31T23:00:00Z"
+  })
+  void ignoresTheTimeFormatForATypedTime(String type, String logicalType, String expected)
+      throws IOException {
+    byte[] message =
+        encodeAvro(
+            "{'type':'record','name':'R','fields':[{'name':'time','type':{'type':'%s','logicalType':'%s'}}]}"
+                .formatted(type, logicalType),
+            "{'time':0}");
+    String pattern = "yyyy-MM-dd`T`HH:mm:ss`Z`".replace("`", "\\u0027");
+    MessageDecoder decoder =
+        createDecoder(
+            "avro",
+            "time:timestamp",
+            ",'options':{'timeZone':'Europe/Paris','timeFormat':'" + pattern + "'}");
+
+    assertThat(decodeRows(decoder, null, message)).isEqualTo("{'time':'" + expected + "'}");
+  }
+
+  @Test
   void resolvesTheAliasesOfOneAvroTypeSeparatelyAtEachPath() throws IOException {
     byte[] message =
         encodeAvro(

@@ -305,6 +305,7 @@ public final class Planner {
       sink.asObject().remove(SinkConnection.FORMER_KEYS_PROPERTY);
       sink.asObject().remove(SinkConnection.FORMER_RESETS_PROPERTY);
       sink.asObject().remove(SinkConnection.UNSHARED_FIELDS_PROPERTY);
+      sink.asObject().remove(SinkConnection.FORMER_UNSHARED_PROPERTY);
     }
     JsonNode definition =
         GraphJson.MAPPER.readTree(emitter.logicJson()).asObject().set("sink", sink);

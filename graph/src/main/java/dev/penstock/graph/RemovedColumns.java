@@ -87,10 +87,11 @@ final class RemovedColumns {
       return sink;
     }
     JsonNode oldSink = readSink(old);
+    // The empty key stands for _id.
+    JsonNode oldKey =
+        oldSink.has("upsertKey") ? oldSink.path("upsertKey") : GraphJson.MAPPER.createArrayNode();
     List<JsonNode> keys =
-        Stream.concat(
-                Stream.of(oldSink.path("upsertKey")),
-                oldSink.path(FORMER_KEYS_PROPERTY).valueStream())
+        Stream.concat(Stream.of(oldKey), oldSink.path(FORMER_KEYS_PROPERTY).valueStream())
             .filter(key -> key.isArray() && !key.equals(sink.path("upsertKey")))
             .distinct()
             .limit(MAX_FORMER_KEY_COUNT)

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import static dev.penstock.core.connector.SinkConnection.FORMER_UNSHARED_PROPERTY;
 import static dev.penstock.core.connector.SinkConnection.UNSHARED_FIELDS_PROPERTY;
 
 import dev.penstock.core.data.Field;
@@ -10,8 +11,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Tells each emitter with {@code upsertKey} whether it shares its table, and which columns only it
- * writes.
+ * Tells each emitter with {@code upsertKey} whether it shares its table, and which of its columns
+ * another emitter of that table does not write. A backlog can be of any earlier revision, so no
+ * such column is forgotten.
  */
 final class SharedRows {
   private SharedRows() {}
@@ -25,7 +27,7 @@ final class SharedRows {
     List<GraphNode> emitters =
         graph.getNodes().stream()
             .filter(node -> node.sink() != null)
-            .filter(Destinations.matchAny(edited, Destinations::listSystemKeys))
+            .filter(Destinations.matchAny(edited, node -> List.of(getIdScope(node))))
             .filter(SharedRows::hasUpsertKey)
             .toList();
     List<GraphNode> updated = new ArrayList<>();
@@ -33,19 +35,22 @@ final class SharedRows {
       List<GraphNode> others =
           emitters.stream()
               .filter(other -> other.nodeKey() != emitter.nodeKey())
-              .filter(Destinations.matchAny(List.of(emitter), Destinations::listSystemKeys))
+              .filter(other -> mayShareTable(emitter, other))
               .toList();
       GraphNode.Sink sink = Objects.requireNonNull(emitter.sink());
-      ObjectNode stored = GraphJson.MAPPER.readTree(sink.sinkJson()).asObject();
+      ObjectNode stored = readSink(emitter).asObject();
       ObjectNode expected = stored.deepCopy().without(UNSHARED_FIELDS_PROPERTY);
       if (!others.isEmpty()) {
         ObjectNode fields = expected.putObject(UNSHARED_FIELDS_PROPERTY);
         emitter.inputSchema().fields().stream()
             .map(Field::name)
             .filter(
-                name -> others.stream().allMatch(other -> other.inputSchema().indexOf(name) < 0))
+                name -> others.stream().anyMatch(other -> other.inputSchema().indexOf(name) < 0))
             .forEach(name -> fields.put(name, true));
       }
+      stored.path(UNSHARED_FIELDS_PROPERTY).propertyNames().stream()
+          .filter(name -> !expected.path(UNSHARED_FIELDS_PROPERTY).has(name))
+          .forEach(name -> expected.withObjectProperty(FORMER_UNSHARED_PROPERTY).put(name, true));
       if (!expected.equals(stored)) {
         updated.add(
             emitter.withSink(
@@ -58,17 +63,30 @@ final class SharedRows {
 
   /** Returns {@code sink} with the fields that {@code old} has, so that it can equal its sink. */
   static JsonNode retainFields(JsonNode sink, GraphNode old) {
-    JsonNode fields =
-        GraphJson.MAPPER
-            .readTree(Objects.requireNonNull(old.sink()).sinkJson())
-            .get(UNSHARED_FIELDS_PROPERTY);
-    return fields == null || !sink.has("upsertKey")
+    ObjectNode fields =
+        readSink(old).asObject().retain(UNSHARED_FIELDS_PROPERTY, FORMER_UNSHARED_PROPERTY);
+    return fields.isEmpty() || !sink.has("upsertKey")
         ? sink
-        : sink.asObject().deepCopy().set(UNSHARED_FIELDS_PROPERTY, fields);
+        : sink.asObject().deepCopy().setAll(fields);
+  }
+
+  /** An address can have aliases, and the search path can lead to any schema. */
+  private static boolean mayShareTable(GraphNode emitter, GraphNode other) {
+    JsonNode schema = readSink(emitter).get("schema");
+    JsonNode otherSchema = readSink(other).get("schema");
+    return getIdScope(emitter).equals(getIdScope(other))
+        && (schema == null || otherSchema == null || schema.equals(otherSchema));
+  }
+
+  private static String getIdScope(GraphNode emitter) {
+    return IdSuffixes.getScope(Objects.requireNonNull(emitter.sink()).destination());
+  }
+
+  private static JsonNode readSink(GraphNode emitter) {
+    return GraphJson.MAPPER.readTree(Objects.requireNonNull(emitter.sink()).sinkJson());
   }
 
   private static boolean hasUpsertKey(GraphNode node) {
-    return node.sink() != null
-        && GraphJson.MAPPER.readTree(node.sink().sinkJson()).has("upsertKey");
+    return node.sink() != null && readSink(node).has("upsertKey");
   }
 }

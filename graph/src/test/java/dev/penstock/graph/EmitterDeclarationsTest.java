@@ -143,7 +143,53 @@ class EmitterDeclarationsTest {
     assertThat(graph.getNode("p.other").sink().sinkJson()).contains("\"unsharedFields\":{}");
 
     graph.commit(put("p.same", other.formatted("in", "a")));
-    assertThat(graph.getNode("p.out").sink().sinkJson()).contains("\"unsharedFields\":{}");
+    assertThat(graph.getNode("p.out").sink().sinkJson())
+        .contains("\"unsharedFields\":{\"a\":true}");
+
+    graph.commit(
+        putIngestor(""),
+        putPostgres(",'upsertKey':['meter'],'keepColumns':['a']"),
+        put("p.narrow", "{'kind':'junction','inputs':['in'],'steps':[]}"),
+        put("p.same", other.formatted("in", "a").replace("}}", ",'keepColumns':['a']}}")));
+    graph.commit(putPostgres(",'upsertKey':['meter'],'timeout':'6s'"));
+    assertThat(graph.getNode("p.out").sink().sinkJson())
+        .contains("\"formerUnsharedFields\":{\"a\":true}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"db:5432,, true", "10.0.0.1:5432, public, true", "db:5432, gas, false"})
+  void marksTheEmittersOfATableWithAnotherSpelling(
+      String address, String schema, boolean isShared) {
+    String emitter =
+        "{'kind':'emitter','inputs':['in'],'sink':{'type':'postgres','url':'postgres://%s/grid/%s`t`','upsertKey':['meter']%s}}";
+    graph.commit(
+        putIngestor(""),
+        put(
+            "p.out",
+            emitter
+                .formatted("db:5432", "`public`.", ",'schema':'public'")
+                .replace("`", "\\u0022")));
+
+    graph.commit(
+        put(
+            "p.other",
+            emitter
+                .formatted(
+                    address,
+                    schema == null ? "" : "`" + schema + "`.",
+                    schema == null ? "" : ",'schema':'" + schema + "'")
+                .replace("`", "\\u0022")));
+
+    assertThat(graph.getNode("p.out").sink().sinkJson().contains("unsharedFields"))
+        .isEqualTo(isShared);
+  }
+
+  @Test
+  void retainsTheIdAsTheKeyBeforeTheFirstUpsertKey() {
+    graph.commit(putPostgres(""));
+    graph.commit(putPostgres(",'upsertKey':['meter']"));
+
+    assertThat(graph.getNode("p.out").sink().sinkJson()).contains("\"formerUpsertKeys\":[[]]");
   }
 
   @Test

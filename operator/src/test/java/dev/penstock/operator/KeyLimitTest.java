@@ -91,7 +91,7 @@ final class KeyLimitTest {
     while (rows.size() < 9000) {
       int start = rows.size();
       for (int count = random.nextInt(1, 300); count > 0; count--) {
-        long second = rows.size() / 3 + (random.nextInt(50) == 0 ? random.nextInt(900) : 900);
+        long second = rows.size() / 3L + (random.nextInt(50) == 0 ? random.nextInt(900) : 900);
         String status = "x".repeat(random.nextInt(20) == 0 ? 300 : 0);
         rows.add(List.of("m", second * SECOND, (long) rows.size(), 0.0, status));
       }

@@ -27,7 +27,7 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
   private static final int MAX_EVENT_COUNT = 12;
 
   private static final Pattern EVENT =
-      Pattern.compile(" (\\d+):(\\d+)(?::(-?\\d+):(\\d+):(-?\\d+))?");
+      Pattern.compile(" (\\d+):(\\d+)(?::(-?\\d+):(\\d+):(-?\\d+))?(h)?");
 
   /**
    * A start, or with a {@code finalOffset} a finish.
@@ -35,14 +35,19 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
    * @param restoreNanos identifies the latest restore of the ingestor's cluster, or is 0
    * @param timeMillis by its wall clock, once the ingestor's offset was durable
    * @param nodeIdHash that of the ingestor that has finished
+   * @param isHandover whether it is a start that continues the preceding finish of another cluster
    */
   record Event(
-      long restoreNanos, long timeMillis, int nodeIdHash, @Nullable OffsetAndMetadata finalOffset) {
+      long restoreNanos,
+      long timeMillis,
+      int nodeIdHash,
+      @Nullable OffsetAndMetadata finalOffset,
+      boolean isHandover) {
     private static Event parseMatch(MatchResult match) {
       long restoreNanos = Long.parseLong(match.group(1));
       long timeMillis = Long.parseLong(match.group(2));
       if (match.group(3) == null) {
-        return new Event(restoreNanos, timeMillis, 0, null);
+        return new Event(restoreNanos, timeMillis, 0, null, match.group(6) != null);
       }
       Optional<Integer> leaderEpoch =
           Optional.of(Integer.parseInt(match.group(5))).filter(epoch -> epoch >= 0);
@@ -50,13 +55,14 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
           restoreNanos,
           timeMillis,
           Integer.parseInt(match.group(3)),
-          new OffsetAndMetadata(Long.parseLong(match.group(4)), leaderEpoch, ""));
+          new OffsetAndMetadata(Long.parseLong(match.group(4)), leaderEpoch, ""),
+          false);
     }
 
     private String formatText() {
       String text = " " + restoreNanos + ":" + timeMillis;
       return finalOffset == null
-          ? text
+          ? text + (isHandover ? "h" : "")
           : text
               + ":"
               + nodeIdHash
@@ -84,7 +90,7 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
     if (!events.isEmpty() || ignoresUndated) {
       return new GroupHistory(events, gaps);
     }
-    return empty.addEvent(0, isFinal(group) ? group : null);
+    return empty.addEvent(0, isFinal(group) ? group : null, false);
   }
 
   static String getPositionName(OffsetAndMetadata group) {
@@ -95,9 +101,18 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
     return group.metadata().endsWith(FINAL_SUFFIX);
   }
 
-  /** Returns the latest event of this cluster, or of an ancestor before the cut of its backup. */
+  /**
+   * Returns the latest event of this cluster, of an ancestor before the cut of its backup, or of
+   * the cluster to which that event has handed the group over.
+   */
   @Nullable Event findLatestEvent() {
-    return events.reversed().stream().filter(this::isInAncestry).findFirst().orElse(null);
+    int index = events.stream().map(this::isInAncestry).toList().lastIndexOf(true);
+    if (index < 0) {
+      return null;
+    }
+    Event foreign =
+        index + 1 < events.size() && events.get(index + 1).isHandover ? findForeignEvent() : null;
+    return foreign != null && foreign.finalOffset != null ? foreign : events.get(index);
   }
 
   /**
@@ -120,11 +135,23 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
   }
 
   boolean isFromBeforeRestore(Event event) {
-    return event.restoreNanos != getRestoreNanos();
+    return event.restoreNanos != getRestoreNanos() && isInAncestry(event);
   }
 
-  GroupHistory addStart() {
-    return isStarted() ? this : addEvent(0, null);
+  /** {@code hasOwnOffset} is false if the ingestor starts where the group's last event says. */
+  GroupHistory addStart(boolean hasOwnOffset) {
+    if (isStarted()) {
+      return this;
+    }
+    Event latest = findLatestEvent();
+    Event followed = latest == null ? findForeignEvent() : latest;
+    boolean isHandover =
+        !hasOwnOffset
+            && followed != null
+            && followed.finalOffset != null
+            && followed.equals(events.getLast())
+            && followed.restoreNanos != getRestoreNanos();
+    return addEvent(0, null, isHandover);
   }
 
   /** Returns the metadata that follows the position's name while an ingestor reads. */
@@ -134,11 +161,14 @@ record GroupHistory(List<Event> events, List<RestoreGap> gaps) {
 
   /** Returns the same for the last commit of {@code nodeId}, at {@code offset}. */
   String formatFinalSuffix(String nodeId, OffsetAndMetadata offset) {
-    return addEvent(nodeId.hashCode(), offset).formatSuffix() + FINAL_SUFFIX;
+    return addEvent(nodeId.hashCode(), offset, false).formatSuffix() + FINAL_SUFFIX;
   }
 
-  private GroupHistory addEvent(int nodeIdHash, @Nullable OffsetAndMetadata finalOffset) {
-    Event added = new Event(getRestoreNanos(), System.currentTimeMillis(), nodeIdHash, finalOffset);
+  private GroupHistory addEvent(
+      int nodeIdHash, @Nullable OffsetAndMetadata finalOffset, boolean isHandover) {
+    Event added =
+        new Event(
+            getRestoreNanos(), System.currentTimeMillis(), nodeIdHash, finalOffset, isHandover);
     return new GroupHistory(
         Stream.concat(
                 events.stream().skip(Math.max(0, events.size() + 1 - MAX_EVENT_COUNT)),

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -280,11 +281,17 @@ final class KafkaReader implements SessionThread.Body {
                         && (isStartedBeforeRestore || submittedOffsets.hasTopic(topic)),
                 restoreGaps,
                 this::addGap);
+        Set<TopicPartition> knownPartitions =
+            names.entrySet().stream()
+                .filter(name -> submittedOffsets.findOffset(name.getValue()) != null)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
         seekToOffsets(finder.findStartOffsets(consumer, reachable, histories), true);
         boolean commitsAtOnce = hasNewPartition || isGroupFromBeforeRestore;
         if (commitsAtOnce || !histories.values().stream().allMatch(GroupHistory::isStarted)) {
           writer.commitPositions(session, Map.of());
-          histories.replaceAll((_, history) -> history.addStart());
+          histories.replaceAll(
+              (partition, history) -> history.addStart(knownPartitions.contains(partition)));
         }
         if (commitsAtOnce) {
           // The group shows that it is in use before any message is read.

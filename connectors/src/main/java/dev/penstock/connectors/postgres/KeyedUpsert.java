@@ -53,11 +53,13 @@ final class KeyedUpsert {
             ? order.formatNewerReplay()
             : "NOT (%s)".formatted(order.formatStaleDelivery());
     // An older record still sets the columns that the writer of the newer one may lack.
-    boolean comparesColumns = order.hasUnsharedFields() && !chunk.isReplay();
+    JsonNode formerUnshared = sink.readValue(SinkConnection.FORMER_UNSHARED_PROPERTY);
+    boolean comparesColumns =
+        (order.hasUnsharedFields() || !formerUnshared.isEmpty()) && !chunk.isReplay();
     String assignments =
         table.listUpdatedNames(written).stream()
                 .map(name ->
-                    (comparesColumns && !unsharedFields.has(name)
+                    (comparesColumns && !unsharedFields.has(name) && !formerUnshared.has(name)
                             ? "%1$s = CASE WHEN %2$s THEN excluded.%1$s ELSE t.%1$s END"
                             : "%1$s = excluded.%1$s")
                         .formatted(PostgresSettings.quoteIdentifier(name), condition))

@@ -180,7 +180,7 @@ final class PostgresWriter implements SessionSink.Writer {
       try {
         checkValues(current, chunk);
         if (chunk.hasPendingOriginals()
-            && settings.upsertKey().isEmpty()
+            && current.table.upsertKey().isEmpty()
             && current.table.hasCompositeKey(current.schema)) {
           session.reportFailure(
               new SQLException(
@@ -274,7 +274,7 @@ final class PostgresWriter implements SessionSink.Writer {
       Map<String, String> errorsById = Map.of();
       if (direct == null) {
         copyRows(chunk, TargetTable.formatStagingCopy(chunk.getSchema()));
-        if (!settings.upsertKey().isEmpty()) {
+        if (!current.table.upsertKey().isEmpty()) {
           errorsById =
               KeyedUpsert.upsertRows(connection, session.getProperties(), current.table, chunk);
         } else if (chunk.isCorrection()) {
@@ -288,7 +288,7 @@ final class PostgresWriter implements SessionSink.Writer {
       if (!checkColumns(current)) {
         return false;
       }
-      if (expectsDuplicates && !chunk.isCorrection() && settings.upsertKey().isEmpty()) {
+      if (expectsDuplicates && !chunk.isCorrection() && current.table.upsertKey().isEmpty()) {
         reportConflicts(current);
       }
       // While this holds its row locks, no successor writes them. One may have done so before.
@@ -420,7 +420,10 @@ final class PostgresWriter implements SessionSink.Writer {
     commitTransaction();
 
     // No timeout ends a paused COPY, so it may lock rows only if a successor can end it.
-    directStatement = backends.canReadActivity() ? table.formatCopyStatement(schema) : null;
+    directStatement =
+        backends.canReadActivity() && table.upsertKey().isEmpty()
+            ? table.formatCopyStatement(schema)
+            : null;
     target =
         new Target(
             table,

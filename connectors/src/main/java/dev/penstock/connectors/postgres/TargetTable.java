@@ -134,7 +134,7 @@ record TargetTable(
                 formerKeys
                     .valueStream()
                     .map(former -> former.valueStream().map(JsonNode::asString).toList()))
-            .filter(fields -> fields.stream().allMatch(field -> schema.indexOf(field) >= 0))
+            .filter(fields -> fields.stream().allMatch(field -> isRequired(schema, field)))
             .findFirst()
             .orElse(upsertKey);
     return new TargetTable(name, columns, uniqueKeys, traits, key, upsertKey);
@@ -448,11 +448,13 @@ record TargetTable(
         && CONSTANT_EXPRESSION.matcher(column.defaultExpression).matches();
   }
 
+  private static boolean isRequired(Schema schema, String name) {
+    return schema.indexOf(name) >= 0 && !schema.getField(schema.indexOf(name)).optional();
+  }
+
   /** A partitioned table's index also has the partition key. Nulls would never conflict. */
   private List<String> findConflictKey(Schema written) {
-    Predicate<String> isRequired =
-        column ->
-            written.indexOf(column) >= 0 && !written.getField(written.indexOf(column)).optional();
+    Predicate<String> isRequired = column -> isRequired(written, column);
     return uniqueKeys.stream()
         .filter(key ->
             upsertKey.isEmpty()
@@ -463,6 +465,7 @@ record TargetTable(
         .or(() ->
             uniqueKeys.stream()
                 .filter(key -> Set.copyOf(key).equals(Set.copyOf(declaredKey)))
+                .filter(_ -> !upsertKey.isEmpty())
                 .filter(key -> key.size() > upsertKey.size() && key.containsAll(upsertKey))
                 .filter(key ->
                     key.stream()

@@ -14,10 +14,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -27,6 +29,7 @@ import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Reads Avro's binary encoding under the writer's schema. */
 final class AvroTranscoder implements Transcoder {
@@ -35,6 +38,10 @@ final class AvroTranscoder implements Transcoder {
           "timestamp-millis", ChronoUnit.MILLIS,
           "timestamp-micros", ChronoUnit.MICROS,
           "timestamp-nanos", ChronoUnit.NANOS);
+
+  /** The form of a local time to which an ingestor's {@code timeFormat} does not apply. */
+  private static final DateTimeFormatter LOCAL_TIME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS", Locale.ROOT);
 
   private interface ValueCopier {
     void copyValue(BinaryDecoder input, JsonWriter output) throws IOException;
@@ -50,6 +57,7 @@ final class AvroTranscoder implements Transcoder {
 
   private final IdentityHashMap<Schema, Map<IngestorPaths, ValueCopier>> copiersByRecord =
       new IdentityHashMap<>();
+  private final IngestorPaths rootPaths;
   private final ValueCopier root;
 
   /** A field that is not in {@code paths} takes the name of an alias that is. */
@@ -60,6 +68,7 @@ final class AvroTranscoder implements Transcoder {
     schema.references().values().stream().distinct().forEach(parser::parse);
     Schema parsed = parser.parse(schema.text());
     IngestorPaths paths = isKey ? selectKeyPaths(parsed, ingestorPaths) : ingestorPaths;
+    rootPaths = paths;
     // Confluent's serializers write a message of the type bytes without its length.
     root =
         parsed.getType() == Schema.Type.BYTES
@@ -105,7 +114,7 @@ final class AvroTranscoder implements Transcoder {
     return switch (schema.getType()) {
       case NULL -> (_, output) -> output.writeNull();
       case BOOLEAN -> (input, output) -> output.writeBool(input.readBoolean());
-      case INT, LONG -> createIntegerCopier(logicalType);
+      case INT, LONG -> createIntegerCopier(logicalType, paths.findTarget());
       case FLOAT -> (input, output) -> output.writeDouble(input.readFloat());
       case DOUBLE -> (input, output) -> output.writeDouble(input.readDouble());
       case STRING, BYTES -> createBytesCopier(schema, paths, BinaryDecoder::readLong);
@@ -127,10 +136,10 @@ final class AvroTranscoder implements Transcoder {
   }
 
   private ValueCopier createArrayCopier(Schema elementType, IngestorPaths paths) {
-    ValueCopier element =
-        createCopier(elementType, paths.isRecordsPath() ? paths : IngestorPaths.NONE);
+    boolean hasRecords = paths.isRecordsPath() || paths.equals(rootPaths);
+    ValueCopier element = createCopier(elementType, hasRecords ? paths : IngestorPaths.NONE);
     Map<String, ValueCopier> copiersByIndex =
-        paths.isRecordsPath() ? Map.of() : createMemberCopiers(elementType, paths);
+        hasRecords ? Map.of() : createMemberCopiers(elementType, paths);
     return createCollectionCopier(
         copiersByIndex.isEmpty()
             ? (_, input, output) -> element.copyValue(input, output)
@@ -147,7 +156,9 @@ final class AvroTranscoder implements Transcoder {
         (_, input, output) -> {
           String key = new String(readBytes(input, input.readLong()), StandardCharsets.UTF_8);
           output.writeName(JsonWriter.encodeName(key));
-          copiersByKey.getOrDefault(key, value).copyValue(input, output);
+          copiersByKey
+              .getOrDefault(key, copiersByKey.getOrDefault(key.replace('.', '_'), value))
+              .copyValue(input, output);
         };
     return createCollectionCopier(entry, '{', '}');
   }
@@ -236,16 +247,23 @@ final class AvroTranscoder implements Transcoder {
     };
   }
 
-  private static ValueCopier createIntegerCopier(String logicalType) {
+  private static ValueCopier createIntegerCopier(String logicalType, @Nullable Target target) {
+    boolean fillsTimestamp = target != null && target.type() == FieldType.TIMESTAMP;
     ChronoUnit unit = TIMESTAMP_UNITS.get(logicalType.replaceFirst("^local-", ""));
     if (logicalType.equals("date")) {
-      return (input, output) ->
-          output.writeString(LocalDate.ofEpochDay(input.readLong()).toString());
+      return (input, output) -> {
+        LocalDate date = LocalDate.ofEpochDay(input.readLong());
+        output.writeString(
+            fillsTimestamp ? LOCAL_TIME_FORMAT.format(date.atStartOfDay()) : date.toString());
+      };
     } else if (unit == null) {
       return (input, output) -> output.writeInt(input.readLong());
     } else if (logicalType.startsWith("local-")) {
       LocalDateTime epoch = LocalDateTime.ofInstant(Instant.EPOCH, ZoneOffset.UTC);
-      return (input, output) -> output.writeString(epoch.plus(input.readLong(), unit).toString());
+      return (input, output) -> {
+        LocalDateTime time = epoch.plus(input.readLong(), unit);
+        output.writeString(fillsTimestamp ? LOCAL_TIME_FORMAT.format(time) : time.toString());
+      };
     }
     return (input, output) ->
         Transcoder.writeInstant(Instant.EPOCH.plus(input.readLong(), unit), output);

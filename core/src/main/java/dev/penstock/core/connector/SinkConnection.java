@@ -22,9 +22,12 @@ public interface SinkConnection {
 
   /**
    * The property of a stored sink with {@code upsertKey} whose table has another emitter. Its keys
-   * are the fields that no other one has, so a row's {@code _id} does not tell how new they are.
+   * are the fields that another one lacks, so a row's {@code _id} does not tell how new they are.
    */
   String UNSHARED_FIELDS_PROPERTY = "unsharedFields";
+
+  /** The fields that were in {@link #UNSHARED_FIELDS_PROPERTY}, which a backlog may still need. */
+  String FORMER_UNSHARED_PROPERTY = "formerUnsharedFields";
 
   /**
    * The property of a stored sink that lists its earlier values of {@code upsertKey}, latest first.

@@ -35,9 +35,11 @@ final class TimestampParser {
   private static final long NANOS_PER_MICROSECOND = 1000;
   private static final String OUT_OF_RANGE =
       "expected whole nanoseconds between 1677-09-22 and 2262-04-11";
-  private static final Pattern RFC_3339 =
+
+  /** The text of a typed time: complete RFC 3339, or a local time with nine fraction digits. */
+  private static final Pattern TYPED_TIME =
       Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)");
+          "\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d((\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)|\\.\\d{9})");
 
   private static final Pattern EPOCH = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
   private static final Pattern BASIC =
@@ -216,19 +218,13 @@ final class TimestampParser {
         || CompactTimes.hasShortYearReading(digits);
   }
 
-  /** Complete RFC 3339 text, which the clients write for a typed time, needs no pattern. */
   private static long parseWithPattern(
       String text, String pattern, DecodeOptions options, @Nullable SeriesClock clock)
       throws InvalidValueException {
-    TimePatterns.ParsedTime time;
-    try {
-      time = TimePatterns.parseTime(text, pattern);
-    } catch (DateTimeException e) {
-      if (RFC_3339.matcher(text).matches()) {
-        return parseDateTime(text, options, clock);
-      }
-      throw e;
+    if (TYPED_TIME.matcher(text).matches()) {
+      return parseDateTime(text, options, clock);
     }
+    TimePatterns.ParsedTime time = TimePatterns.parseTime(text, pattern);
     ZoneId zone =
         time.zone() == null || (options.usesInitialRules() && !(time.zone() instanceof ZoneOffset))
             ? options.timeZone()

@@ -212,6 +212,17 @@ final class ExpressionChecker {
         && inferType(node).equals(SimpleType.INT)) {
       node.setCall(
           CelMutableCall.create(InternalFunctions.FIND_FIRST_INDEX, target, arguments.getFirst()));
+    } else if (List.of("indexOf", "lastIndexOf").contains(call.function())
+        && arguments.size() == 2
+        && inferType(node).equals(SimpleType.INT)) {
+      node.setCall(
+          CelMutableCall.create(
+              call.function().equals("indexOf")
+                  ? InternalFunctions.FIND_NEXT_INDEX
+                  : InternalFunctions.FIND_PREVIOUS_INDEX,
+              target,
+              arguments.getFirst(),
+              arguments.getLast()));
     } else if (List.of("getHours", "getMinutes").contains(call.function())
         && inferType(target).equals(SimpleType.DURATION)) {
       wrapNode(target, InternalFunctions.TRUNCATE_DURATION);

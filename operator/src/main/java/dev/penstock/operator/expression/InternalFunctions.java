@@ -33,6 +33,11 @@ final class InternalFunctions {
   /** The {@code indexOf} of cel-java fails on an empty text. */
   static final String FIND_FIRST_INDEX = "@indexOf";
 
+  /** With an offset, {@code indexOf} and {@code lastIndexOf} of cel-java fail at a text's end. */
+  static final String FIND_NEXT_INDEX = "@indexOfFrom";
+
+  static final String FIND_PREVIOUS_INDEX = "@lastIndexOfFrom";
+
   /** Writes each long fraction of a duration in nanoseconds, because it overflows in cel-java. */
   static final String ROUND_DURATION_TEXT = "@duration";
 
@@ -51,6 +56,18 @@ final class InternalFunctions {
           declareFunction(TRUNCATE_DOUBLE, SimpleType.DOUBLE, SimpleType.DOUBLE),
           declareFunction(REQUIRE_ELEMENTS, TypeParamType.create("T"), TypeParamType.create("T")),
           declareFunction(FIND_FIRST_INDEX, SimpleType.INT, SimpleType.STRING, SimpleType.STRING),
+          declareFunction(
+              FIND_NEXT_INDEX,
+              SimpleType.INT,
+              SimpleType.STRING,
+              SimpleType.STRING,
+              SimpleType.INT),
+          declareFunction(
+              FIND_PREVIOUS_INDEX,
+              SimpleType.INT,
+              SimpleType.STRING,
+              SimpleType.STRING,
+              SimpleType.INT),
           declareFunction(ROUND_DURATION_TEXT, SimpleType.STRING, SimpleType.STRING),
           declareFunction(TRUNCATE_DURATION, SimpleType.DURATION, SimpleType.DURATION));
 
@@ -67,7 +84,12 @@ final class InternalFunctions {
               value -> value < 0 ? Math.ceil(value) : Math.floor(value)),
           CelFunctionBinding.from(REQUIRE_ELEMENTS, List.class, InternalFunctions::requireElements),
           CelFunctionBinding.from(
-              FIND_FIRST_INDEX, String.class, String.class, InternalFunctions::findFirstIndex),
+              FIND_FIRST_INDEX,
+              String.class,
+              String.class,
+              (text, part) -> findIndex(text, part, 0, false)),
+          bindSearch(FIND_NEXT_INDEX, false),
+          bindSearch(FIND_PREVIOUS_INDEX, true),
           CelFunctionBinding.from(
               ROUND_DURATION_TEXT,
               String.class,
@@ -113,8 +135,22 @@ final class InternalFunctions {
     return list;
   }
 
-  private static long findFirstIndex(String text, String part) {
-    int index = new TextSearch(part).findFirst(text, 0);
+  private static CelFunctionBinding bindSearch(String name, boolean isLast) {
+    return CelFunctionBinding.from(
+        name,
+        List.of(String.class, String.class, Long.class),
+        arguments ->
+            findIndex((String) arguments[0], (String) arguments[1], (Long) arguments[2], isLast));
+  }
+
+  private static long findIndex(String text, String part, long offset, boolean isLast)
+      throws CelEvaluationException {
+    if (offset < 0 || offset > text.codePointCount(0, text.length())) {
+      throw new CelEvaluationException("the offset of a search is out of range: offset=" + offset);
+    }
+    int start = text.offsetByCodePoints(0, (int) offset);
+    TextSearch search = new TextSearch(part);
+    int index = isLast ? search.findLast(text, start) : search.findFirst(text, start);
     return index < 0 ? -1 : text.codePointCount(0, index);
   }
 

@@ -108,6 +108,10 @@ class ExpressionTest {
           [namespace, status != null ? status : '-'].join() => string añb- => string añb-
           namespace.substring(3).indexOf('x') => int -1 => out of range
           ('😀' + namespace).indexOf('b') + namespace.indexOf('') => int 3 => int 3
+          namespace.indexOf('b', 3) => int -1 => out of range
+          namespace.lastIndexOf('b', size(namespace)) => int 2 => out of range
+          ('😀' + namespace).indexOf('b', 2) + namespace.lastIndexOf('a', 1) => int 3 => int 3
+          namespace.indexOf('b', 4) => out of range => out of range
           status.indexOf('x') => overload => overload
           time + duration(string(kwh / 150) + 'h') => timestamp 61000000001 => duration
           time + duration('-1m0.25000000001s') => timestamp -59249999999 => timestamp

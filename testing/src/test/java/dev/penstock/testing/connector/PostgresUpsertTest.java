@@ -170,6 +170,35 @@ class PostgresUpsertTest {
     sink.close();
   }
 
+  @Test
+  void setsAColumnThatWasUnsharedInTheRevisionOfABacklog() throws Exception {
+    openSink("was_shared", "meter").close();
+    server.execute("INSERT INTO was_shared (_id, meter, version) VALUES ('1-9', 'a', 9)");
+    ObjectNode definition = defineEmitter("was_shared", "meter").get("sink").asObject();
+    definition.putObject(SinkConnection.FORMER_UNSHARED_PROPERTY).put("wh", true);
+    SinkConnection sink = registry.openSink("out", definition);
+
+    deliverRecords(sink, createRecords(3, "", 10, 3), false);
+
+    assertThat(readRows("was_shared WHERE version = 9")).isEqualTo("1-9 10");
+    sink.close();
+  }
+
+  @Test
+  void insertsABacklogFromBeforeTheFirstUpsertKeyByItsIds() throws Exception {
+    openSink("first_key", "_id").close();
+    server.execute("ALTER TABLE first_key ADD slot bigint, ADD UNIQUE (meter, slot)");
+    ObjectNode definition = defineEmitter("first_key", "meter", "slot").get("sink").asObject();
+    definition.putArray(SinkConnection.FORMER_KEYS_PROPERTY).addArray();
+    SinkConnection sink = registry.openSink("out", definition);
+
+    deliverRecords(sink, createRecords(0, "", 10, 1, 20, 1), false);
+    deliverRecords(sink, createRecords(0, "", 10, 1, 20, 1), false);
+
+    assertThat(readRows("first_key").split(",", -1)).containsExactlyInAnyOrder("1-0 10", "1-1 20");
+    sink.close();
+  }
+
   @ParameterizedTest
   @CsvSource({"other_path, /p.actual, false", "other_route, '', true"})
   void keepsTheLaterRowOfAnotherEmitterInAReplay(String table, String suffix, boolean isMarked)
