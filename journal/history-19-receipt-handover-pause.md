@@ -11,8 +11,19 @@ The pause still grows with the number of producers, because all receipts are cop
 Two later runs took 0.9 and 1.2 s. Their profile is spread over sorting, encoding and storing the receipts, with no blocking call.
 
 **Second fix.** The receipts are [prefetched](repartitioning.md#receipts) before the barriers, and only later ones are copied in the pause.
-One run on an overloaded machine still added 0.87 s, above the bound of 0.25 s, so the bug stays open.
+One run on an overloaded machine still added 0.87 s, above the bound of 0.25 s.
+
+**Third fix.** A profile showed that one request waited for the whole prefetch. There were four causes.
+
+| Cause | Fix |
+| --- | --- |
+| A server refreshes a route when it gets a new log, and the leader named the successor, which had no barrier yet. Only a change of `partitions` was exempt | While the barriers are withheld, the leader names the replaced ingestor, with the revision before the change |
+| A prefetch that outlasted the leader's 2.5 s was discarded, and repeated in the pause | It continues |
+| The shard hashed and sorted all ids in one task, and again every 2 s | A worker does it, once |
+| Each successor read 4,096 receipts at once, ahead of the partition's requests | The successors share that number |
+
+No generator reached the first cause, because the simulator's sources do not use a server's route cache.
 
 **Cost.** After a lost large page, the handover waits up to 0.5 s.
 
-**Test.** `HandoverIndexTest` checks the paging. `testing/known-bugs/run.py history-19` is an expected failure.
+**Test.** `ReplacementRouteTest` checks the route, and the pause after a timeout: 1.0 s of simulated time instead of 3.8 s. `HandoverIndexTest` checks the paging. `testing/known-bugs/run.py history-19` is an expected failure.

@@ -1,6 +1,7 @@
 package dev.penstock.server;
 
 import dev.penstock.control.agent.ShardRouter;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceConsumer;
 import dev.penstock.slice.SliceItem;
@@ -48,13 +49,21 @@ final class ShardSlices implements SliceConsumer {
     for (SliceItem item : upserts) {
       if (item instanceof SliceItem.Log log && log.kind() == SliceItem.LogKind.PARTITION) {
         SliceItem.Log previous = logsByKey.put(log.getKey(), log);
-        // Until a new partition count is active, the leader may answer with the former route.
+        // Until a new ingestor is active, the leader may answer with its predecessor's route.
         if (previous == null
             || (previous.activeRevision() == 0 && log.activeRevision() != 0)
             || !previous.assignment().primary().equals(log.assignment().primary())
             || !previous.definitionJson().equals(log.definitionJson())) {
           routePrefetcher.accept(log.nodeId());
         }
+      } else if (item instanceof SliceItem.PendingChange change
+          && !change.isPrefetch()
+          && !change.replacedKeys().isEmpty()) {
+        // The barriers close the predecessors, and the activation needs no control server.
+        logsByKey.values().stream()
+            .filter(log ->
+                change.replacedKeys().containsKey(FlowNode.getNodeKey(log.assignment().logId())))
+            .forEach(log -> routePrefetcher.accept(log.nodeId()));
       }
     }
   }

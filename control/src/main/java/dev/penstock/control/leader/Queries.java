@@ -34,7 +34,9 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The read-only calls. */
 final class Queries {
@@ -62,15 +64,51 @@ final class Queries {
     this.progress = progress;
   }
 
-  /** While the barriers of a new partition count are withheld, the parents take the records. */
+  /**
+   * While the barriers of a new partition count or of a replacement are withheld, the former
+   * partitions take the records.
+   */
   Result locateOpenIngestor(String nodeId) {
     GraphNode node = state.getGraph().findNode(nodeId);
-    NodeRecord parent = node == null ? null : state.findNode(node.getParentKey());
-    return parent != null
-            && parent.isIngestor()
-            && renderer.withholdsBarriers(state.getPendingRevision(parent.getKey()))
-        ? locatePartitions(state, parent.definition(), this::isSlow)
-        : locateIngestor(state, nodeId, this::isSlow);
+    long revision = node == null ? 0 : state.getPendingRevision(node.nodeKey());
+    if (node != null && renderer.withholdsBarriers(revision)) {
+      NodeRecord parent = state.findNode(node.getParentKey());
+      if (parent != null
+          && parent.isIngestor()
+          && state.getPendingRevision(parent.getKey()) == revision) {
+        return locatePartitions(
+            state, parent.definition(), this::isSlow, state.getHistory().getRevision());
+      }
+      NodeRecord replaced = findReplacedIngestor(node, revision);
+      if (replaced != null) {
+        // Only the revision shows a server that the successor's route is the later one.
+        return locatePartitions(state, replaced.definition(), this::isSlow, revision - 1);
+      }
+    }
+    return locateIngestor(state, nodeId, this::isSlow);
+  }
+
+  /** Returns the ingestor that had the id of {@code successor} until the pending revision. */
+  private @Nullable NodeRecord findReplacedIngestor(GraphNode successor, long revision) {
+    // A change also has a barrier for an ingestor that was deleted earlier, and is closed.
+    boolean wasOpen =
+        state.getHistory().findRenames(revision).isEmpty()
+            && state
+                .getHistory()
+                .streamCommittedBefore(revision + 1)
+                .limit(1)
+                .flatMap(change -> Objects.requireNonNull(change.view().plan()).diff().stream())
+                .filter(diff -> diff.node().equals(successor.nodeId()))
+                .flatMap(diff -> Stream.ofNullable(diff.beforeJson()))
+                .map(json -> JsonMapper.shared().readTree(json).path("kind").asString(""))
+                .anyMatch("ingestor"::equals);
+    Long key =
+        wasOpen
+            ? renderer
+                .findReplacedKeys(Objects.requireNonNull(state.findPendingChange(revision)))
+                .get(successor.nodeKey())
+            : null;
+    return key == null ? null : state.getNode(key);
   }
 
   private boolean isSlow(String server) {
@@ -83,11 +121,11 @@ final class Queries {
     if (node == null || node.kind() != NodeKind.INGESTOR) {
       return createNotFound("Unknown ingestor: id=" + nodeId);
     }
-    return locatePartitions(state, node, isSlow);
+    return locatePartitions(state, node, isSlow, state.getHistory().getRevision());
   }
 
   private static Result locatePartitions(
-      ControlState state, GraphNode node, Predicate<String> isSlow) {
+      ControlState state, GraphNode node, Predicate<String> isSlow, long revision) {
     List<ServerInfo> primaries =
         state.getInstances(node.nodeKey()).stream()
             .map(partition -> state.getServer(partition.primary()).info())
@@ -113,7 +151,7 @@ final class Queries {
             node.formerKeys(),
             state.getRestoreGaps(),
             state.getLineages().listPeriods(node.nodeId()),
-            state.getHistory().getRevision()));
+            revision));
   }
 
   static Result createNotFound(String detail) {

@@ -84,8 +84,10 @@ final class SliceRenderer {
         : null;
   }
 
+  /** Returns whether no server may append the barriers of {@code revision} yet. */
   boolean withholdsBarriers(long revision) {
-    return recipientsByRevision.containsKey(revision);
+    return isPrefetching(revision)
+        || recipientsByRevision.get(revision) == BarrierHolds.Recipients.NONE;
   }
 
   private boolean isPrefetching(long revision) {

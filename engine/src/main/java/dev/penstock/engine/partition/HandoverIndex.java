@@ -6,16 +6,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** The sorted ids of a deleted partition's receipt windows, by the successor that copies them. */
 final class HandoverIndex {
   private final Map<Integer, List<String>> idsBySuccessorIndex = new HashMap<>();
-  private final Set<Integer> sortedIndexes = new HashSet<>();
   private final int successorCount;
 
   /**
@@ -32,6 +29,7 @@ final class HandoverIndex {
               Partitions.selectVerdictIndex(producerId, successorCount), _ -> new ArrayList<>())
           .add(id);
     }
+    idsBySuccessorIndex.values().forEach(Collections::sort);
   }
 
   /** Returns the indexes of the successors that get any windows, as a {@link BitSet}. */
@@ -43,11 +41,7 @@ final class HandoverIndex {
 
   /** Returns one successor's ids that follow {@code afterId}, in order. */
   List<String> listIds(int successorIndex, String afterId) {
-    int index = successorIndex % successorCount;
-    List<String> ids = idsBySuccessorIndex.computeIfAbsent(index, _ -> new ArrayList<>());
-    if (sortedIndexes.add(index)) {
-      Collections.sort(ids);
-    }
+    List<String> ids = idsBySuccessorIndex.getOrDefault(successorIndex % successorCount, List.of());
     int found = Collections.binarySearch(ids, afterId);
     return ids.subList(found < 0 ? -found - 1 : found + 1, ids.size());
   }

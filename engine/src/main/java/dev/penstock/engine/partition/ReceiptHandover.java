@@ -60,8 +60,8 @@ final class ReceiptHandover {
   /** The progress of one new partition. */
   private static final class Handover {
     final Partition partition;
-    final Runnable appendBarrier;
     final Transfer transfer;
+    Runnable appendBarrier;
 
     /** The indexes of the deleted partitions that it has yet to ask. */
     final BitSet unasked = new BitSet();
@@ -192,6 +192,12 @@ final class ReceiptHandover {
     long deletedKey =
         (isInherited ? change.inheritedKeys() : change.replacedKeys())
             .getOrDefault(FlowNode.getNodeKey(logId), 0L);
+    Handover running = getHandovers(logId).get(deletedKey);
+    if (running != null && running.transfer.isPrefetch) {
+      // The leader's wait has timed out. Finishing the prefetch is shorter than repeating it.
+      running.appendBarrier = () -> copyReceipts(change, partition, isInherited, onCopied);
+      return;
+    }
     Map<Integer, TableVersion> copiedVersions = stopPrefetch(logId, deletedKey);
     if (deletedKey == 0) {
       onCopied.run();
@@ -405,8 +411,14 @@ final class ReceiptHandover {
     if (recentLargeRequests.contains(request)) {
       return;
     }
-    ReceiptMessage.Page page = pages.readPage(deleted, request);
-    if (page.windows().size() >= ReceiptPages.MAX_PAGE_RECEIPT_COUNT / Partitions.RECEIPT_WINDOW) {
+    ReceiptMessage.Page page =
+        pages.readPage(deleted, request, () -> answerRequest(server, request));
+    if (page == null) {
+      return;
+    }
+    if (page.lastId() != null
+        || page.windows().size()
+            >= ReceiptPages.MAX_PAGE_RECEIPT_COUNT / Partitions.RECEIPT_WINDOW) {
       recentLargeRequests.add(request);
       loop.schedule(BACKOFF.maxNanos(), () -> recentLargeRequests.remove(request));
     }

@@ -10,6 +10,7 @@ import dev.penstock.engine.protocol.ReceiptMessage.TableVersion;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.state.ProducerTable;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,12 +23,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of a {@link ReceiptHandover} from one partition, and appends them to another. */
 final class ReceiptPages {
   static final int MAX_PAGE_RECEIPT_COUNT = 4096;
-  private static final long SNAPSHOT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MIN_PAGE_RECEIPT_COUNT = 256;
+  private static final long SNAPSHOT_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** {@code windowCount} is -1 in a prefetch, which needs no window that is added meanwhile. */
   private record SnapshotKey(
@@ -37,30 +41,57 @@ final class ReceiptPages {
       int windowCount) {}
 
   /** The windows that a partition had at {@code version}. */
-  private record Snapshot(HandoverIndex index, TableVersion version) {}
+  private static final class Snapshot {
+    final TableVersion version;
+    final Map<ReceiptMessage.Request, Runnable> waitersByRequest = new LinkedHashMap<>();
+
+    /** Null while the worker sorts the ids. */
+    @Nullable HandoverIndex index;
+
+    boolean wasRead;
+
+    Snapshot(TableVersion version) {
+      this.version = version;
+    }
+  }
 
   private final EventLoop loop;
   private final Map<SnapshotKey, Snapshot> snapshots = new HashMap<>();
+  private @Nullable Worker indexWorker;
 
   ReceiptPages(EventLoop loop) {
     this.loop = loop;
   }
 
-  ReceiptMessage.Page readPage(Partition deleted, ReceiptMessage.Request request) {
+  /** Returns null if the ids are not sorted yet, and runs {@code onSorted} once they are. */
+  ReceiptMessage.@Nullable Page readPage(
+      Partition deleted, ReceiptMessage.Request request, Runnable onSorted) {
     LogState state = deleted.getLog().getWriter().getState();
     ProducerTable producers = state.getPartition().getProducers();
     PartitionLayout layout = deleted.getSettings().layout();
     boolean hasSameLayout = layout.isEquivalentTo(request.successorLayout());
     Snapshot snapshot = getSnapshot(state, request, hasSameLayout);
+    snapshot.wasRead = true;
+    HandoverIndex handoverIndex = snapshot.index;
+    if (handoverIndex == null) {
+      snapshot.waitersByRequest.put(request, onSorted);
+      return null;
+    }
     Iterator<String> windowIds =
-        snapshot
-            .index
+        handoverIndex
             .listIds(ReceiptHandover.getIndex(request.successorId()), request.afterId())
             .iterator();
     Map<Integer, ProducerTable.ReceiptContext> contexts = new TreeMap<>();
     List<StateUpdate.ProducerWindow> windows = new ArrayList<>();
     String lastId = null;
-    for (int receiptCount = 0; windowIds.hasNext() && receiptCount < MAX_PAGE_RECEIPT_COUNT; ) {
+    // All successors read at once, and the partition's requests wait behind one page of each.
+    int maxCount =
+        hasSameLayout
+            ? MAX_PAGE_RECEIPT_COUNT
+            : Math.max(
+                MIN_PAGE_RECEIPT_COUNT,
+                MAX_PAGE_RECEIPT_COUNT / request.successorLayout().partitionCount());
+    for (int receiptCount = 0; windowIds.hasNext() && receiptCount < maxCount; ) {
       lastId = windowIds.next();
       List<Receipt> receipts = listNewReceipts(producers, lastId, request.copiedVersion());
       receiptCount += Math.max(1, receipts.size());
@@ -87,7 +118,7 @@ final class ReceiptPages {
         deletedRevision == 0 || deletedRevision == request.revision(),
         contexts,
         windows,
-        hasSameLayout ? null : snapshot.index.encodeSuccessors(),
+        hasSameLayout ? null : handoverIndex.encodeSuccessors(),
         snapshot.version,
         windowIds.hasNext() ? lastId : null);
   }
@@ -102,21 +133,56 @@ final class ReceiptPages {
             request.copiedVersion(),
             request.isPrefetch() ? -1 : producers.getWindowCount()),
         key -> {
-          loop.schedule(SNAPSHOT_LIFETIME_NANOS, () -> snapshots.remove(key));
           List<String> ids =
               producers.listUsedWindowIds(request.copiedVersion().useNanos()).stream()
                   .filter(id ->
                       ProducerTable.outlivesIngestor(id)
                           || (!hasSameLayout && mayGetNativeRetry(producers, id)))
                   .toList();
-          return new Snapshot(
-              new HandoverIndex(
-                  ids,
-                  hasSameLayout ? 1 : request.successorLayout().partitionCount(),
-                  id -> getSuccessorWindowId(request, id)),
-              new TableVersion(
-                  producers.getLatestUseNanos(),
-                  state.getStream(request.deletedId()).head().nextRecordNumber()));
+          Snapshot snapshot =
+              new Snapshot(
+                  new TableVersion(
+                      producers.getLatestUseNanos(),
+                      state.getStream(request.deletedId()).head().nextRecordNumber()));
+          int successorCount = hasSameLayout ? 1 : request.successorLayout().partitionCount();
+          Supplier<HandoverIndex> indexer =
+              () -> new HandoverIndex(ids, successorCount, id -> getSuccessorWindowId(request, id));
+          if (ids.size() <= MAX_PAGE_RECEIPT_COUNT) {
+            snapshot.index = indexer.get();
+          } else {
+            buildIndex(key, snapshot, indexer);
+          }
+          scheduleExpiry(key, snapshot);
+          return snapshot;
+        });
+  }
+
+  /** After a failure, a repeated request starts again. */
+  private void buildIndex(SnapshotKey key, Snapshot snapshot, Supplier<HandoverIndex> indexer) {
+    if (indexWorker == null) {
+      indexWorker = loop.createWorker("receipt-index");
+    }
+    indexWorker.submit(
+        indexer::get,
+        index -> {
+          snapshot.index = index;
+          List<Runnable> waiters = List.copyOf(snapshot.waitersByRequest.values());
+          snapshot.waitersByRequest.clear();
+          waiters.forEach(Runnable::run);
+        },
+        _ -> snapshots.remove(key, snapshot));
+  }
+
+  private void scheduleExpiry(SnapshotKey key, Snapshot snapshot) {
+    loop.schedule(
+        SNAPSHOT_IDLE_NANOS,
+        () -> {
+          if (snapshot.wasRead) {
+            snapshot.wasRead = false;
+            scheduleExpiry(key, snapshot);
+          } else {
+            snapshots.remove(key, snapshot);
+          }
         });
   }
 
