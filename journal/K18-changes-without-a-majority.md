@@ -1,6 +1,6 @@
 # K18: flows waited for a control majority that was lost just after a commit
 
-It was a documented exception to P7, with four cases. Two are fixed.
+It was a documented exception to P7, with four cases. Three are fixed, the third up to a limit on memory.
 
 **A new or moved emitter.** The barrier could reach the partition although the emitter's server never got its slice. The leader now
 withholds the barriers until those servers have answered, or for 1 s if it still has a majority. That adds one round trip to such a change.
@@ -8,11 +8,18 @@ withholds the barriers until those servers have answered, or for 1 s if it still
 **A very wide change.** Each server had only its own barriers, so only the leader could activate it. One server now gets all barriers before the
 others get any. After 1 s it passes on the missing ones and collects the answers. `ScaleTest` now expects that one whole copy.
 
-Tests: `MajorityLossTest`.
+**A backlog beyond the slice's window.** A lane stopped after 16 to 1,024 segments. Sending all segments with each change is what caused
+[history-9](history-9-edits-above-a-stalled-sink.md). But every segment passes through the slice once, as the newest one. So the server now retains those that leave it
+unfinished (`OmittedSegments`), and gives them to the data plane after 1 s without a leader. The next update takes them back. A new generation of the
+task drops them, because a repair may have replaced them. This costs up to a 32nd of a data server's heap, and changes no message.
+No generator reached it: the random runs have too few changes above one stalled flow.
+
+Tests: `MajorityLossTest`, `BacklogWithoutMajorityTest`, and `ClusterKnownBugsTest.deliversManyLongBacklogsWithoutAControlMajority`.
 
 **What remains.**
 
 - A change that edits an ingestor with a source is not withheld, because the source stops between its new definition and the barrier.
 - A flow that a repair holds cannot resume safely; [history-24](history-24-hold-outlives-control-majority.md) has the argument.
-- A backlog beyond the slice's window. Sending all segments is what caused [history-9](history-9-edits-above-a-stalled-sink.md): 1,400 changes of
-  350 ingestors are a million node versions for one data server. `ClusterKnownBugsTest` has the expected failure.
+  `ClusterKnownBugsTest` has the expected failure. A fix needs the input log to decide between the repair and the task's timeout, and was not built.
+- A long backlog still stops at a segment that the server has not retained: one from before the task's last move, restart or repair, one beyond the limit on memory,
+  one with predecessors, or one with a junction that no segment of the slice has.

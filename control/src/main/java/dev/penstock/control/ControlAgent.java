@@ -57,6 +57,9 @@ public final class ControlAgent {
   private static final Logger LOG = LoggerFactory.getLogger(ControlAgent.class);
   private static final long HELLO_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** An election usually ends sooner, and extending long backlogs takes time on the shards. */
+  private static final long EXTENSION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /**
    * How long a new process waits for the leader, whose tokens are current, before it asks peers.
    */
@@ -105,6 +108,7 @@ public final class ControlAgent {
 
   private List<Report> queuedReports = new ArrayList<>();
   private long sessionId = 1;
+  private long sessionEndNanos;
   private long term;
   private boolean isStarted;
   private boolean hasDirectory;
@@ -527,12 +531,16 @@ public final class ControlAgent {
   private void restartSession() {
     dispatcher.setLeader(null);
     queuedReports = new ArrayList<>();
+    sessionEndNanos = loop.getMonotonicNanos();
     sendHellos(++sessionId);
   }
 
   private void sendHellos(long helloSessionId) {
     if (helloSessionId == sessionId && dispatcher.getLeader() == null) {
       options.controlServers().forEach(this::sendHello);
+      if (slice != null && loop.getMonotonicNanos() - sessionEndNanos >= EXTENSION_DELAY_NANOS) {
+        slice.extendBacklogs();
+      }
       // A new leader invites the registered servers, so they need not ask often.
       loop.schedule(
           HELLO_INTERVAL_NANOS * directory.getSlowdownFactor(), () -> sendHellos(helloSessionId));

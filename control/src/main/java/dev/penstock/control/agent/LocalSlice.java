@@ -11,11 +11,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** This server's slice. Passes on only what differs, also when a leader sends items again. */
 public final class LocalSlice {
@@ -37,6 +39,13 @@ public final class LocalSlice {
   private Set<Integer> keptBuckets = Set.of();
 
   private final Map<Long, Long> generationsByLogId = new TreeMap<>();
+  private final OmittedSegments omittedSegments = new OmittedSegments();
+
+  /**
+   * What the consumer has instead of or beside {@link #items}; null unless the slice is extended.
+   */
+  private @Nullable List<SliceItem> extensions;
+
   private ObservedState observed = ObservedState.NONE;
   private Consumer<ObservedState> observedListener = _ -> {};
 
@@ -108,6 +117,16 @@ public final class LocalSlice {
     return isComplete;
   }
 
+  /** Adds the {@link OmittedSegments} to the consumer's slice, until the next update. */
+  public void extendBacklogs() {
+    if (extensions == null) {
+      extensions = omittedSegments.listExtensions(items);
+      if (!extensions.isEmpty()) {
+        consumer.applySlice(extensions, List.of());
+      }
+    }
+  }
+
   private static Stream<LogAssignment> streamAssignments(List<SliceItem> items) {
     return items.stream()
         .flatMap(item ->
@@ -136,13 +155,26 @@ public final class LocalSlice {
     }
     List<SliceItem> upserts = new ArrayList<>();
     List<SliceItem> removals = new ArrayList<>();
+    Map<String, SliceItem> formerItems = new LinkedHashMap<>();
     pendingItems.forEach((key, item) -> {
-      if (item.isEmpty()) {
-        Optional.ofNullable(items.remove(key)).ifPresent(removals::add);
-      } else if (!item.get().equals(items.put(key, item.get()))) {
-        upserts.add(item.get());
+      SliceItem former = item.isEmpty() ? items.remove(key) : items.put(key, item.get());
+      if (!Objects.equals(former, item.orElse(null))) {
+        item.ifPresentOrElse(upserts::add, () -> removals.add(former));
+        formerItems.compute(key, (_, _) -> former);
       }
     });
+    omittedSegments.handleUpdate(formerItems, items);
+    for (SliceItem extension : Objects.requireNonNullElse(extensions, List.<SliceItem>of())) {
+      if (!formerItems.containsKey(extension.getKey())) {
+        SliceItem item = items.get(extension.getKey());
+        if (item == null) {
+          removals.add(extension);
+        } else if (item instanceof SliceItem.Flow) {
+          upserts.add(item);
+        }
+      }
+    }
+    extensions = null;
     pendingItems = new LinkedHashMap<>();
     streamAssignments(removals).forEach(log -> generationsByLogId.remove(log.logId()));
     streamAssignments(upserts)

@@ -44,7 +44,6 @@ final class ClusterKnownBugsTest {
 
     deliverBacklogWithoutMajority(20);
 
-    // The bug only delays the segments beyond the first 16 of each flow.
     assertThat(
             cluster.getOutputs().stream()
                 .collect(Collectors.groupingBy(RunHistory.Output::nodeId))
@@ -52,9 +51,21 @@ final class ClusterKnownBugsTest {
         .hasSize(64)
         .allSatisfy(outputs ->
             assertThat(outputs.stream().map(RunHistory.Output::revision))
-                .hasSizeBetween(16, 20)
-                .isEqualTo(LongStream.range(3, 3L + outputs.size()).boxed().toList()));
-    expectFailure("K18", () -> assertThat(cluster.getOutputs()).hasSize(64 * 20));
+                .isEqualTo(LongStream.range(3, 23).boxed().toList()));
+  }
+
+  @Test
+  void resumesAFlowThatARepairHoldsWithoutAControlMajority() {
+    startPipeline();
+    cluster.members.stalledDestinations.add(1);
+    cluster.appendRecords("p.in", List.of("k"));
+    cluster.applyChange(List.of(createJunction("{'filter': 'size(key) < 5'}")));
+    cluster.appendRecords("p.in", List.of("k"));
+    cluster.members.await(member -> member.control().holdEmitter("p.out"));
+
+    deliverBacklogWithoutMajority(0);
+
+    expectFailure("K18", () -> assertThat(cluster.getOutputs()).hasSize(2));
   }
 
   private void deliverBacklogWithoutMajority(int changeCount) {
