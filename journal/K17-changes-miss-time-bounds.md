@@ -5,6 +5,17 @@ Found by `bench acceptance` and `bench redwater`. Open.
 Under the load of [K33](K33-failover-of-a-wide-relay.md), an edit above the 400 consumers also raised their latency to between 0.3 and 0.7 s.
 That was not measured again. In one run of the lighter `fan-out`, without stalled sinks, the largest latency in 24 changes was 134 ms, and the next 56 ms.
 
+## An edit above the 400 consumers of `acceptance`
+
+One run on an idle machine had a stall of 1,364 ms, and one of 0.3.0 at most 127 ms. The cause is not known. It was not reproduced apart from the machine's load, whose average was 80 to 100 on 32 cores.
+
+| Hypothesis | Result |
+| --- | --- |
+| A wait for a timer | In the simulator, the largest latency of 400 consumers through such an edit was 15 ms. |
+| Work on a shard | In a profile of 8 such changes, slices and preparations together had about 1.5% of a shard's samples, including the creation of the graph. |
+| The cause of [stress-6](stress-6-wide-changes.md) | No: this edit has one ingestor, and so about 400 flows. |
+| The disk | With the logs in memory, 28 of 30 changes stalled for less than 250 ms. The others took 622 and 258 ms, and coincided with servers that were descheduled for 539 and 287 ms. |
+
 ## The split of 2M windows
 
 The sweep of old parts ran steps of 4,096 rows until a consumer had 512 KiB unread, and a new window queued behind that burst. Steps now have 256 rows, and each is
