@@ -15,4 +15,25 @@ The rest of the time is spread over the indexes, the id claims and the history o
 | One command for each group of ingestors | A repair that is refused or interrupted halfway would be partly done, and a change with `redirectBacklog` cannot be divided. |
 | A stored repair that later commands continue | Other emitters of the new sink would have to be held until it ends, across elections, and every order check would have to read it. |
 
-Tests: `PredecessorFinderTest`, for the copies. The cache has no test of its own. `ControlKnownBugsTest` has the expected failure.
+**Second attempt.** The [decision log](decision-log.md) had made it worse: the entry listed every node version. A profile also found work that grew with flows times changes.
+
+| Cause | Fix |
+| --- | --- |
+| The entry had three updates for each segment | One `RedirectSegments` for each flow, from which the followers derive the versions. The leader applies the records that it already has |
+| The order check parsed each change's definitions again for each flow | Once for each change |
+| Each segment parsed the sink twice, had its own copy of the logic, and stored a use of its former sink | Once for each flow |
+
+One run each, with 350 ingestors and 400 changes, on the control state alone, without the optimizing compiler, at a load average of 80 to 100 on 32 cores.
+The snapshot afterwards has the same hash.
+
+| | Before | After |
+| --- | --- | --- |
+| Entry | 116 MB | 1.2 MB |
+| Order check, thread CPU time | 8.9 s | 0.3 s |
+| Encoding | 2.2 s | 0.2 s |
+| Deciding | 11.1 s | 10.0 s |
+| Allocated in these three | 8.5 GB | 1.4 GB |
+
+So it stays open. Deciding and applying still index each segment again on the leader's loop, and only [a limit on segments](stress-5-segments-of-many-ingestors.md) bounds that.
+
+Tests: `StalledBacklogTest`, for the entry and the followers. `PredecessorFinderTest`, for the copies. The cache has no test of its own. `ControlKnownBugsTest` has the expected failure.

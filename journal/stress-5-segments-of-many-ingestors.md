@@ -28,7 +28,11 @@ One run with the heap settings of [stress-6](stress-6-wide-changes.md#the-electi
 Other pipelines waited at most 1.2 s, and a data server had a full collection of 0.3 s during the discard.
 
 Memory still grows with ingestors times changes. Retiring empty segments was rejected, because an ingestor with steady traffic has none.
-A bound needs node versions that the ingestors share, and stored signatures rule that out. `ControlKnownBugsTest` has the expected failure.
+Constant memory needs node versions that the ingestors share, and stored signatures rule that out. `ControlKnownBugsTest` has the expected failure.
 
-Tests: `LongBacklogTest.mergesTheSegmentsOfALongBacklogInTheAnswerToAQuery`, `LongBacklogStatusTest`, and
+**The bound.** All control servers hold the same segments, so a full heap would halt them all, and again after each restart. `BacklogLimit` now refuses
+a change that would exceed one segment for each 2 KiB of heap, and names the node and the ways out. With 1 GiB, the 1,400 edits above are within it.
+The cost is that changes above a stalled node then wait for its backlog, against P7. No generator reached this, because the simulator does not limit the heap.
+
+Tests: `StalledBacklogTest`, `LongBacklogTest.mergesTheSegmentsOfALongBacklogInTheAnswerToAQuery`, `LongBacklogStatusTest`, and
 `RatisConsensusTest.appliesCommandsWhileASnapshotIsEncoded`.

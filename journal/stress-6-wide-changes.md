@@ -48,3 +48,12 @@ Three alternating runs, at a load average of 30 to 60 on 32 cores:
 | Longest time without a successful unrelated change, s | 9.6, 6.8, 12.0 | 2.2, 2.0, 3.5 |
 
 The rest is the commit on the leader's loop: deciding it, encoding 140,000 id periods, and applying it. The cost of the smaller young generation to ordinary changes was not measured.
+
+## After an election
+
+A profiled run at a load average of 80 had a full collection and an election, and then no change for 25 s. A third of the new leader's time went into its first command, which copies the state.
+It inserted the node versions into an open-addressing table in the order of their hashes, and that takes quadratic time. It now copies the table's array.
+For 570,000 versions that took 32 s of thread CPU time. `StoredSnapshotTest.copiesManyNodeVersionsInLinearTime` shows it. The simulator has no processor cost, so no generator reached it.
+
+The commit itself is still one task, and stays open. An attempt to find one cause in its profile failed. Of 6.1 s of thread CPU time on that machine, cutting the flows twice takes 54%,
+the predecessors 21%, the barriers 13% and the encoding 9%, all linear in the flows. Replacing the generated `equals` of `FlowRecord.Version` did not remove the delay.

@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 final class ControlCluster {
   static final String SECRET = "bootstrap-secret";
   static final List<String> CONTROLLERS = List.of("c0", "c1", "c2");
-  private static final Planner PLANNER =
+  static final Planner PLANNER =
       new Planner(
           new JunctionCompiler(_ -> "id,name\n1,a\n".getBytes(StandardCharsets.UTF_8)),
           new UrlConnectors());

@@ -3,6 +3,7 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.ControlException;
+import dev.penstock.control.state.BacklogLimit;
 import dev.penstock.control.state.BacklogSuffixes;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.EndedIdPeriods;
@@ -253,6 +254,10 @@ final class ChangePlanner {
         new InstallationLocks(context.state).findConflict(request, plan.edit().lockedNodeIds());
     if (lock != null) {
       return createConflict(lock);
+    }
+    String excess = BacklogLimit.DEFAULT.findConflict(context.state, plan.edit(), isGuardRevert);
+    if (excess != null) {
+      return createConflict(excess);
     }
     // No operator can confirm a drain for a guard, and a refusal would keep the bad change.
     SortInterruptions.Conflict interruption =

@@ -104,7 +104,7 @@ final class DecisionProposer {
     proposals.headMap(sequence, true).clear();
     Proposal proposal = finished.getLast();
     if (DecisionApplier.applyDecision(
-        context.state, proposal.outcome.decision(), proposal.plannedEdits)) {
+        context.state, proposal.outcome.expanded(), proposal.plannedEdits)) {
       listener.accept(proposal.outcome.delta());
     } else {
       discardSpeculation(sequence);
@@ -135,7 +135,7 @@ final class DecisionProposer {
   private SpeculativeState rebuildSpeculation() {
     SpeculativeState copy = new SpeculativeState(context.state);
     for (Proposal proposal : proposals.tailMap(speculationSequence).values()) {
-      copy.applyDecision(proposal.outcome.decision(), proposal.plannedEdits);
+      copy.applyDecision(proposal.outcome.expanded(), proposal.plannedEdits);
     }
     return copy;
   }

@@ -5,6 +5,7 @@ import dev.penstock.control.api.RepairEvent;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.EmitterRepair;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -229,23 +230,44 @@ final class BacklogEditor {
       List<FlowRecord.Segment> selected,
       Function<FlowRecord.Segment, FlowRecord.Version> replace) {
     List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
-    long repairedRevision = 0;
     for (FlowRecord.Segment segment : selected) {
-      FlowRecord.Version version = replace.apply(segment);
-      segments.set(flow.countSegmentsBefore(segment.openRevision()), segment.withVersion(version));
-      if (canOmitRecords(flow, segment, version)) {
-        repairedRevision = segment.closeRevision();
+      segments.set(
+          flow.countSegmentsBefore(segment.openRevision()),
+          segment.withVersion(replace.apply(segment)));
+    }
+    recordRepair(flow, storeVersions(flow.withSegments(segments)));
+  }
+
+  void redirectSegments(TableUpdate.RedirectSegments redirect) {
+    FlowRecord flow = state.flows.get(redirect.flowId());
+    List<SinkUse> formerUses = new ArrayList<>();
+    state.recorder.recordSummary(
+        redirect,
+        () ->
+            formerUses.addAll(storeVersions(RedirectedVersions.deriveFlow(state.flows, redirect))));
+    recordRepair(flow, formerUses);
+  }
+
+  /** Returns the uses of the destinations that segments of the flow leave. */
+  private Collection<SinkUse> storeVersions(FlowRecord repaired) {
+    Collection<SinkUse> formerUses = state.sinkUses.summarizeDepartures(repaired);
+    state.flows.replaceVersions(repaired);
+    return formerUses;
+  }
+
+  /** Stores the consequences of the versions that have replaced those of {@code old}. */
+  private void recordRepair(FlowRecord old, Collection<SinkUse> formerUses) {
+    List<FlowRecord.Segment> segments = state.flows.get(old.id()).segments();
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      FlowRecord.Segment segment = old.segments().get(index);
+      if (canOmitRecords(old, segment, segments.get(index).version())) {
+        recordRepairedRecords(old.id(), segment.closeRevision());
+        break;
       }
     }
-    if (repairedRevision != 0) {
-      recordRepairedRecords(flow.id(), repairedRevision);
-    }
-    state.flows.put(flow.withSegments(segments));
-    Overtakes.recordRepair(state, flow, repairId);
-
-    delta.flowIds().add(flow.id());
-    flow.segments()
-        .forEach(old -> state.flows.removeUnusedPrograms(old.version().programSignatures()));
+    Overtakes.recordRepair(state, old);
+    formerUses.forEach(use -> state.sinkUses.addFormerUse(use, repairId));
+    delta.flowIds().add(old.id());
   }
 
   /** Returns whether the task can have passed records that {@code version} would have delivered. */
@@ -257,7 +279,8 @@ final class BacklogEditor {
   }
 
   static String getLogicSignature(FlowRecord.Version version) {
-    return version.signature().split(REDIRECT_SEPARATOR, 2)[0];
+    int end = version.signature().indexOf(REDIRECT_SEPARATOR);
+    return end < 0 ? version.signature() : version.signature().substring(0, end);
   }
 
   void restartTasks(NodeRecord node) {

@@ -3,11 +3,9 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ChangeView;
-import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.LiteralHeaders;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -107,23 +105,19 @@ final class BacklogRedirector {
 
     boolean replacesHeaders = hasOwnHeaders(redirect);
     for (FlowRecord flow : BacklogEditor.getFlows(state, node)) {
-      backlogs.replaceVersions(
-          flow,
-          select.apply(flow),
-          segment ->
-              destination.equals(segment.version().destination())
-                      && !replacesHeaders
-                      && suffixes
-                          .getSuffix(flow, segment)
-                          .equals(
-                              state
-                                  .flows
-                                  .getProgram(segment.version().signature())
-                                  .getEmitterSuffix())
-                      && !BacklogEditor.isRedirected(segment)
-                  ? segment.version()
-                  : redirectVersion(
-                      segment.version(), redirect, suffixes.getSuffix(flow, segment)));
+      List<TableUpdate.RedirectSegments.Range> ranges = new ArrayList<>();
+      for (FlowRecord.Segment segment : select.apply(flow)) {
+        FlowRecord.Version version = segment.version();
+        String suffix = suffixes.getSuffix(flow, segment);
+        if (!destination.equals(version.destination())
+            || replacesHeaders
+            || !suffix.equals(state.flows.getProgram(version.signature()).getEmitterSuffix())
+            || BacklogEditor.isRedirected(segment)) {
+          addToRanges(ranges, flow.countSegmentsBefore(segment.openRevision()), suffix);
+        }
+      }
+      backlogs.redirectSegments(
+          new TableUpdate.RedirectSegments(flow.id(), destination, redirect.sinkJson(), ranges));
     }
     backlogs.restartTasks(node);
   }
@@ -143,31 +137,13 @@ final class BacklogRedirector {
             Objects.requireNonNull(emitter.definition().sink()).sinkJson());
   }
 
-  private FlowRecord.Version redirectVersion(
-      FlowRecord.Version version, AdminCommand.RedirectBacklog redirect, String suffix) {
-    FlowNode node = state.flows.getProgram(version.signature());
-    String signature =
-        BacklogEditor.getLogicSignature(version)
-            + BacklogEditor.REDIRECT_SEPARATOR
-            + redirect.destination();
-
-    signature += BacklogEditor.REDIRECT_SEPARATOR + LiteralHeaders.computeHash(redirect.sinkJson());
-    String logicJson = LiteralHeaders.replaceInLogic(node.logicJson(), redirect.sinkJson());
-    FlowNode derived =
-        node.deriveVersion(
-            signature + suffix,
-            node.nodeId(),
-            logicJson,
-            node.replaceEmitterSuffix(suffix),
-            redirect.destination());
-    state.flows.addPrograms(List.of(derived));
-    List<String> signatures = new ArrayList<>(version.programSignatures());
-    Collections.replaceAll(signatures, version.signature(), derived.signature());
-    return new FlowRecord.Version(
-        derived.signature(),
-        derived.destination(),
-        signatures,
-        version.inputLogKeys(),
-        version.upstreamIngestorIds());
+  private static void addToRanges(
+      List<TableUpdate.RedirectSegments.Range> ranges, int index, String suffix) {
+    boolean extendsLast =
+        !ranges.isEmpty()
+            && ranges.getLast().endIndex() == index
+            && ranges.getLast().suffix().equals(suffix);
+    int startIndex = extendsLast ? ranges.removeLast().startIndex() : index;
+    ranges.add(new TableUpdate.RedirectSegments.Range(startIndex, index + 1, suffix));
   }
 }

@@ -73,6 +73,8 @@ public final class DecisionApplier {
           state.flows.setProgram(signature, node);
       case TableUpdate.SpliceFlow splice ->
           state.flows.put(splice.applyTo(state.flows.find(splice.inserted().id())));
+      case TableUpdate.RedirectSegments redirect ->
+          state.flows.replaceVersions(RedirectedVersions.deriveFlow(state.flows, redirect));
       case TableUpdate.SetPendingChange(long revision, var change) -> {
         if (change == null) {
           state.removePendingChange(Objects.requireNonNull(state.findPendingChange(revision)));

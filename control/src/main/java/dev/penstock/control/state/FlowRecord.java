@@ -32,6 +32,22 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
         List<Long> inputLogKeys) {
       this(signature, destination, programSignatures, inputLogKeys, List.of());
     }
+
+    // The generated methods are several times slower without the optimizing compiler.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Version version
+          && signature.equals(version.signature)
+          && Objects.equals(destination, version.destination)
+          && programSignatures.equals(version.programSignatures)
+          && inputLogKeys.equals(version.inputLogKeys)
+          && upstreamIngestorIds.equals(version.upstreamIngestorIds);
+    }
+
+    @Override
+    public int hashCode() {
+      return signature.hashCode();
+    }
   }
 
   /**

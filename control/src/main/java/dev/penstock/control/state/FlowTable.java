@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
 /** The flows, and the node versions and logs that their unretired segments use. */
 public final class FlowTable {
   /** A wide change gives each of its flows two segments, and an index takes about 1 KiB. */
-  private static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
+  static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
 
   private final UpdateRecorder recorder;
   private final Map<FlowId, FlowRecord> byId = new LinkedHashMap<>();
-  private final Map<String, FlowNode> programs = new Object2ObjectHashMap<>(16, 0.6f, false);
+  private Object2ObjectHashMap<String, FlowNode> programs =
+      new Object2ObjectHashMap<>(16, 0.6f, false);
 
   /** Not replicated. */
   private final Map<String, FlowNode> derivedPrograms = new HashMap<>();
@@ -59,6 +60,8 @@ public final class FlowTable {
   private final Object2IntCounterMap<String> programUseCounts = new Object2IntCounterMap<>(0);
   private final Map<Long, Integer> inputLogUseCounts = new HashMap<>();
   private final NavigableMap<Long, Integer> segmentCountsByCloseRevision = new TreeMap<>();
+
+  private long backlogSegmentCount;
 
   FlowTable(UpdateRecorder recorder) {
     this.recorder = recorder;
@@ -124,6 +127,11 @@ public final class FlowTable {
   /** Returns the number of flows with more than {@link #MAX_UNINDEXED_SEGMENT_COUNT} segments. */
   public int countLongBacklogs() {
     return backlogIndexes.size();
+  }
+
+  /** Returns the number of segments in the flows of {@link #countLongBacklogs}. */
+  long countBacklogSegments() {
+    return backlogSegmentCount;
   }
 
   /** Returns the lowest closing revision of an unretired segment, or {@link Long#MAX_VALUE}. */
@@ -311,8 +319,15 @@ public final class FlowTable {
         .anyMatch(signature -> getProgram(signature).nodeKey() == nodeKey);
   }
 
-  List<FlowNode> copyPrograms() {
+  public List<FlowNode> copyPrograms() {
     return List.copyOf(programs.values());
+  }
+
+  /** Fills this empty table with the flows of {@code other}. */
+  void copyFrom(FlowTable other) {
+    // Inserting them in the order of their hashes would take quadratic time.
+    programs = new Object2ObjectHashMap<>(other.programs);
+    other.getAll().forEach(this::put);
   }
 
   /**
@@ -358,6 +373,8 @@ public final class FlowTable {
     List<FlowRecord.Segment> oldSegments = previous == null ? List.of() : previous.segments();
     List<FlowRecord.Segment> newSegments = flow.segments();
     recorder.recordUpdate(() -> TableUpdate.SpliceFlow.compute(oldSegments, flow));
+    backlogSegmentCount +=
+        (isIndexed(flow) ? newSegments.size() : 0) - (isIndexed(previous) ? oldSegments.size() : 0);
     int start = 0;
     int oldEnd = oldSegments.size();
     int newEnd = newSegments.size();
@@ -384,6 +401,19 @@ public final class FlowTable {
     }
     if (backlog != null) {
       backlogIndexes.compute(flow.id(), (_, _) -> isIndexed(flow) ? backlog : null);
+    }
+  }
+
+  /** Stores {@code flow}, and drops the node versions that only its former segments used. */
+  @SuppressWarnings("ReferenceEquality")
+  void replaceVersions(FlowRecord flow) {
+    List<FlowRecord.Segment> oldSegments = get(flow.id()).segments();
+    put(flow);
+    for (int index = 0; index < oldSegments.size(); index++) {
+      FlowRecord.Version old = oldSegments.get(index).version();
+      if (old != flow.segments().get(index).version()) {
+        removeUnusedPrograms(old.programSignatures());
+      }
     }
   }
 

@@ -40,16 +40,13 @@ final class Overtakes {
 
   /**
    * Records what a repair that has replaced {@code old} would hide: the destinations from which it
-   * has taken segments, and those that it gives to later segments than a backlog's. The node
-   * versions of {@code old} must still be stored.
+   * has taken segments, and those that it gives to later segments than a backlog's.
    */
-  static void recordRepair(ControlState state, FlowRecord old, long repairId) {
-
+  static void recordRepair(ControlState state, FlowRecord old) {
     FlowRecord flow = state.flows.get(old.id());
     List<FlowRecord.Segment> segments = new ArrayList<>(flow.segments());
     String currentDestination =
         segments.getLast().isClosed() ? null : segments.getLast().version().destination();
-    List<FlowRecord.Segment> moved = new ArrayList<>();
     Set<String> formerDestinations = new TreeSet<>();
     Set<String> laterDestinations = new TreeSet<>();
     for (int index = segments.size() - 1; index >= 0; index--) {
@@ -70,14 +67,12 @@ final class Overtakes {
       }
       if (!before.equals(after)) {
         formerDestinations.add(before);
-        moved.add(old.segments().get(index));
       }
       if (!after.equals(currentDestination)) {
         laterDestinations.add(after);
       }
     }
     state.flows.put(flow.withSegments(segments));
-    moved.reversed().forEach(segment -> state.sinkUses.addFormerSegment(old, segment, repairId));
   }
 
   private static FlowRecord.Segment addOvertakes(

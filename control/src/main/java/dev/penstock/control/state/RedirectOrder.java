@@ -10,6 +10,7 @@ import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.slice.EmitterRepair;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,9 @@ public final class RedirectOrder {
 
   /** The flows that have delivered to the destination, or may do so now, by ingestor key. */
   private final Map<Long, List<SinkUse>> usesByIngestor;
+
+  private final IdentityHashMap<PlanSummary.NodeDiff, Boolean> destinationMatchesByDiff =
+      new IdentityHashMap<>();
 
   private RedirectOrder(ControlState state, String destination, @Nullable Planner planner) {
     this.state = state;
@@ -271,20 +275,27 @@ public final class RedirectOrder {
             }
           });
       for (PlanSummary.NodeDiff diff : plan.diff()) {
-        if (diff.beforeJson() != null
-            && !knownIds.contains(diff.node())
+        if (!knownIds.contains(diff.node())
+            && hadDestination(diff, leaderPlanner)
             && plan.gates().stream()
                 .anyMatch(gate ->
                     gate.node().equals(diff.node())
                         && gate.ingestors().stream()
                             .map(NodeIds::getPipeline)
-                            .anyMatch(pipelines::contains))
-            && destination.equals(leaderPlanner.findDestination(diff.beforeJson()))) {
+                            .anyMatch(pipelines::contains))) {
           return Optional.of(diff.node());
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Each flow of the backlog asks about the same changes. */
+  private boolean hadDestination(PlanSummary.NodeDiff diff, Planner leaderPlanner) {
+    String json = diff.beforeJson();
+    return json != null
+        && destinationMatchesByDiff.computeIfAbsent(
+            diff, _ -> destination.equals(leaderPlanner.findDestination(json)));
   }
 
   /** Returns the first revision at which the flow can have lost a key of {@code first}. */

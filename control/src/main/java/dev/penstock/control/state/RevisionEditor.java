@@ -210,7 +210,7 @@ final class RevisionEditor {
         delta.flowIds().addAll(state.flows.getIdsByIngestor(flow.id().ingestorKey()));
       }
       putFlow(flow.withSegments(segments));
-      state.sinkUses.addFormerSegment(flow, segment, 0);
+      state.sinkUses.addRetiredSegment(flow, segment);
       UnreadNodes.markConsumedSegments(state, flow, segment);
       state.flows.removeUnusedPrograms(version.programSignatures());
       nodeKeys.add(flow.id().nodeKey());

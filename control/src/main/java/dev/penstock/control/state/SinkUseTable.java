@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -55,22 +56,48 @@ final class SinkUseTable {
     }
   }
 
-  /**
-   * Remembers a segment that the stored flow no longer has for its destination. Its node versions
-   * must still be stored.
-   *
-   * @param repairId 0 if the segment has retired
-   */
-  void addFormerSegment(FlowRecord flow, FlowRecord.Segment segment, long repairId) {
+  /** Remembers a segment that has just retired. Its node versions must still be stored. */
+  void addRetiredSegment(FlowRecord flow, FlowRecord.Segment segment) {
     String destination = segment.version().destination();
     if (destination != null) {
-      FlowRecord stored = flows.find(flow.id());
-      putUse(
-          SinkUse.addSegment(getUses(destination).get(flow.id()), flows, flow, segment)
-              .withOutcome(
-                  repairId,
-                  stored == null || !flows.getDestinations(stored).contains(destination)));
+      addFormerUse(
+          SinkUse.addSegment(getUses(destination).get(flow.id()), flows, flow, segment), 0);
     }
+  }
+
+  /**
+   * Returns the uses that include the stored segments to which {@code repaired} gives another
+   * destination.
+   */
+  Collection<SinkUse> summarizeDepartures(FlowRecord repaired) {
+    FlowRecord flow = flows.get(repaired.id());
+    Map<String, SinkUse> uses = new TreeMap<>();
+    for (int index = 0; index < flow.segments().size(); index++) {
+      FlowRecord.Segment segment = flow.segments().get(index);
+      String destination = segment.version().destination();
+      if (destination != null
+          && !destination.equals(repaired.segments().get(index).version().destination())) {
+        uses.compute(
+            destination,
+            (_, use) ->
+                SinkUse.addSegment(
+                    use != null ? use : getUses(destination).get(flow.id()), flows, flow, segment));
+      }
+    }
+    return uses.values();
+  }
+
+  /**
+   * Stores a use whose segments the stored flow no longer has for its destination.
+   *
+   * @param repairId 0 if the last one has retired
+   */
+  void addFormerUse(SinkUse use, long repairId) {
+    FlowRecord stored = flows.find(use.flowId());
+    putUse(
+        use.withOutcome(
+            repairId,
+            stored == null || !flows.getDestinations(stored).contains(use.destination())));
   }
 
   /** Drops the oldest uses, if they ended before every closed segment did. */

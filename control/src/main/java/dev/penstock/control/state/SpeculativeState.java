@@ -7,8 +7,13 @@ import java.util.List;
  * It shares the immutable records with the committed state, and has its own indexes.
  */
 public final class SpeculativeState {
-  /** A decision, and the keys that it changes. */
-  public record Outcome(Decision decision, StateDelta delta) {}
+  /**
+   * A decision, and the keys that it changes.
+   *
+   * @param expanded has the same effect, and lists the records that {@code decision} only derives.
+   *     The leader applies it, so that its two states share them
+   */
+  public record Outcome(Decision decision, Decision expanded, StateDelta delta) {}
 
   private final ControlState state;
 
@@ -32,7 +37,10 @@ public final class SpeculativeState {
         state.recorder.collectUpdates(
             () -> CommandApplier.applyCommand(state, delta, command, plannedEdits));
     Decision decision = new Decision(term, sequence, state.decisionSequence, updates);
+    Decision expanded =
+        new Decision(
+            term, sequence, state.decisionSequence, state.recorder.expandSummaries(updates));
     state.decisionSequence = sequence;
-    return new Outcome(decision, delta);
+    return new Outcome(decision, expanded, delta);
   }
 }

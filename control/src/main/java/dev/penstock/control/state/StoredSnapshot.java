@@ -41,8 +41,7 @@ public record StoredSnapshot(
   public static ControlState copyState(ControlState state) {
     ControlState copy = buildState(capture(state, Snapshot.captureTables(state)).get());
     copy.graph = state.graph;
-    copy.flows.addPrograms(state.flows.copyPrograms());
-    state.flows.getAll().forEach(copy.flows::put);
+    copy.flows.copyFrom(state.flows);
     return copy;
   }
 

@@ -99,6 +99,16 @@ public sealed interface TableUpdate {
     }
   }
 
+  /**
+   * Gives segments the {@link RedirectedVersions} of a sink, and drops the node versions that are
+   * then unused. A long backlog has too many to list them.
+   */
+  record RedirectSegments(FlowId flowId, String destination, String sinkJson, List<Range> ranges)
+      implements TableUpdate {
+    /** The segments up to {@code endIndex}, exclusive, and the emitter suffix that they get. */
+    public record Range(int startIndex, int endIndex, String suffix) {}
+  }
+
   /** A flow change with an empty signature has that of the flow's open segment. */
   record SetPendingChange(long revision, @Nullable PendingRecord change) implements TableUpdate {}
 

@@ -8,8 +8,11 @@ import dev.penstock.core.data.Schema;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.slice.SliceItem.RemovedSource;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class StoredSnapshotTest {
@@ -85,6 +88,42 @@ class StoredSnapshotTest {
     assertThat(restored.getAll()).containsExactlyInAnyOrderElementsOf(state.flows.getAll());
     assertThat(restored.copyPrograms())
         .containsExactlyInAnyOrderElementsOf(state.flows.copyPrograms());
+  }
+
+  /** A new leader copies the state before its first command, while all changes wait. */
+  @Test
+  void copiesManyNodeVersionsInLinearTime() {
+    Schema schema = Schema.of(new Field("key", FieldType.STRING, false));
+    FlowNode template =
+        new FlowNode(
+            "",
+            1024,
+            "p.in",
+            NodeKind.INGESTOR,
+            "{}",
+            schema,
+            schema,
+            List.of(),
+            List.of(),
+            true,
+            0,
+            null,
+            null,
+            1);
+    var _ = StoredSnapshot.copyState(state); // Loads the classes.
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startNanos = threads.getCurrentThreadCpuTime();
+    for (int index = 0; index < 570_000; index++) {
+      String signature = new UUID(index, index).toString();
+      state.flows.addPrograms(List.of(template.deriveVersion(signature, List.of(), null)));
+    }
+    long builtNanos = threads.getCurrentThreadCpuTime();
+
+    ControlState copy = StoredSnapshot.copyState(state);
+
+    assertThat(threads.getCurrentThreadCpuTime() - builtNanos)
+        .isLessThan(3 * (builtNanos - startNanos));
+    assertThat(copy.flows.copyPrograms().size()).isEqualTo(570_000);
   }
 
   @Test
