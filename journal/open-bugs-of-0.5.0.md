@@ -9,8 +9,7 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 
 ## Checks that reviews found loose
 
-`StreamWindowChecker.mayBeHeldParts` excuses nearly any split behind a sort. `SortRules.mayNeedAllowReorder` excuses every refusal at a sink that once had a path around the sort, and `StreamRules.mustHold`
-allows a drain before a window under `allowReorder`. `ReplayHistoryTest` lost the refusal of a split without a barrier.
+`ReplayHistoryTest` lost the refusal of a split without a barrier.
 
 ## A test that failed once
 

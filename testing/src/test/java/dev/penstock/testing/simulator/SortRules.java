@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -68,24 +69,92 @@ final class SortRules {
             || !hasPathAround(before, nodeIndex, destination));
   }
 
-  /** A sort is drained before the destination, or that has had another stream than the sort's. */
+  /** An ingestor arrives through {@code sort} while it departs from one, or in an exchange. */
   private boolean mayArriveDuringDeparture(long revision, StreamNode sort, String destination) {
     StreamGraph before = history.getGraph(revision - 1);
     boolean hasDrain =
         before.findNodes(StreamNode::hasSort).stream()
             .filter(old ->
                 old.index() == sort.index() || before.hasSortBefore(old.index(), destination))
-            .anyMatch(old -> rules.mayDrain(revision, old.index()));
+            .anyMatch(old -> rules.mayDrainInOrder(revision, old.index()));
+    List<Route> departures =
+        history
+            .streamUnretiredRevisions(revision)
+            .boxed()
+            .flatMap(earlier -> streamOwnRoutes(earlier - 1, earlier, destination))
+            .toList();
     return hasDrain
-        || LongStream.rangeClosed(1, revision)
-            .anyMatch(
-                earlier -> hasPathWithout(history.getGraph(earlier), sort.index(), destination));
+        || streamOwnRoutes(revision, revision - 1, destination)
+            .filter(arrival -> arrival.sortIndex == sort.index())
+            .anyMatch(arrival -> departures.stream().anyMatch(arrival::overtakes))
+        || mayJoinAwaitedSort(revision, sort.index(), destination, departures);
   }
 
-  /** Returns whether records reach {@code destination} with another last holder than the sort. */
-  private static boolean hasPathWithout(StreamGraph graph, int sortIndex, String destination) {
-    return listPaths(graph, destination).stream()
-        .anyMatch(path -> path.streamIndex != sortIndex || !graph.nodes.get(sortIndex).hasSort());
+  /** The sort has an ingestor of another path, and one that has left it or has had both paths. */
+  private boolean mayJoinAwaitedSort(
+      long revision, int sortIndex, String destination, List<Route> departures) {
+    List<StreamGraph> graphs =
+        history
+            .streamUnretiredRevisions(revision)
+            .mapToObj(earlier -> history.getGraph(earlier - 1))
+            .toList();
+    StreamGraph graph = history.getGraph(revision);
+    return (departures.stream().anyMatch(route -> route.sortIndex == sortIndex)
+            || graphs.stream().anyMatch(earlier -> hasPathAround(earlier, sortIndex, destination)))
+        && graphs.stream()
+            .flatMap(earlier -> listRoutes(earlier, destination).stream())
+            .filter(route -> route.streamIndex != sortIndex || route.sortIndex != sortIndex)
+            .anyMatch(route -> graph.isUpstream(route.ingestorIndex, graph.nodes.get(sortIndex)));
+  }
+
+  /**
+   * The edges from an ingestor to a destination's node.
+   *
+   * @param sortIndex the last holder if it is a sort, and otherwise -1
+   * @param streamIndex the last holder or keyed relay, or -1
+   */
+  private record Route(int ingestorIndex, int sortIndex, int streamIndex, int nodeIndex) {
+    boolean overtakes(Route departure) {
+      return ingestorIndex == departure.ingestorIndex
+          && (sortIndex != departure.sortIndex || streamIndex != departure.streamIndex);
+    }
+  }
+
+  /** Returns the sorted routes of {@code revision} that {@code otherRevision} lacks. */
+  private Stream<Route> streamOwnRoutes(long revision, long otherRevision, String destination) {
+    Set<Route> others = listRoutes(history.getGraph(otherRevision), destination);
+    return listRoutes(history.getGraph(revision), destination).stream()
+        .filter(route -> route.sortIndex >= 0 && !others.contains(route));
+  }
+
+  private static Set<Route> listRoutes(StreamGraph graph, String destination) {
+    return graph.findNodes(node -> node.listDestinations().contains(destination)).stream()
+        .flatMap(node ->
+            (node.getHolderName().equals(destination)
+                    ? streamInputRoutes(graph, node)
+                    : streamRoutes(graph, node))
+                .map(route ->
+                    new Route(
+                        route.ingestorIndex, route.sortIndex, route.streamIndex, node.index())))
+        .collect(Collectors.toSet());
+  }
+
+  private static Stream<Route> streamInputRoutes(StreamGraph graph, StreamNode node) {
+    return node.inputs().stream()
+        .flatMap(input -> streamRoutes(graph, graph.nodes.get(input.index())));
+  }
+
+  private static Stream<Route> streamRoutes(StreamGraph graph, StreamNode node) {
+    int index = node.index();
+    return node.kind() == StreamNode.Kind.INGESTOR
+        ? Stream.of(new Route(index, -1, -1, index))
+        : streamInputRoutes(graph, node)
+            .map(route ->
+                new Route(
+                    route.ingestorIndex,
+                    node.hasSort() ? index : node.hasWindow() ? -1 : route.sortIndex,
+                    node.hasHolder() || node.isKeyedRelay() ? index : route.streamIndex,
+                    index));
   }
 
   /**
@@ -108,14 +177,9 @@ final class SortRules {
    * Returns whether the sort can gain keys at the change, and another stream can have gained any.
    */
   private boolean mayExchangeKeys(long revision, int sortIndex, String destination) {
-    // The keys of a bypass that ends count as moved, and a cycle then needs allowReorder.
-    boolean endsBypass =
-        history.reorderingRevisions.contains(revision)
-            && hasPathAround(history.getGraph(revision - 1), sortIndex, destination)
-            && !hasPathAround(history.getGraph(revision), sortIndex, destination);
-    return (endsBypass
-            || streamWidenedStreams(revision, destination).anyMatch(index -> index == sortIndex))
-        && LongStream.rangeClosed(2, revision)
+    return streamWidenedStreams(revision, destination).anyMatch(index -> index == sortIndex)
+        && history
+            .streamUnretiredRevisions(revision)
             .anyMatch(earlier ->
                 streamWidenedStreams(earlier, destination).anyMatch(index -> index != sortIndex));
   }

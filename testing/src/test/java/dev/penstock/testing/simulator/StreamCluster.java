@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,7 @@ final class StreamCluster {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Map<Integer, NodePlacement> ingestors = new HashMap<>();
+  private final Set<Long> retiredRevisions = new HashSet<>();
   private final Set<String> junctionIds = new TreeSet<>();
   private final Map<String, Long> sequencesByProducer = new HashMap<>();
 
@@ -131,6 +133,18 @@ final class StreamCluster {
         onActive);
   }
 
+  /** Reads which changes have retired, and then runs {@code onDone}. */
+  void readRetirements(Runnable onDone) {
+    cluster.call(
+        member -> member.control().getHistory(Long.MAX_VALUE, 100),
+        changes -> {
+          changes.stream()
+              .filter(change -> change.state() == ChangeView.State.RETIRED)
+              .forEach(change -> retiredRevisions.add(change.revision()));
+          onDone.run();
+        });
+  }
+
   private Operation createPut(StreamNode node, String renamedFrom) {
     String nodeId = names.getNodeId(node.index());
     if (node.isJunction()) {
@@ -144,6 +158,9 @@ final class StreamCluster {
       String description, List<Operation> operations, StreamGraph graph, Runnable onActive) {
     long revision = history.getLastRevision() + 1;
     String requestId = logAction("revision=" + revision + " " + description);
+    history.submissionsByRevision.put(
+        revision,
+        new StreamHistory.Submission(simulation.getNowNanos(), Set.copyOf(retiredRevisions)));
     Consumer<ChangeView> onChangeActive =
         view -> {
           RunChecker.requireEqual("P6: revision of " + requestId, revision, view.revision());

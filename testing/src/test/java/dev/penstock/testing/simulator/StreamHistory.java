@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /** What the clients of a {@link StreamCluster} sent and received. */
 final class StreamHistory {
@@ -74,6 +75,9 @@ final class StreamHistory {
     }
   }
 
+  /** When a change was first submitted, and the revisions that were then known to be retired. */
+  record Submission(long timeNanos, Set<Long> retiredRevisions) {}
+
   final Set<StreamFeature> features;
 
   /** The graph of each revision from 0. */
@@ -85,6 +89,7 @@ final class StreamHistory {
   /** The revisions whose change was refused without {@code allowReorder}. */
   final Set<Long> reorderingRevisions = new HashSet<>();
 
+  final Map<Long, Submission> submissionsByRevision = new HashMap<>();
   final Set<Long> renamingRevisions = new HashSet<>();
   final Map<Long, Integer> redirectedIndexesByRevision = new HashMap<>();
 
@@ -114,6 +119,12 @@ final class StreamHistory {
 
   long getLastRevision() {
     return graphs.size() - 1L;
+  }
+
+  /** Returns the revisions up to {@code revision} that can have had a backlog at its change. */
+  LongStream streamUnretiredRevisions(long revision) {
+    Set<Long> retired = submissionsByRevision.get(revision).retiredRevisions();
+    return LongStream.rangeClosed(2, revision).filter(earlier -> !retired.contains(earlier));
   }
 
   boolean mayBeIdle(Row row) {

@@ -140,20 +140,14 @@ final class StreamOrderChecker {
             .noneMatch(revision -> history.getGraph(revision).hasMixedPaths(classes, destination));
   }
 
-  /**
-   * Returns whether a change can have delivered {@code newer}, or made it late, before {@code
-   * older}.
-   */
+  /** Returns whether a change can have delivered {@code newer} before {@code older}. */
   private boolean mayBeInterrupted(
       String destination, String sortName, Reading older, Reading newer) {
     int sortIndex = getSortIndex(sortName);
     long minRevision =
         history.getReadings(newer.recordClass().meter()).tailMap(newer.seconds()).values().stream()
             // Another ingestor's later records can reach the sort before a drain.
-            .limit(
-                history.features.contains(StreamFeature.SHARED_KEYS)
-                    ? Long.MAX_VALUE
-                    : StreamNode.LATENESS_SECONDS)
+            .limit(history.features.contains(StreamFeature.SHARED_KEYS) ? Long.MAX_VALUE : 1)
             .mapToLong(Reading::revision)
             .min()
             .orElseThrow();

@@ -94,7 +94,29 @@ final class StreamRules {
   boolean mayDrain(long revision, int sortIndex) {
     return memoizeAnswer(
         List.of("mayDrain", revision, sortIndex),
-        () -> hasDrainReason(revision, sortIndex) && !mustHold(revision, sortIndex));
+        () ->
+            mayDrainInOrder(revision, sortIndex)
+                || (hasDrainReason(revision, sortIndex) && prefersDrain(revision, sortIndex)));
+  }
+
+  /** Returns whether such a drain is no choice, so that it can need allowReorder. */
+  boolean mayDrainInOrder(long revision, int sortIndex) {
+    return hasDrainReason(revision, sortIndex) && !mustHold(revision, sortIndex);
+  }
+
+  /**
+   * Before a window or a sort in scope, a sort drains with allowReorder, or if no sink or counter
+   * would observe that.
+   */
+  private boolean prefersDrain(long revision, int sortIndex) {
+    StreamGraph graph = history.getGraph(revision);
+    return (history.reorderingRevisions.contains(revision)
+            || !hasObserver(graph, graph.nodes.get(sortIndex)))
+        && graph.findDownstream(sortIndex).stream()
+            .filter(StreamNode::hasHolder)
+            .anyMatch(node ->
+                isInScope(revision, node.index())
+                    || (node.hasWindow() && maySplit(revision, node.index())));
   }
 
   /**
@@ -146,17 +168,24 @@ final class StreamRules {
         && streamInputStreams(graph, node).distinct().count() > 1) {
       return false;
     }
+    boolean isUnchanged =
+        !isInScope(revision, node.index())
+            || (node.logic()
+                    .equals(
+                        history
+                            .getGraph(revision - 1)
+                            .nodes
+                            .getOrDefault(node.index(), node)
+                            .logic())
+                && !history.features.contains(StreamFeature.SCHEMA_EDITS));
     if (node.hasWindow()) {
-      // A sort drains with allowReorder, or if only windows would observe that.
-      return hasObserver(graph, graph.nodes.get(sortIndex))
-          && !history.reorderingRevisions.contains(revision)
-          && !history.keepingRevisions.contains(revision)
+      return (isUnchanged || !history.keepingRevisions.contains(revision))
           && !node.logic().hasCounter()
           && graph.findDownstream(node.index()).stream()
               .noneMatch(later -> later.isStateful() || later.isKeyedRelay());
     }
     return node.hasSort()
-        ? !isInScope(revision, node.index())
+        ? isUnchanged
         : !node.logic().hasCounter() || readsOnlySort(revision, node.index(), sortIndex);
   }
 

@@ -96,6 +96,7 @@ final class StreamRun {
     IntStream.range(0, ingestorCount).forEach(index -> scheduleRequest(index, ingestorCount));
     int changeCount = 1 << random.nextInt(5);
     scheduleChanges(changeCount, LOAD_MILLIS / changeCount);
+    pollRetirements();
     if (features.contains(StreamFeature.PAUSES)) {
       runningClientCount++;
       schedulePause();
@@ -214,6 +215,13 @@ final class StreamRun {
           areSourcesSuspended = false;
           onActive.run();
         });
+  }
+
+  private void pollRetirements() {
+    if (!isStopped) {
+      clients.readRetirements(
+          () -> simulation.schedule(Duration.ofMillis(100), this::pollRetirements));
+    }
   }
 
   private void schedulePause() {

@@ -85,16 +85,56 @@ final class StreamWindowChecker {
    */
   private boolean mayBeHeldParts(Row row, Row other) {
     long revision = row.output().revision();
-    StreamGraph graph = history.getGraph(revision);
-    StreamNode window = graph.nodes.get(row.windowIndex());
-    Row later = row.output().timeNanos() > other.output().timeNanos() ? row : other;
     return other.output().revision() == revision
-        && graph.findNodes(StreamNode::hasSort).stream()
-            .anyMatch(sort -> graph.isUpstream(sort.index(), window))
         && LongStream.rangeClosed(revision + 1, history.getLastRevision())
-            .anyMatch(next ->
-                rules.maySplit(next, row.windowIndex())
-                    && later.readings().stream().allMatch(reading -> reading.revision() < next));
+            .filter(next -> rules.maySplit(next, row.windowIndex()))
+            .filter(next -> isOldPart(row, next) && isOldPart(other, next))
+            .anyMatch(next -> mayBeHeld(row, next) || mayBeHeld(other, next));
+  }
+
+  private boolean isOldPart(Row row, long splitRevision) {
+    return row.output().fields().get("isPartial").equals(true)
+        && row.output().timeNanos() > history.submissionsByRevision.get(splitRevision).timeNanos();
+  }
+
+  /** Returns whether a sort can have held all readings of {@code row} through a change. */
+  private boolean mayBeHeld(Row row, long revision) {
+    StreamGraph before = history.getGraph(revision - 1);
+    StreamGraph after = history.getGraph(revision);
+    StreamNode window = before.nodes.get(row.windowIndex());
+    return window != null
+        && !history.reorderingRevisions.contains(revision)
+        && before
+            .findNodes(node -> node.hasSort() && before.isUpstream(node.index(), window))
+            .stream()
+            .filter(sort -> after.hasSortBefore(sort.index(), window.getHolderName()))
+            .anyMatch(sort ->
+                row.readings().stream()
+                    .allMatch(
+                        reading -> reading.revision() < revision && !isReleased(reading, sort)));
+  }
+
+  /**
+   * Returns whether a newer reading has released {@code reading} under its own revision. That is
+   * certain only if the sort is the first holder of a single ingestor.
+   */
+  private boolean isReleased(Reading reading, StreamNode sort) {
+    StreamGraph graph = history.getGraph(reading.revision());
+    StreamNode version = graph.nodes.get(sort.index());
+    return version != null
+        && version.hasSort()
+        && graph.findNodes(node -> graph.isUpstream(node.index(), version)).stream()
+                .filter(node -> !node.isInner() || node.hasHolder() || node.isKeyedRelay())
+                .count()
+            == 1
+        && history
+            .getReadings(reading.recordClass().meter())
+            .tailMap(reading.seconds() + version.logic().holder().seconds, false)
+            .values()
+            .stream()
+            .anyMatch(newer ->
+                newer.revision() == reading.revision()
+                    && newer.recordClass().equals(reading.recordClass()));
   }
 
   /**
