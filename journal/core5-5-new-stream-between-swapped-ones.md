@@ -15,4 +15,7 @@ That stream still has its old inputs to carry the barrier. `StreamEffects` imple
 **Tests.** `SwappedRelayTest.deliversAfterAStreamIsAddedAmongReorderedOnes` failed in 4 of its 6 cases, and in 2 with only the first fix.
 The run `swappedStreams` had no keyed relays, and seldom added a stream in the change that swapped two. It now does both.
 
-**Cost.** None. The barriers of a change that 0.4.0 has committed stay as they are, so an upgrade does not free a pipeline that has already stopped.
+**Cost.** None.
+
+**Pipelines that 0.4.0 has stopped.** A new leader finds each stream whose consumers start at a change that lists no barrier for it (`OmittedBarriers`), and restores that barrier as after a declared loss. Nothing is lost; the tasks behind the stream restart once, and its first windows can be partial. The change must still be in the history.
+Test: `StoredFormatTest.continuesThePipelinesThatASwapHasStopped`, with three orders of the nodes and one revert.

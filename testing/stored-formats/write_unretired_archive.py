@@ -11,7 +11,7 @@ import tempfile
 import time
 import zipfile
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -119,13 +119,13 @@ def fill_cluster(cluster: Cluster) -> Json:
     return {"sums": sums, "requests": resumes + list_batch_requests(cluster, 3, 0) + list_batch_requests(cluster, 4, 0)}
 
 
-def main() -> None:
+def write_archive(fill: Callable[[Cluster], Json]) -> None:
     penstock, archive_path = sys.argv[1:]
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(penstock, Path(directory))
         try:
             create_cluster(cluster)
-            expected = fill_cluster(cluster)
+            expected = fill(cluster)
         finally:
             cluster.run_local("stop")
         with zipfile.ZipFile(archive_path, "x", zipfile.ZIP_DEFLATED) as archive:
@@ -136,4 +136,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    write_archive(fill_cluster)

@@ -7,6 +7,7 @@ import dev.penstock.control.state.FlowId;
 import dev.penstock.control.state.PendingRecord;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.StateDelta;
+import dev.penstock.control.upgrade.OmittedBarriers;
 import dev.penstock.log.LogStatus;
 import dev.penstock.runtime.Network;
 import dev.penstock.slice.Report;
@@ -88,6 +89,8 @@ final class Leader {
       context.environment.addressListener().accept(server.info());
     }
     slices.indexState();
+    OmittedBarriers.listRecoveries(context.state)
+        .forEach(command -> context.propose(command, () -> {}));
     detector.start();
     parents.scheduleCheck();
     guards.checkPeriodically();

@@ -69,7 +69,10 @@ final class LossEditor {
 
   private boolean startsStream(long nodeKey) {
     NodeRecord node = state.getNode(nodeKey);
-    return node.isIngestor() || node.activeRevision() > 0 || state.getPendingRevision(nodeKey) > 0;
+    return node.isIngestor()
+        || node.activeRevision() > 0
+        || state.getPendingRevision(nodeKey) > 0
+        || !state.flows.getIdsByIngestor(nodeKey).isEmpty();
   }
 
   private void recordLoss(long nodeKey) {

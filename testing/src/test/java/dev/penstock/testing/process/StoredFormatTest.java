@@ -217,6 +217,22 @@ final class StoredFormatTest {
     }
   }
 
+  /** The graph is that of {@code write_swapped_archive.py}. */
+  @Test
+  void continuesThePipelinesThatASwapHasStopped() throws IOException {
+    restoreDataDirectories("0.4.0-swapped.zip");
+    JsonNode expected = readExpectedAnswers();
+    cluster.startAll();
+    try (RecordingSink sink = new RecordingSink(HELD_SINK_ADDRESS);
+        ApiClient api = cluster.openApi()) {
+      for (JsonNode request : expected.path("requests")) {
+        api.post(request.path("path").asString(), request.path("body"));
+      }
+      expected.path("sums").forEachEntry((path, sums) -> assertSums(sink, path, sums));
+      waitUntilChangesRetire();
+    }
+  }
+
   /** The first two batches passed one input, and the third two overlapping ones. */
   private void assertReplayAsksForInputSuffixes(ApiClient api, RecordingSink sink)
       throws IOException {
