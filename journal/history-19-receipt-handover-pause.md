@@ -22,6 +22,9 @@ One run on an overloaded machine still added 0.87 s, above the bound of 0.25 s.
 | The shard hashed and sorted all ids in one task, and again every 2 s | A worker does it, once |
 | Each successor read 4,096 receipts at once, ahead of the partition's requests | The successors share that number |
 
+At a load average of about 100 on 32 cores, the script added 0.27 s instead of 1.35 s, in one run each. No request waits for the copy any more, but each shares the shards with it.
+An idle machine was not measured, so the expected failure remains.
+
 No generator reached the first cause, because the simulator's sources do not use a server's route cache.
 
 **Cost.** After a lost large page, the handover waits up to 0.5 s.
