@@ -1,14 +1,23 @@
-# J17: a forward step of a server's clock splits sessions and windows (open)
+# J17: a forward step of a server's clock split sessions and windows
 
-The `outages` run of the simulator found it. A step above `idleTimeout` makes every key idle, so its open windows leave as partial parts.
-A `sort` releases its records, and then fails older ones that are within `lateness`.
+The `outages` run of the simulator found it. A step above `idleTimeout` made every key idle, so its open windows left as partial parts.
+A `sort` released its records, and then failed older ones that were within `lateness`.
 
-**Cause.** Ingest time follows the clock forward at once, and no entry says that the time between two others did not pass.
+**Cause.** Ingest time follows the clock forward at once, and no entry said that the time between two others had not passed.
 
-**Failed attempt.** Ingest time followed a forward step at 1% above its normal rate, as it does a backward one. The session stayed whole, but
-`ChainedStreamsTest.emitsAnIdleWindowWhileTheClocksStepBetweenAllHeartbeats` failed. By that rule a clock that was an hour behind would also stay wrong for 100 hours after its correction,
+**Fix.** Each replica compares ingest times with its monotonic clock, and the primary stores a step of 1 s or more in the next entry (`ClockStepDetector`). A failover to a clock that is ahead is a step too.
+A window or sort stores the steps in its state, and its timeouts skip them (`TimeoutClock`). A replay reads the same entries.
+
+| The junction's time | Skips |
+| --- | --- |
+| That of a key's partition | The steps of that partition |
+| That of several ingestors, a keyed relay or a window upstream, which is the slowest input's | A step only as far as that time jumps over it. Otherwise one fast clock would delay all keys by its lead |
+
+**Failed attempt.** Ingest time followed a forward step at 1% above its normal rate, as it does a backward one. A clock that was an hour behind would then stay wrong for 100 hours after its correction,
 and its records would be beyond `maxClockSkew` for most of that time, which is worse than a split.
 
-**Untried.** A partition could store each step in its log. Keyed relays, the streams of windows and replays would all have to pass it on, and subtract it from idle time.
+**Test.** `ClockStepTest`. Several simulated runs had used a step to make keys idle, which is why none objected to it. They now call `Simulation.skipTime`, and
+`ChainedStreamsTest.emitsAnIdleWindowWhileTheClocksStepBetweenAllHeartbeats` requires that the window leaves after its real timeout and not before.
 
-**Test.** `StepKnownBugsTest.keepsASessionWholeAcrossAClockStep` is expected to fail.
+**Cost.** Entries have a flag and 8 more bytes after a step, and the stream history has a fourth version. A step while the server is down cannot be told from the downtime, and counts.
+So the checker of the `outages` run, which kills servers, still accepts parts that add up.

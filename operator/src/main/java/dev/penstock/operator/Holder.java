@@ -6,6 +6,7 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.operator.Junction.Output;
 import dev.penstock.operator.Junction.StateContext;
+import dev.penstock.operator.state.ClockSteps;
 import dev.penstock.operator.state.SourceChange;
 import dev.penstock.operator.state.SourceHistory;
 import dev.penstock.operator.state.StateStore;
@@ -40,6 +41,12 @@ public interface Holder {
    */
   static void recordGap(StateStore store, long ingestTimeNanos) {
     StreamHistory.read(store).addGap(ingestTimeNanos);
+  }
+
+  /** Records the steps of entries, before those are processed. Idempotent. */
+  static void recordClockSteps(StateStore store, ClockSteps steps) {
+    StreamHistory history = StreamHistory.read(store);
+    history.setClockSteps(history.getClockSteps().addAll(steps));
   }
 
   /** Records what the barrier of {@code revision} does to the junction's sources. Idempotent. */

@@ -138,6 +138,7 @@ public interface Junction {
    * @param lineage what has become of the partitions that a key has come from
    * @param availability {@link InputAvailability#NONE} unless the junction has a {@code silence}
    * @param heldInputs the input nodes whose rows a window or sort still holds
+   * @param clockSkew {@link ClockSkew#NONE} unless the clocks of the input partitions differ
    */
   record StateContext(
       StateStore store,
@@ -151,7 +152,37 @@ public interface Junction {
       InputLineage lineage,
       InputAvailability availability,
       RestoreContext restores,
-      List<HeldInput> heldInputs) {
+      List<HeldInput> heldInputs,
+      ClockSkew clockSkew) {
+    /** Creates a context in which all inputs have one clock. */
+    public StateContext(
+        StateStore store,
+        long stateId,
+        long streamRevision,
+        long oldestPendingNanos,
+        LongPredicate hasEnded,
+        Set<Long> inputPartitionIds,
+        long otherIngestorsNanos,
+        long streamPartitionId,
+        InputLineage lineage,
+        InputAvailability availability,
+        RestoreContext restores,
+        List<HeldInput> heldInputs) {
+      this(
+          store,
+          stateId,
+          streamRevision,
+          oldestPendingNanos,
+          hasEnded,
+          inputPartitionIds,
+          otherIngestorsNanos,
+          streamPartitionId,
+          lineage,
+          availability,
+          restores,
+          heldInputs,
+          ClockSkew.NONE);
+    }
 
     /** Creates the context of a junction whose inputs arrive in the order of ingest time. */
     public StateContext(StateStore store, long stateId, long streamRevision) {

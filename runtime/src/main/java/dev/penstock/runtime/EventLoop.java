@@ -36,6 +36,14 @@ public interface EventLoop extends Executor {
   /** Returns the monotonic clock. */
   long getMonotonicNanos();
 
+  /**
+   * Returns a monotonic clock against which steps of the wall clock are detected. Unlike {@link
+   * #getMonotonicNanos}, it includes the time that a simulation skips.
+   */
+  default long getUptimeNanos() {
+    return getMonotonicNanos();
+  }
+
   /** Returns the wall clock, in nanoseconds since the epoch. It may step in either direction. */
   long getEpochNanos();
 

@@ -94,6 +94,11 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   @Override
+  public long getUptimeNanos() {
+    return getMonotonicNanos() + simulation.getSkippedNanos();
+  }
+
+  @Override
   public long getEpochNanos() {
     return START_EPOCH_NANOS + server.getClockOffsetNanos() + simulation.getNowNanos();
   }

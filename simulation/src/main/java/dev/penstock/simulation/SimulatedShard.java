@@ -111,6 +111,11 @@ public final class SimulatedShard implements EventLoop {
   }
 
   @Override
+  public long getUptimeNanos() {
+    return process.getUptimeNanos() + chargedNanos;
+  }
+
+  @Override
   public long getEpochNanos() {
     return process.getEpochNanos() + chargedNanos;
   }

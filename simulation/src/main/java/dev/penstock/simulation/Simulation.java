@@ -31,6 +31,7 @@ public final class Simulation {
         throw new AssertionError(message, cause);
       };
   private long nowNanos;
+  private long skippedNanos;
   private long nextSequence;
   private long eventCount;
   private long traceHash;
@@ -68,6 +69,19 @@ public final class Simulation {
   /** Starts every server that is not running. */
   public void startAll() {
     getServers().stream().filter(server -> !server.isRunning()).forEach(SimulatedServer::start);
+  }
+
+  /**
+   * Advances the wall clocks of all servers as if {@code duration} had passed, but fires no timer.
+   * Unlike after {@link SimulatedServer#stepClock}, no server detects a step.
+   */
+  public void skipTime(Duration duration) {
+    skippedNanos += duration.toNanos();
+    getServers().forEach(server -> server.stepClock(duration));
+  }
+
+  long getSkippedNanos() {
+    return skippedNanos;
   }
 
   public SimulatedServer getServer(String name) {

@@ -48,6 +48,13 @@ final class CutInput {
     return confirmedNanos;
   }
 
+  /** Returns the highest floor of any cut that has been requested. */
+  long getMaxFloorNanos() {
+    return cuts.stream()
+        .mapToLong(Cut::floorNanos)
+        .reduce(Math.max(confirmedNanos, requestFloorNanos), Math::max);
+  }
+
   /** Completes the request with {@code response}. */
   void addCut(LogResponse.Head response) {
     request = null;

@@ -137,6 +137,16 @@ public final class InputCuts {
     return floorNanos;
   }
 
+  /**
+   * Returns a time that only a cut which is yet to be requested can confirm, or {@link
+   * Long#MAX_VALUE} if the cuts of an earlier primary are not known yet.
+   */
+  public long getNextCutNanos() {
+    return isRestored
+        ? inputs.values().stream().mapToLong(CutInput::getMaxFloorNanos).max().orElse(0) + 1
+        : Long.MAX_VALUE;
+  }
+
   /** Returns the floor of the last cut that {@code lane} has passed, or 0. */
   public long getConfirmedNanos(Progress lane) {
     CutInput input = inputs.get(lane.partitionId);

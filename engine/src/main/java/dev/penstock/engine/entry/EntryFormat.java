@@ -27,6 +27,9 @@ public final class EntryFormat {
   /** As {@link #VERSION}, with {@link HeldTimes#UNKNOWN}: the partition has delayed shares. */
   private static final byte DELAYED_SHARES_VERSION = 5;
 
+  /** Added to the version if {@link Origin#clockStepNanos} follows the prefix. */
+  private static final int CLOCK_STEP_FLAG = 0x40;
+
   private static final int REVISION_RANGE_BYTES = 2 * Long.BYTES;
 
   /** Its marks lack {@link Mark#skippedNumberCount}. It is only read. */
@@ -72,28 +75,34 @@ public final class EntryFormat {
     RevisionRange revisions = mark.revisions();
     boolean hasHeldTimes = revisions != null && !mark.getHeldTimes().isEmpty();
     byte[] heldBytes = hasHeldTimes ? HELD_TIMES.encode(mark.getHeldTimes()) : NO_BYTES;
+    long clockStepNanos = header.origin().clockStepNanos();
     int updatesStart =
         HEADER_BYTES
+            + (clockStepNanos == 0 ? 0 : Long.BYTES)
             + (hasHeldTimes ? Integer.BYTES + heldBytes.length : 0)
             + (revisions == null ? 0 : REVISION_RANGE_BYTES)
             + barrierBytes.length
             + body.getSizeBytes();
     ByteBuffer output =
         allocate(
-                selectVersion(mark),
-                generation,
-                header.origin().partitionId(),
-                updatesStart,
-                updateBytes)
-            .putLong(header.origin().firstRecordNumber())
-            .putLong(header.origin().revision())
-            .putLong(header.previousPosition())
-            .putLong(mark.position())
-            .putLong(mark.nextOffset())
-            .putLong(mark.nextRecordNumber())
-            .putLong(mark.byteCount())
-            .putLong(mark.ingestTimeNanos())
-            .putLong(mark.skippedNumberCount());
+            (byte) (selectVersion(mark) | (clockStepNanos == 0 ? 0 : CLOCK_STEP_FLAG)),
+            generation,
+            header.origin().partitionId(),
+            updatesStart,
+            updateBytes);
+    if (clockStepNanos != 0) {
+      output.putLong(clockStepNanos);
+    }
+    output
+        .putLong(header.origin().firstRecordNumber())
+        .putLong(header.origin().revision())
+        .putLong(header.previousPosition())
+        .putLong(mark.position())
+        .putLong(mark.nextOffset())
+        .putLong(mark.nextRecordNumber())
+        .putLong(mark.byteCount())
+        .putLong(mark.ingestTimeNanos())
+        .putLong(mark.skippedNumberCount());
     if (revisions != null) {
       output.putLong(revisions.oldestHeldRevision()).putLong(revisions.barrierRevision());
     }
@@ -121,6 +130,7 @@ public final class EntryFormat {
 
   public static StreamHeader readHeader(byte[] payload) {
     ByteBuffer input = wrap(payload).position(PREFIX_BYTES);
+    long clockStepNanos = getClockStepBytes(payload) == 0 ? 0 : input.getLong();
     long firstRecordNumber = input.getLong();
     long revision = input.getLong();
     long previousPosition = input.getLong();
@@ -131,18 +141,22 @@ public final class EntryFormat {
             input.getLong(),
             input.getLong(),
             input.getLong(),
-            payload[0] == DENSE_NUMBERS_VERSION ? 0 : input.getLong(),
+            readVersion(payload) == DENSE_NUMBERS_VERSION ? 0 : input.getLong(),
             isInJunctionStream(payload)
                 ? new RevisionRange(input.getLong(), input.getLong())
                 : null,
-            switch (payload[0]) {
+            switch (readVersion(payload)) {
               case HELD_TIMES_VERSION -> readHeldTimes(input);
               case DELAYED_SHARES_VERSION -> HeldTimes.UNKNOWN;
               default -> HeldTimes.NONE;
             });
     Origin origin =
         new Origin(
-            input.getLong(PARTITION_INDEX), firstRecordNumber, revision, mark.ingestTimeNanos());
+            input.getLong(PARTITION_INDEX),
+            firstRecordNumber,
+            revision,
+            mark.ingestTimeNanos(),
+            clockStepNanos);
     return new StreamHeader(origin, previousPosition, mark);
   }
 
@@ -184,11 +198,12 @@ public final class EntryFormat {
 
   /** Returns whether the slices of a partition entry leave a position for each of their records. */
   public static boolean hasRecordPositions(byte[] payload) {
-    return payload[0] != DENSE_NUMBERS_VERSION;
+    return readVersion(payload) != DENSE_NUMBERS_VERSION;
   }
 
   static boolean isInJunctionStream(byte[] payload) {
-    return payload[0] == JUNCTION_STREAM_VERSION || payload[0] == HELD_TIMES_VERSION;
+    return readVersion(payload) == JUNCTION_STREAM_VERSION
+        || readVersion(payload) == HELD_TIMES_VERSION;
   }
 
   private static byte selectVersion(Mark mark) {
@@ -199,13 +214,25 @@ public final class EntryFormat {
   }
 
   private static int getBarrierLengthIndex(byte[] payload) {
-    return switch (payload[0]) {
-      case DENSE_NUMBERS_VERSION -> BARRIER_LENGTH_INDEX - Long.BYTES;
-      case JUNCTION_STREAM_VERSION -> BARRIER_LENGTH_INDEX + REVISION_RANGE_BYTES;
-      case HELD_TIMES_VERSION ->
-          HELD_LENGTH_INDEX + Integer.BYTES + wrap(payload).getInt(HELD_LENGTH_INDEX);
-      default -> BARRIER_LENGTH_INDEX;
-    };
+    int stepBytes = getClockStepBytes(payload);
+    return stepBytes
+        + switch (readVersion(payload)) {
+          case DENSE_NUMBERS_VERSION -> BARRIER_LENGTH_INDEX - Long.BYTES;
+          case JUNCTION_STREAM_VERSION -> BARRIER_LENGTH_INDEX + REVISION_RANGE_BYTES;
+          case HELD_TIMES_VERSION ->
+              HELD_LENGTH_INDEX
+                  + Integer.BYTES
+                  + wrap(payload).getInt(stepBytes + HELD_LENGTH_INDEX);
+          default -> BARRIER_LENGTH_INDEX;
+        };
+  }
+
+  private static int readVersion(byte[] payload) {
+    return payload[0] & ~CLOCK_STEP_FLAG;
+  }
+
+  private static int getClockStepBytes(byte[] payload) {
+    return (payload[0] & CLOCK_STEP_FLAG) == 0 ? 0 : Long.BYTES;
   }
 
   private static byte[] encodeUpdates(List<StateUpdate> updates) {
@@ -222,7 +249,8 @@ public final class EntryFormat {
   }
 
   private static ByteBuffer wrap(byte[] payload) {
-    if (payload[0] < DENSE_NUMBERS_VERSION || payload[0] > DELAYED_SHARES_VERSION) {
+    if (readVersion(payload) < DENSE_NUMBERS_VERSION
+        || readVersion(payload) > DELAYED_SHARES_VERSION) {
       throw new IllegalStateException(
           "Unknown log entry format: version="
               + payload[0]

@@ -34,7 +34,12 @@ public record StreamHeader(Origin origin, long previousPosition, Mark mark) {
       long firstNumber, long endNumber, long newPreviousPosition, long position) {
     RevisionRange revisions = mark.revisions();
     return new StreamHeader(
-        new Origin(origin.partitionId(), firstNumber, origin.revision(), origin.ingestTimeNanos()),
+        new Origin(
+            origin.partitionId(),
+            firstNumber,
+            origin.revision(),
+            origin.ingestTimeNanos(),
+            origin.clockStepNanos()),
         newPreviousPosition,
         new Mark(
             position,

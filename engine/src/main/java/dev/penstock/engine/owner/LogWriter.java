@@ -267,7 +267,19 @@ public final class LogWriter {
             head.countSkippedNumbers(origin.firstRecordNumber()),
             revisions,
             heldTimes);
-    return new StreamHeader(origin, head.position(), mark);
+    return new StreamHeader(addClockStep(origin, head, revisions == null), head.position(), mark);
+  }
+
+  /** Only the log in which a stream starts detects its steps. The others copy them. */
+  private Origin addClockStep(Origin origin, Mark head, boolean hasClock) {
+    if (origin.partitionId() != log.getLogId()) {
+      return origin;
+    }
+    long timeNanos = origin.ingestTimeNanos();
+    return origin.withClockStep(
+        hasClock
+            ? state.getOwnClockSteps().computeStepNanos(timeNanos)
+            : state.getInputClockSteps().computeStepNanos(head.ingestTimeNanos(), timeNanos));
   }
 
   private void append(byte[] payload, List<StateUpdate> updates, boolean urgent) {

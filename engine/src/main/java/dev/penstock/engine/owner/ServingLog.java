@@ -65,7 +65,7 @@ public final class ServingLog {
             state,
             item.recovery(),
             updates -> {
-              state.observeIngestTime(loop.getMonotonicNanos());
+              state.observeClocks(loop);
               onAppend(updates);
             });
     checkpointer = new Checkpointer(loop, writer, stateAccount.getStoreWorker());

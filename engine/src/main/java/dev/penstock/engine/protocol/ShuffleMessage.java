@@ -1,6 +1,7 @@
 package dev.penstock.engine.protocol;
 
 import dev.penstock.core.data.HeldTimes;
+import dev.penstock.operator.Outage;
 import dev.penstock.slice.StreamBarrier;
 import java.util.List;
 
@@ -64,6 +65,7 @@ public sealed interface ShuffleMessage {
    * @param floorNanos a time that the partitions of all its lanes have committed
    * @param heldTimes those of its lanes, including the rows that are not committed
    * @param oldestHeldRevision no uncommitted row of its lanes has a lower revision in the stream
+   * @param clockSteps the latest ones that its lanes have read
    */
   record Status(
       int index,
@@ -75,5 +77,6 @@ public sealed interface ShuffleMessage {
       long timeNanos,
       long floorNanos,
       HeldTimes heldTimes,
-      long oldestHeldRevision) {}
+      long oldestHeldRevision,
+      List<Outage> clockSteps) {}
 }

@@ -8,6 +8,7 @@ import dev.penstock.engine.link.LogLink;
 import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.protocol.ShuffleMessage.Status;
+import dev.penstock.operator.Outage;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.runtime.ThrottledTask;
 import dev.penstock.slice.StreamBarrier;
@@ -94,7 +95,7 @@ public final class ShuffleGroup {
         new ThrottledTask(loop, MIN_TIME_REQUEST_INTERVAL_NANOS, () -> broadcastTimeRequest(true));
     statuses = new Status[peers.partitionCount()];
     for (int index = 0; index < statuses.length; index++) {
-      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0, HeldTimes.NONE, 0);
+      statuses[index] = new Status(index, 0, 0, 0, 0, false, 0, 0, HeldTimes.NONE, 0, List.of());
       peers.getLink(index).join(participant, participant);
     }
   }
@@ -250,6 +251,14 @@ public final class ShuffleGroup {
       }
     }
     summary = summarizeStatuses();
+    for (Status status : statuses) {
+      for (Outage step : status.clockSteps()) {
+        members
+            .values()
+            .forEach(member ->
+                member.getLog().getWriter().getState().getInputClockSteps().addStep(step));
+      }
+    }
     received.barriers().forEach(next -> barriers.putIfAbsent(next.barrier().revision(), next));
     barriers.headMap(summary.committedRevision(), true).clear();
     if (!barriers.isEmpty()) {

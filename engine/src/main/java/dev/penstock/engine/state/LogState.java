@@ -9,6 +9,7 @@ import dev.penstock.log.storage.OffsetRanges;
 import dev.penstock.operator.state.OverdueWindow;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
+import dev.penstock.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,6 +51,8 @@ public final class LogState {
   private long lastRecordNanos;
   private long observedIngestTimeNanos = -1;
   private long observationNanos;
+  private final ClockStepDetector ownClockSteps = new ClockStepDetector();
+  private final InputClockSteps inputClockSteps = new InputClockSteps();
 
   /** Applies an entry that was read from the log. */
   public void replay(byte[] payload, StoreWorker storeWorker) {
@@ -86,6 +89,20 @@ public final class LogState {
   /** Returns an ingest time that no record of a partition exceeds, or 0 if it has had none. */
   public long getLastRecordNanos() {
     return lastRecordNanos;
+  }
+
+  /** Call it after each append, and whenever a standby has applied entries. */
+  public void observeClocks(EventLoop loop) {
+    observeIngestTime(loop.getMonotonicNanos());
+    ownClockSteps.observeEntry(loop, ingestTimeNanos);
+  }
+
+  public ClockStepDetector getOwnClockSteps() {
+    return ownClockSteps;
+  }
+
+  public InputClockSteps getInputClockSteps() {
+    return inputClockSteps;
   }
 
   /**

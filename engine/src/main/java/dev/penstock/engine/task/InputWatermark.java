@@ -7,6 +7,7 @@ import dev.penstock.engine.clock.ClockLeads;
 import dev.penstock.engine.clock.IngestorRanking;
 import dev.penstock.engine.clock.InputCuts;
 import dev.penstock.engine.clock.PartitionClocks;
+import dev.penstock.engine.clock.SkewTracker;
 import dev.penstock.engine.entry.Mark;
 import dev.penstock.engine.entry.StateUpdate.StreamState;
 import dev.penstock.engine.entry.StreamHeader;
@@ -15,6 +16,7 @@ import dev.penstock.engine.owner.ServingLog;
 import dev.penstock.engine.program.Program;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.ClockSkew;
 import dev.penstock.operator.InputAvailability;
 import dev.penstock.operator.InputLineage;
 import dev.penstock.operator.Junction;
@@ -41,6 +43,9 @@ final class InputWatermark {
 
   private static final int MAX_IDLE_ROUND_COUNT = 4;
 
+  /** The clocks of healthy servers differ by less. */
+  private static final long MIN_SKEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /**
    * No record of the partition precedes {@code timeNanos}; its segment opens at {@code revision}.
    */
@@ -57,6 +62,7 @@ final class InputWatermark {
   private final InputCuts cuts;
   private final InputHeldTimes heldTimes;
   private final HeartbeatScheduler heartbeats;
+  private final SkewTracker skew = new SkewTracker();
   private final SuccessorFlows successors = new SuccessorFlows();
   private final Map<Long, Connection> connections = new HashMap<>();
 
@@ -67,6 +73,7 @@ final class InputWatermark {
   private Set<Long> inputPartitionIds = Set.of();
   private Map<Long, Long> nextKeys = Map.of();
   private boolean importsState;
+  private boolean hasClockSkew;
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
   private long lastConnectedNanos;
@@ -172,6 +179,17 @@ final class InputWatermark {
             otherNanos, cuts.getConfirmedNanos(getProgress(state.getStream(input.partitionId()))));
   }
 
+  /** Returns {@link Junction.StateContext#clockSkew}, after {@link #getOldestPendingNanos}. */
+  ClockSkew getClockSkew(Origin input) {
+    if (!hasClockSkew || precedesConvertedBarrier()) {
+      return ClockSkew.NONE;
+    }
+    long confirmedNanos = getOtherIngestorsNanos(input);
+    return state.getStream(input.partitionId()).hasClock() && confirmedNanos != Long.MAX_VALUE
+        ? skew.addEntry(input, cuts.getNextCutNanos(), confirmedNanos)
+        : skew.getSkew(cuts.getNextCutNanos());
+  }
+
   /** A release that took no cuts has stored those entries, and it compared their times. */
   private boolean precedesConvertedBarrier() {
     return log.getItem()
@@ -183,6 +201,7 @@ final class InputWatermark {
   /** Call it before a lane passes a barrier that connects an ingestor upstream of its stream. */
   void onIngestorConnected() {
     cuts.discardCuts();
+    skew.clearTimes();
     isStale = true;
   }
 
@@ -381,7 +400,12 @@ final class InputWatermark {
   }
 
   private void scanLanes(Origin input) {
+    Set<Long> previousIds = inputPartitionIds;
     inputPartitionIds = listInputPartitionIds();
+    if (!inputPartitionIds.equals(previousIds)) {
+      skew.clearTimes();
+    }
+    hasClockSkew = false;
     requestClocks(inputPartitionIds);
 
     waitingMarks.keySet().retainAll(inputPartitionIds);
@@ -401,6 +425,10 @@ final class InputWatermark {
         lastConnectedNanos = Math.max(lastConnectedNanos, connection.timeNanos());
         confirmedRanking.addPartition(lane.getPartitionId(), getConfirmedNanos(stream));
         estimatedRanking.addPartition(lane.getPartitionId(), getCorrectedNanos(stream));
+        long progressNanos = getProgressNanos(stream);
+        hasClockSkew |=
+            progressNanos - clocks.correctTime(lane.getPartitionId(), progressNanos)
+                >= MIN_SKEW_NANOS;
       }
       if (lane.hasInput() && lane.getPartitionId() != input.partitionId()) {
         oldestPendingNanos = Math.min(oldestPendingNanos, getProgressNanos(stream));

@@ -104,7 +104,8 @@ final class JunctionState {
             watermark.getLineage(),
             watermark.getAvailability(program, input),
             restores,
-            watermark.getHeldTimes().listHeldInputs(header));
+            watermark.getHeldTimes().listHeldInputs(header),
+            watermark.getClockSkew(input));
   }
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */

@@ -22,6 +22,7 @@ import dev.penstock.engine.transfer.StateHandover;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.ClockSteps;
 import dev.penstock.operator.state.OverdueWindow;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
@@ -228,6 +229,7 @@ final class LogOutput implements TaskOutput {
     if (state.getStream(partitionId).barrierRevision() > barrierRevision) {
       ownStream.wake();
     }
+    recordClockStep(entry.getHeader());
     return true;
   }
 
@@ -426,6 +428,18 @@ final class LogOutput implements TaskOutput {
         || own.release() != StreamChange.Release.DRAIN
         || hasPassedBarrier(log.getLogId(), barrier.revision())
         || times.admitsDrain(origin, own, results.getOwnStream().barrierRevision());
+  }
+
+  private void recordClockStep(StreamHeader header) {
+    Origin input = header.origin();
+    if (input.clockStepNanos() > 0
+        && results.getOwnStream().barrierRevision() > 0
+        && !isAppended(header)) {
+      state.getInputClockSteps().addEntry(input);
+      runner.finishTasks(input.partitionId());
+      Holder.recordClockSteps(state.getStore(), ClockSteps.NONE.addEntry(input));
+      junctionState.appendUpdates();
+    }
   }
 
   private void recordGap(Origin input) {

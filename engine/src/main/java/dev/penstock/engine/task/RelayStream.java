@@ -17,6 +17,7 @@ import dev.penstock.engine.protocol.ShuffleMessage;
 import dev.penstock.engine.shuffle.ShuffleGroup;
 import dev.penstock.engine.shuffle.ShuffleMember;
 import dev.penstock.engine.shuffle.ShuffleSender;
+import dev.penstock.engine.state.InputClockSteps;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
@@ -69,6 +70,7 @@ final class RelayStream implements ShuffleMember {
   /** The last step that each lane has passed or waits at. */
   private final Map<Long, Mark> marksByInputId = new HashMap<>();
 
+  private final InputClockSteps clockSteps = new InputClockSteps();
   private long readyRevision;
 
   /** The latest ready revision that has connected an ingestor upstream. */
@@ -160,6 +162,7 @@ final class RelayStream implements ShuffleMember {
 
   /** Takes note that a lane has passed all rows up to {@code header} to the sender. */
   void advanceTime(StreamHeader header) {
+    clockSteps.addEntry(header.origin());
     marksByInputId.merge(
         header.origin().partitionId(),
         header.mark(),
@@ -304,7 +307,8 @@ final class RelayStream implements ShuffleMember {
         listInputIds().stream()
             .map(id -> marksByInputId.getOrDefault(id, Mark.START).getHeldTimes())
             .reduce(sender.getPendingTimes(), HeldTimes::addAll),
-        publishedHeldRevision);
+        publishedHeldRevision,
+        clockSteps.listSteps());
   }
 
   @Override

@@ -17,7 +17,8 @@ public final class StreamHistory {
   /** The table outlasts every step, because a new step needs the input changes before it. */
   static final String TABLE_NAME = "stream";
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+  private static final int VERSION_WITHOUT_CLOCK_STEPS = 3;
   private static final int VERSION_WITHOUT_HELD_INPUTS = 2;
   private static final int VERSION_WITHOUT_OFFSET = 1;
   private static final byte[] HISTORY_KEY = {0};
@@ -48,6 +49,7 @@ public final class StreamHistory {
   private long inputChangeNanos;
   private long gapNanos;
   private TimeOffset timeOffset = TimeOffset.UNKNOWN;
+  private ClockSteps clockSteps = ClockSteps.NONE;
 
   private StreamHistory(PagedStateStore store) {
     this.store = store;
@@ -134,6 +136,17 @@ public final class StreamHistory {
         : Math.max(input.revision(), held.oldestRevision);
   }
 
+  public ClockSteps getClockSteps() {
+    return clockSteps;
+  }
+
+  public void setClockSteps(ClockSteps steps) {
+    if (!steps.equals(clockSteps)) {
+      clockSteps = steps;
+      writeEntry();
+    }
+  }
+
   public TimeOffset getTimeOffset() {
     return timeOffset;
   }
@@ -146,8 +159,8 @@ public final class StreamHistory {
   }
 
   /**
-   * Adds the input changes, sources and gaps in an entry of a former instance, whose ranges have
-   * ended. Idempotent.
+   * Adds the input changes, sources, gaps and clock steps in an entry of a former instance, whose
+   * ranges have ended. Idempotent.
    */
   void addInherited(byte[] key, ByteReader value) {
     if (Arrays.equals(key, HISTORY_KEY)) {
@@ -156,6 +169,7 @@ public final class StreamHistory {
       inputChangeCount = Math.max(inputChangeCount, former.inputChangeCount);
       inputChangeNanos = Math.max(inputChangeNanos, former.inputChangeNanos);
       timeOffset = timeOffset.equals(TimeOffset.UNKNOWN) ? former.timeOffset : timeOffset;
+      clockSteps = clockSteps.addAll(former.clockSteps);
       addGap(former.gapNanos);
     } else {
       new SourceHistory(store).addInherited(key, value);
@@ -224,6 +238,8 @@ public final class StreamHistory {
         count--) {
       heldInputsById.put(input.readLong(), new HeldInput(input.readVarint(), input.readVarint()));
     }
+    clockSteps =
+        version > VERSION_WITHOUT_CLOCK_STEPS ? ClockSteps.readSteps(input) : ClockSteps.NONE;
   }
 
   private void writeEntry() {
@@ -248,6 +264,7 @@ public final class StreamHistory {
       output.writeVarint(input.oldestRevision);
       output.writeVarint(input.endRevision);
     });
+    clockSteps.writeSteps(output);
     StateTable table = store.openTable(TABLE_NAME);
     table.putEntry(table.findAddress(HISTORY_KEY), HISTORY_KEY, 0, output);
   }

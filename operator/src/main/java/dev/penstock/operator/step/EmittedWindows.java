@@ -93,6 +93,10 @@ final class EmittedWindows {
     if (window.isEarly) {
       window.arrivalNanos = Math.max(window.arrivalNanos, entry.findLatestRecordNanos());
     }
+    if (!isLate && !window.isEarly && window.dueNanos != 0 && !step.timing().isSort()) {
+      // The entry that completes it can have a slower clock, for which its times would be skewed.
+      window.arrivalNanos = Math.max(window.arrivalNanos, window.endNanos);
+    }
     if (!isLate) {
       window.version++;
       if (entry.retained != null) {

@@ -70,7 +70,7 @@ final class IdleSweep {
           visitEntry(address, false);
           return true;
         });
-    closer.observeUpstreamHolds();
+    closer.storeProgress();
     step.finishBatch(state);
     Records rows = emitted.buildRows(origin, origin.ingestTimeNanos());
     emitted.deleteLargeFields();
@@ -88,9 +88,7 @@ final class IdleSweep {
     }
     long nowNanos = origin.ingestTimeNanos();
     long lastNanos = table.getTimeNanos(address);
-    long idleFromNanos = closer.getIdleFromNanos(lastNanos);
-    boolean isSilent = nowNanos >= idleFromNanos;
-    if (!isSilent
+    if (nowNanos < lastNanos + step.timing().idleNanos()
         && !isDeferred
         && !KeyWindowsCodec.mayHaveDueWindow(
             table, address, nowNanos - step.timing().maxHoldNanos())) {
@@ -105,7 +103,8 @@ final class IdleSweep {
       emitEntry(address, entry, key, Math.min(closer.progressNanos, state.oldestPendingNanos()));
       return;
     }
-    if (isSilent && entry.windows.stream().anyMatch(closer::isEmittable)) {
+    long idleFromNanos = closer.getIdleFromNanos(entry.partitionId, lastNanos);
+    if (nowNanos >= idleFromNanos && entry.windows.stream().anyMatch(closer::isEmittable)) {
       table.getDeferredKeys().addKey(entry.partitionId, key, idleFromNanos);
     } else {
       closer.deferCompletion(entry, table.getDeferredKeys(), () -> key);
@@ -135,7 +134,7 @@ final class IdleSweep {
     } else if (!entry.windows.isEmpty()
         && entry.partitionId != origin.partitionId()
         && state.inputPartitionIds().contains(entry.partitionId)) {
-      long idleFromNanos = closer.getIdleFromNanos(entry.windows.getFirst().arrivalNanos);
+      long idleFromNanos = entry.windows.getFirst().arrivalNanos + step.timing().idleNanos();
       if (idleFromNanos <= origin.ingestTimeNanos()) {
         table.getDeferredKeys().addKey(entry.partitionId, key, idleFromNanos);
       }

@@ -160,7 +160,7 @@ final class WindowBatch {
     entry.applyInputChanges(history, timing);
     if (entry.progress != null) {
       closer.removeEndedSources(entry.progress);
-      if (isRekeyed && nowNanos - lastNanos >= timing.idleNanos()) {
+      if (isRekeyed && nowNanos >= closer.getIdleFromNanos(entry.partitionId, lastNanos)) {
         entry.progress.firstNanos = nowNanos;
       }
     } else if (closer.hasOtherIngestors(entry) || timing.isSort()) {
@@ -214,7 +214,7 @@ final class WindowBatch {
       advanceWatermark(
           entry,
           row,
-          laggingInputNanos != 0 && nowNanos - laggingInputNanos < timing.idleNanos()
+          laggingInputNanos != 0 && nowNanos < closer.getIdleFromNanos(entry.partitionId, laggingInputNanos)
               ? laggingInputNanos
               : 0);
     }

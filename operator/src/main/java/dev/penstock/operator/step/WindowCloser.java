@@ -3,6 +3,7 @@ package dev.penstock.operator.step;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RestoreGap;
 import dev.penstock.operator.Junction;
+import dev.penstock.operator.state.ClockSteps;
 import dev.penstock.operator.state.DeferredKeys;
 import dev.penstock.operator.state.StreamHistory;
 import dev.penstock.operator.state.TimeOffset;
@@ -61,6 +62,8 @@ final class WindowCloser {
   private final UpstreamHolds upstreamHolds;
   private final SourceSuccession succession;
   private final WaitReporter waits;
+  private final ClockSteps clockSteps;
+  private final TimeoutClock clock;
 
   /** The ingest time up to which the records of every partition that can have a key are read. */
   final long progressNanos;
@@ -88,6 +91,8 @@ final class WindowCloser {
     this.nowNanos = nowNanos;
     progressNanos =
         Math.min(isRekeyed ? origin.ingestTimeNanos() : nowNanos, state.otherIngestorsNanos());
+    clockSteps = history.getClockSteps().observeProgress(progressNanos);
+    clock = new TimeoutClock(step.timing(), state, clockSteps);
     waits = new WaitReporter(step.timing(), state, succession, nowNanos, progressNanos);
   }
 
@@ -119,7 +124,7 @@ final class WindowCloser {
   void removeEndedSources(KeyProgress progress) {
     progress.sources.removeIf(source ->
         hasEnded(source)
-            || (getIdleFromNanos(source.lastNanos) <= progressNanos
+            || (getIdleFromNanos(partitionId, source.lastNanos) <= progressNanos
                 && (source.isRekeyed || succession.hasSuccessor(source))));
     removeReplacedSources(progress);
   }
@@ -188,7 +193,14 @@ final class WindowCloser {
   }
 
   private long getDueNanos(OpenWindow window, long passedNanos) {
-    return Math.max(passedNanos, window.endNanos + step.timing().latenessNanos());
+    long endNanos = window.endNanos + step.timing().latenessNanos();
+    if (endNanos > passedNanos) {
+      return endNanos;
+    }
+    // The times of the rows that are held upstream are compared with the due time.
+    return state.heldInputs().isEmpty()
+        ? Math.min(passedNanos, state.clockSkew().nextCutNanos())
+        : passedNanos;
   }
 
   /** Removes and returns the windows that are complete, oldest first. */
@@ -223,7 +235,7 @@ final class WindowCloser {
   /** Returns whether a restore has cut off a sort's input that last sent at {@code lastNanos}. */
   private boolean isInterruptedByRestore(long lastNanos) {
     return step.timing().isSort()
-        && state.restores().hasGapBetween(lastNanos, getIdleFromNanos(lastNanos));
+        && state.restores().hasGapBetween(lastNanos, getIdleFromNanos(partitionId, lastNanos));
   }
 
   /** Returns whether such a source has yet to continue, and has not passed {@code timeNanos}. */
@@ -261,7 +273,8 @@ final class WindowCloser {
     }
     for (KeyProgress.Source source : entry.progress.sources) {
       if (source.watermarkNanos < window.endNanos
-          && getIdleFromNanos(source.lastNanos) > completionNanos
+          && getIdleFromNanos(entry.partitionId, source.lastNanos) > completionNanos
+          && !isIdleAhead(source, source.lastNanos)
           && !hasEnded(source)) {
         return true;
       }
@@ -316,7 +329,7 @@ final class WindowCloser {
    */
   List<OpenWindow> removeDueWindows(KeyWindows entry, long lastNanos, long untilNanos) {
     WindowTiming timing = step.timing();
-    long idleFromNanos = getIdleFromNanos(lastNanos);
+    long idleFromNanos = getIdleFromNanos(entry.partitionId, lastNanos);
     List<OpenWindow> removed = entry.removeReleasedRecords();
     if (entry.progress == null && untilNanos < idleFromNanos) {
       return removed;
@@ -326,11 +339,13 @@ final class WindowCloser {
       removed.addAll(
           removeOverdueRecords(
               entry,
-              state
-                  .restores()
-                  .subtractUptime(Math.min(untilNanos, idleFromNanos - 1), timing.maxHoldNanos())));
+              clock.subtractDuration(
+                  entry.partitionId,
+                  Math.min(untilNanos, idleFromNanos - 1),
+                  timing.maxHoldNanos())));
     }
-    if (untilNanos >= idleFromNanos) {
+    if (untilNanos >= idleFromNanos
+        || clock.hasPassedAhead(entry.partitionId, lastNanos, timing.idleNanos())) {
       entry.loadPages(entry.windows.size());
       // After a restore, the source has yet to send again what the original had accepted in time.
       removed.addAll(
@@ -346,10 +361,14 @@ final class WindowCloser {
   /**
    * Returns the ingest time from which a key is idle whose latest record came at {@code lastNanos}.
    */
-  long getIdleFromNanos(long lastNanos) {
-    return step.timing().isSort()
-        ? state.restores().addUptime(lastNanos, step.timing().idleNanos())
-        : lastNanos + step.timing().idleNanos();
+  long getIdleFromNanos(long keyPartitionId, long lastNanos) {
+    return clock.addDuration(keyPartitionId, lastNanos, step.timing().idleNanos());
+  }
+
+  /** Returns whether {@code source} is idle by its own clock, if that is ahead of the progress. */
+  private boolean isIdleAhead(KeyProgress.Source source, long lastNanos) {
+    return !source.isRekeyed
+        && clock.hasPassedAhead(source.partitionId, lastNanos, step.timing().idleNanos());
   }
 
   /** Removes the held records that arrived until {@code arrivalNanos}, and all that precede one. */
@@ -443,9 +462,10 @@ final class WindowCloser {
           dueNanos =
               Math.min(
                   dueNanos,
-                  state
-                      .restores()
-                      .addUptime(entry.getOldestArrivalNanos(), step.timing().maxHoldNanos()));
+                  clock.addDuration(
+                      entry.partitionId,
+                      entry.getOldestArrivalNanos(),
+                      step.timing().maxHoldNanos()));
         }
         if (dueNanos < nowNanos + MAX_DEFERRAL_NANOS) {
           deferred.addKey(entry.partitionId, key.get(), dueNanos);
@@ -456,7 +476,8 @@ final class WindowCloser {
   }
 
   /** Call it once in each sweep. */
-  void observeUpstreamHolds() {
+  void storeProgress() {
+    history.setClockSteps(clockSteps);
     upstreamHolds.updateSnapshot(state.store(), progressNanos);
   }
 
@@ -485,26 +506,37 @@ final class WindowCloser {
     }
     long idleNanos = step.timing().idleNanos();
     long completionNanos =
-        window.dueNanos + (upstreamHolds.blocksWindow(entry, window) ? idleNanos : 0);
+        upstreamHolds.blocksWindow(entry, window)
+            ? getIdleFromNanos(entry.partitionId, window.dueNanos)
+            : window.dueNanos;
     if (progress.countSources(true) > 0) {
       completionNanos =
           Math.max(
               completionNanos,
-              progress.firstNanos + Math.min(SOURCE_DISCOVERY_NANOS, idleNanos / 2));
+              clock.addDuration(
+                  entry.partitionId,
+                  progress.firstNanos,
+                  Math.min(SOURCE_DISCOVERY_NANOS, idleNanos / 2)));
     }
     for (KeyProgress.Source source : progress.sources) {
       if (source.watermarkNanos < window.endNanos && !hasEnded(source)) {
         // A sort would fail the later records of that source, and maxHoldTime ends its wait.
         long activeNanos =
             step.timing().isSort() ? source.lastNanos : source.getActiveNanos(idleNanos);
-        completionNanos = Math.max(completionNanos, getIdleFromNanos(activeNanos));
+        completionNanos =
+            Math.max(
+                completionNanos,
+                Math.min(
+                    getIdleFromNanos(entry.partitionId, activeNanos),
+                    isIdleAhead(source, activeNanos) ? progressNanos : Long.MAX_VALUE));
       }
     }
     // An aggregate without a value may belong to an ingestor that has yet to send the key.
-    if (progress.firstNanos + idleNanos > completionNanos
+    long firstIdleNanos = getIdleFromNanos(entry.partitionId, progress.firstNanos);
+    if (firstIdleNanos > completionNanos
         && hasOtherIngestors(entry)
         && window.hasEmptyAggregate(step.layout().aggregates())) {
-      completionNanos = progress.firstNanos + idleNanos;
+      completionNanos = firstIdleNanos;
     }
     return completionNanos;
   }

@@ -69,6 +69,7 @@ final class RangeReader {
       LogReader.getEntries(page).stream()
           .filter(entry -> entry.getOffset() < endOffset)
           .forEach(entries::add);
+      entries.forEach(entry -> context.addClockStep(entry.getOrigin()));
     }
     return entries.peek();
   }

@@ -7,6 +7,7 @@ import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.engine.program.FlowEvaluator;
@@ -15,6 +16,7 @@ import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.NodeKind;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.StateLineage;
+import dev.penstock.operator.state.ClockSteps;
 import dev.penstock.server.inspection.ClusterServices;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.repair.StatedSuffixes;
@@ -55,6 +57,12 @@ public final class ReplayContext {
   /** What the replay has had to skip. */
   final Set<String> gaps = new LinkedHashSet<>();
 
+  /**
+   * The steps in the entries that have been read. A partition's next entry is always among those,
+   * so its step is known before other partitions advance the time.
+   */
+  ClockSteps clockSteps = ClockSteps.NONE;
+
   /** Whether {@link #reportGap} has thrown. */
   boolean isRefused;
 
@@ -76,6 +84,12 @@ public final class ReplayContext {
     this.retryTimeout = retryTimeout;
     raisesVersions = request.installState() && canRaiseVersions();
     junctions = raisesVersions ? createResetJunctionCache() : services.createJunctionCache();
+  }
+
+  void addClockStep(Origin origin) {
+    if (origin.clockStepNanos() > 0) {
+      clockSteps = clockSteps.addEntry(origin);
+    }
   }
 
   /** Returns the junctions that encode their windows as they will after the installation. */

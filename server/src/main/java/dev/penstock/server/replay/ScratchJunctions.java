@@ -189,6 +189,7 @@ final class ScratchJunctions implements AutoCloseable {
     for (FlowNode node : version.nodes()) {
       if (node.holdsRows()) {
         holdingEvaluators.put(node.nodeKey(), evaluator);
+        recordClockSteps(node.nodeKey());
       }
     }
     for (FlowNode holder : listHoldersFrom(version, omittedKeys)) {
@@ -403,6 +404,7 @@ final class ScratchJunctions implements AutoCloseable {
   /** Emits what {@code node} would have emitted by {@code nowNanos} without further records. */
   void emitIdleRows(FlowNode node, long nowNanos) {
     FlowEvaluator evaluator = holdingEvaluators.get(node.nodeKey());
+    holdingEvaluators.keySet().forEach(this::recordClockSteps);
     for (long examinedCount = 0;
         evaluator != null && examinedCount <= getStore(node).getKeyCount() + SWEEP_KEY_COUNT; ) {
       boolean hasEmitted =
@@ -411,6 +413,14 @@ final class ScratchJunctions implements AutoCloseable {
               new Holder.SweepRequest(new Origin(0, 0, 0, nowNanos), SWEEP_KEY_COUNT, false),
               consumer);
       examinedCount = hasEmitted ? 0 : examinedCount + SWEEP_KEY_COUNT;
+    }
+  }
+
+  private void recordClockSteps(long holderKey) {
+    if (!context.clockSteps.isEmpty()) {
+      StateStore store = stores.computeIfAbsent(holderKey, _ -> StateStore.create());
+      Holder.recordClockSteps(store, context.clockSteps);
+      store.drainDelta();
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.WindowCompletenessTest.createJunction;
@@ -336,15 +335,10 @@ final class BarrierAlignmentTest {
     setPaused(true);
     appendAlternatingTimes();
     setPaused(false);
-    int promptCount = awaitValues().size();
+    assertThat(awaitValues()).hasSize(9);
     cluster.simulation.runFor(Duration.ofMinutes(2));
 
     assertThat(awaitValues()).containsExactlyElementsOf(listAllSeconds());
-    if (stepSeconds > 0) {
-      expectFailure("history-43", () -> assertThat(promptCount).isEqualTo(9));
-    } else {
-      assertThat(promptCount).isEqualTo(9);
-    }
   }
 
   @ParameterizedTest

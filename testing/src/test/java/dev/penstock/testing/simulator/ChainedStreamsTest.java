@@ -53,7 +53,10 @@ final class ChainedStreamsTest {
     cluster.appendTimes("p.in", 1);
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
-    for (int i = 0; i < 2 * HEARTBEAT_INTERVAL_SECONDS; i++) {
+    for (int i = 0; i < IDLE_TIMEOUT_SECONDS + 2 * HEARTBEAT_INTERVAL_SECONDS; i++) {
+      if (i == IDLE_TIMEOUT_SECONDS - HEARTBEAT_INTERVAL_SECONDS) {
+        assertThat(cluster.getOutputs()).isEmpty();
+      }
       cluster.simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(1)));
       cluster.simulation.runFor(Duration.ofSeconds(1));
     }

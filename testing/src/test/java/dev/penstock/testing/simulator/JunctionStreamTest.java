@@ -372,7 +372,7 @@ final class JunctionStreamTest {
   }
 
   private void expireIdleTimeouts() {
-    cluster.simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(2)));
+    cluster.simulation.skipTime(Duration.ofHours(2));
     cluster.simulation.runFor(Duration.ofMinutes(2));
   }
 

@@ -114,7 +114,7 @@ final class RekeyRun {
   /** Makes the meters idle, but not the feeders, whose windows must wait for the meters' last. */
   private void releaseHolder() {
     simulation.runFor(Duration.ofSeconds(10));
-    simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(2)));
+    simulation.skipTime(Duration.ofHours(2));
     simulation.runFor(HOLDER_RELEASE_DURATION);
   }
 
@@ -133,7 +133,7 @@ final class RekeyRun {
           }
         }
         // An earlier step would make keys idle between the readings that are still on their way.
-        simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(25)));
+        simulation.skipTime(Duration.ofHours(25));
         checker.checkOutputs(cluster.history.outputs, cluster.readDeadLetters(RekeyGraph.RELAY_ID));
         return;
       } catch (AssertionError e) {

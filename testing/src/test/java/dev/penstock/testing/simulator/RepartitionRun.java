@@ -373,7 +373,7 @@ final class RepartitionRun {
               && listFirstDeliveries(RepartitionGraph.WINDOW_SINK).size()
                   < 2 * rowCountsByKey.size();
           i++) {
-        simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
+        simulation.skipTime(Duration.ofDays(8));
         simulation.runFor(Duration.ofSeconds(5));
       }
       // The idle timeout closes the window of the final row, which is therefore partial.
@@ -404,7 +404,7 @@ final class RepartitionRun {
                 intervalsByKey, listFirstDeliveries(CorrectionScenario.TOTAL_SINK));
     // The last windows wait for their idle timeout, and a fault can have set a clock back.
     for (int i = 0; i < 60 && !unfinishedWindows.get().isEmpty(); i++) {
-      simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(8)));
+      simulation.skipTime(Duration.ofDays(8));
       simulation.runFor(Duration.ofSeconds(5));
     }
     simulation.runFor(Duration.ofSeconds(1));
@@ -445,16 +445,14 @@ final class RepartitionRun {
           output -> OutageScenario.describeSession(output.fields()));
       return;
     }
-    // A step can make the idle timeout split a session. It delays that timeout by the difference of
-    // the clocks, and by as much again behind the keyed relay.
+    // A step while a server is down can make the idle timeout split a session. A step delays that
+    // timeout by the difference of the clocks, and by as much again behind the keyed relay.
     long firstStepNanos = clockStepBeforeRestore.isZero() ? faults.getFirstClockStepNanos() : 0;
     Supplier<List<Object>> incompleteKeys =
         () ->
             scenario.checkSessionParts(
                 sources, listFirstDeliveries(OutageScenario.SESSION_SINK), firstStepNanos);
-    simulation
-        .getServers()
-        .forEach(server -> server.stepClock(getTotalClockStep().multipliedBy(2)));
+    simulation.skipTime(getTotalClockStep().multipliedBy(2));
     for (int i = 0; i < 12 && !incompleteKeys.get().isEmpty(); i++) {
       simulation.runFor(OutageScenario.TIMEOUT.dividedBy(6));
     }

@@ -415,8 +415,8 @@ final class ReplayRun {
     simulation
         .getServers()
         .forEach(server ->
-            server.stepClock(
-                Duration.ofNanos(latestNanos - server.getClockOffsetNanos()).plusHours(2)));
+            server.stepClock(Duration.ofNanos(latestNanos - server.getClockOffsetNanos())));
+    simulation.skipTime(Duration.ofHours(2));
   }
 
   /** Makes every key complete its open window. */

@@ -136,7 +136,7 @@ final class SharedKeyRun {
     long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
     List<RecordFailure> letters;
     do {
-      simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(2)));
+      simulation.skipTime(Duration.ofHours(2));
       simulation.runFor(Duration.ofSeconds(5));
       letters = cluster.readDeadLetters("p.merge");
     } while (letters.size() + countDeliveredInputs() < inputCount

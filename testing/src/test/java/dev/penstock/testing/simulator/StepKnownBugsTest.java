@@ -83,21 +83,6 @@ final class StepKnownBugsTest {
     assertThat(listValues("version").skip(199)).containsOnly(2L);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 60})
-  void keepsASessionWholeAcrossAClockStep(long stepMinutes) {
-    startPipeline("{'window': {'time': 'time', 'gap': '60s', 'idleTimeout': '10m'}}");
-    appendReading(0, 0, "");
-    cluster.simulation.getServer("data-1").stepClock(Duration.ofMinutes(stepMinutes));
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-    appendReading(10, 0, "");
-    appendReading(1000, 0, "");
-
-    assertThat(listValues("recordCount")).isNotEmpty();
-    checkResult(
-        "J17", stepMinutes > 0, () -> assertThat(listValues("recordCount")).containsExactly(2L));
-  }
-
   /** The last record is a duplicate of the first by its ingest time, and of the second in fact. */
   @ParameterizedTest
   @ValueSource(longs = {0, 60})
@@ -127,14 +112,6 @@ final class StepKnownBugsTest {
     appendKeys("p.other", "k");
     cluster.simulation.runFor(Duration.ofSeconds(5));
     assertThat(listValues("key")).endsWith("marker", "k");
-  }
-
-  private static void checkResult(String bugId, boolean hasTrigger, Runnable assertion) {
-    if (hasTrigger) {
-      expectFailure(bugId, assertion);
-    } else {
-      assertion.run();
-    }
   }
 
   private void startPipeline(String steps) {

@@ -280,7 +280,7 @@ final class StreamCluster {
     simulation.runFor(Duration.ofSeconds(2));
     history.idleStartNanos = simulation.getNowNanos();
     do {
-      simulation.getServers().forEach(server -> server.stepClock(Duration.ofHours(25)));
+      simulation.skipTime(Duration.ofHours(25));
       simulation.runFor(Duration.ofSeconds(5));
       if (outputs.size() > checkedCount) {
         checkedCount = outputs.size();

@@ -76,7 +76,7 @@ final class WindowSimulationTest {
     simulation.runUntil(() -> runningClientCount == 0, Duration.ofMinutes(2));
     // Every key becomes idle. A further change could hide a lost window by emitting it.
     for (int windowIndex = 0; windowIndex < 2; windowIndex++) {
-      simulation.getServers().forEach(server -> server.stepClock(Duration.ofDays(3)));
+      simulation.skipTime(Duration.ofDays(3));
       simulation.runFor(Duration.ofMinutes(3));
     }
 
