@@ -2,7 +2,6 @@
 
 From independent tests of the fixes of 0.5.0, not reduced or not run:
 
-- A pause alone made a chained window's row late in one random pipeline.
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
 - The Java client's `send` refuses large longs after an edit of a field's type. Edits of a source overshoot `maxBacklog`.
 - InfluxDB series may multiply behind `resample`, and Protobuf `bytes` may fill a `string` as base64.

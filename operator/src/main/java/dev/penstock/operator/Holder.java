@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * an input has held across such a barrier counts as having arrived before it.
  */
 public interface Holder {
+  /** Unless an input lags, a row leaves at most about this long after it is due. */
+  long MAX_EMISSION_DELAY_NANOS = 2_000_000_000L;
+
   /**
    * Records that the barrier of {@code revision} may have moved keys to the junction from
    * elsewhere. Call it if the barrier opens, changes or closes an input flow whose stream has had

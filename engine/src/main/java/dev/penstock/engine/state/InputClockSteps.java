@@ -35,6 +35,17 @@ public final class InputClockSteps {
     return List.copyOf(steps);
   }
 
+  /** Returns the start of the steps that have skipped {@code timeNanos}, or else that time. */
+  public long findStepStartNanos(long timeNanos) {
+    long startNanos = timeNanos;
+    for (Outage step : steps.descendingSet()) {
+      if (step.startNanos() < startNanos && startNanos < step.endNanos()) {
+        startNanos = step.startNanos();
+      }
+    }
+    return startNanos;
+  }
+
   /** Returns the {@link Origin#clockStepNanos} of an entry that advances the stream's time. */
   public long computeStepNanos(long fromNanos, long toNanos) {
     long stepNanos = 0;

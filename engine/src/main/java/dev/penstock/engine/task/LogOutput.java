@@ -60,6 +60,7 @@ final class LogOutput implements TaskOutput {
   private final MemoryAdmission memory;
   private final StateEvictor evictor;
   private final WindowSweeper sweeper;
+  private final OverdueRows overdueRows;
   private final JunctionStream ownStream;
   private final StateHandover handover;
   private final Runnable wakeLanes;
@@ -102,6 +103,7 @@ final class LogOutput implements TaskOutput {
     memory = new MemoryAdmission(context.loop(), log, watermark);
     evictor = new StateEvictor(context.loop(), log);
     sweeper = new WindowSweeper(context.loop(), log.getStateAccount(), services);
+    overdueRows = new OverdueRows(context.loop(), state.getInputClockSteps());
     ownStream = new JunctionStream(context, log, share, services, lanes, wakeLanes);
     times = new TimeAlignment(context.loop(), state, watermark, lanes, ownStream, wakeLanes);
   }
@@ -520,11 +522,12 @@ final class LogOutput implements TaskOutput {
       results.appendAtInput(step, inputRowCount, result);
       return;
     }
+    long watermarkNanos = watermark.getLowWatermarkNanos(header.origin().partitionId());
     results.appendToOwnStream(
         header,
         inputRowCount,
         result,
-        watermark.getLowWatermarkNanos(header.origin().partitionId()),
+        overdueRows.limitTime(watermarkNanos, junctionState.getEarliestDueNanos()),
         step.getEntry().getRecordCount() == 0);
     services.requestDueTime();
     if (header.mark().revisions() != null) {

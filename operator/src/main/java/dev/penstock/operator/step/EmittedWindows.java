@@ -15,6 +15,7 @@ import dev.penstock.core.data.Provenance;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.data.TimeRanges;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ByteReader;
 import dev.penstock.operator.state.ByteWriter;
@@ -59,7 +60,9 @@ final class EmittedWindows {
           new Field("fields", FieldType.BYTES, false),
           new Field("aggregates", FieldType.BYTES, false));
 
-  private record Row(OpenWindow window, byte[] key, long incompleteUntilNanos, boolean isLate) {}
+  /** Without a lag, the row would have left by the ingest time {@code latestNanos}. */
+  private record Row(
+      OpenWindow window, byte[] key, long incompleteUntilNanos, boolean isLate, long latestNanos) {}
 
   private final WindowStep step;
   private final Junction.StateContext state;
@@ -78,6 +81,17 @@ final class EmittedWindows {
 
   /** Adds a window of {@code entry}. {@code originRow} is the input row that has emitted it. */
   void addWindow(OpenWindow window, KeyWindows entry, byte[] key, int originRow, boolean isLate) {
+    addWindow(window, entry, key, originRow, isLate, Long.MAX_VALUE);
+  }
+
+  /** As above, for an input row with the ingest time {@code rowNanos}. */
+  void addWindow(
+      OpenWindow window,
+      KeyWindows entry,
+      byte[] key,
+      int originRow,
+      boolean isLate,
+      long rowNanos) {
     long incompleteUntilNanos =
         history.getGapNanos() == 0
             ? entry.incompleteUntilNanos
@@ -104,8 +118,26 @@ final class EmittedWindows {
       }
     }
     fixedWidthKey = entry.fixedWidthKey;
-    rows.add(new Row(window, key, incompleteUntilNanos, isLate || window.isReordered));
+    rows.add(
+        new Row(
+            window,
+            key,
+            incompleteUntilNanos,
+            isLate || window.isReordered,
+            isLate ? rowNanos : Math.min(rowNanos, findLatestEmissionNanos(window, entry))));
     originRows.add(originRow);
+  }
+
+  /**
+   * The entry that finds a row due can be ahead by the lag of another input. With that time, the
+   * row's key would look idle downstream.
+   */
+  private long findLatestEmissionNanos(OpenWindow window, KeyWindows entry) {
+    long dueNanos = window.dueNanos;
+    if (dueNanos == 0 && entry.lastNanos != 0 && state.otherIngestorsNanos() != Long.MAX_VALUE) {
+      dueNanos = entry.lastNanos + step.timing().idleNanos();
+    }
+    return dueNanos == 0 ? Long.MAX_VALUE : dueNanos + Holder.MAX_EMISSION_DELAY_NANOS;
   }
 
   private void retainWindow(
@@ -160,7 +192,7 @@ final class EmittedWindows {
               step.timing().boundaries() == null ? window.isPartialRecord : isPartial,
               // A drain or split has the time of its input stream, which can precede a re-keyed
               // row.
-              Math.max(nowNanos, window.arrivalNanos),
+              Math.max(Math.min(nowNanos, row.latestNanos), window.arrivalNanos),
               getKind(),
               step.timing().isSort() ? window.startNanos : numbers[END][index]));
     }

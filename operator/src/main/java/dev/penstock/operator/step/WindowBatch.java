@@ -147,7 +147,8 @@ final class WindowBatch {
     RetainedWindows.prepareEntry(entry, step);
     emitWindows(entry, closer.removeOldParts(entry), row);
     if (!precedesSplit) {
-      emitWindows(entry, closer.removeDueWindows(entry, lastNanos, closer.progressNanos), row);
+      long untilNanos = Math.min(closer.progressNanos, getRowNanos(row));
+      emitWindows(entry, closer.removeDueWindows(entry, lastNanos, untilNanos), row);
     }
     if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
       attempt.deferWrite(entry::deleteLoadedPages);
@@ -214,7 +215,8 @@ final class WindowBatch {
       advanceWatermark(
           entry,
           row,
-          laggingInputNanos != 0 && nowNanos < closer.getIdleFromNanos(entry.partitionId, laggingInputNanos)
+          laggingInputNanos != 0
+                  && nowNanos < closer.getIdleFromNanos(entry.partitionId, laggingInputNanos)
               ? laggingInputNanos
               : 0);
     }
@@ -482,7 +484,17 @@ final class WindowBatch {
       AllocationBudget.chargeBytes(window.fieldsReference == null ? 0 : window.getFieldBytes());
     }
     emitted.addWindow(
-        window, entry, keys.copyKey(keys.getGroup(row)), input.originRows()[row], isLate);
+        window,
+        entry,
+        keys.copyKey(keys.getGroup(row)),
+        input.originRows()[row],
+        isLate,
+        isRekeyed ? nowNanos : getRowNanos(row));
+  }
+
+  /** After a lag upstream, the rows of one batch can span a long ingest time. */
+  private long getRowNanos(int row) {
+    return Math.max(input.origin().ingestTimeNanos(), input.getIngestTimeNanos(row));
   }
 
   private void storeEntries() {

@@ -24,7 +24,7 @@ final class ClockStepTest {
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
-  /** A path has a keyed relay for K, a replicated relay for R and a window of 1 s for W. */
+  /** A path has a keyed relay for K, a replicated relay for R, a sort for S and a window for W. */
   @ParameterizedTest
   @CsvSource({
     "'', 1, a, data-1",
@@ -65,6 +65,21 @@ final class ClockStepTest {
 
     assertThat(listValues("time")).containsExactly(10_000_000_000L, 20_000_000_000L);
     assertThat(cluster.members.readDeadLetters("p.step")).isEmpty();
+  }
+
+  /** The sort has deferred the key {@code other} to a time inside the step. */
+  @Test
+  void passesAStepOnThroughASortWithADueKey() {
+    startGraph("S", 1, "ab", SESSION);
+    cluster.appendTimes("p.a", 0);
+    runFor(15);
+    cluster.appendRecords("p.a", List.of("other"));
+    stepClocks("all");
+    runFor(20);
+    cluster.appendTimes("p.a", 10);
+    runFor(100);
+
+    assertThat(listValues("recordCount")).containsExactlyInAnyOrder(1L, 2L);
   }
 
   @ParameterizedTest
@@ -153,6 +168,8 @@ final class ClockStepTest {
           switch (path.charAt(index)) {
             case 'K' -> "'kind': 'relay', 'key': 'key', 'partitions': 2";
             case 'R' -> "'kind': 'relay', 'durability': 'replicated'";
+            case 'S' ->
+                "'kind': 'junction', 'steps': [{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1h', 'maxHoldTime': '10s'}}]";
             default ->
                 "'kind': 'junction', 'steps': [{'window': {'time': 'time', 'size': '1s', 'idleTimeout': '2s'}}]";
           };

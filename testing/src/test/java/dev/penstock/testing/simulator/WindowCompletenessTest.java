@@ -258,6 +258,64 @@ final class WindowCompletenessTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"p.clean, sort", "p.sorted, sort", "p.clean, chain", "p.clean, relay"})
+  void keepsASessionWholeWhileAPauseHoldsItsRecordsUpstream(String pausedId, String path) {
+    String sort = "{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1h'}}";
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("clean", "'b'", ""),
+        createJunction("sorted", "'a', 'clean'", sort),
+        path.equals("relay")
+            ? createNode("p.next", "data-3", "'kind': 'relay', 'key': 'key', 'inputs': ['sorted']")
+            : createJunction("next", "'sorted'", path.equals("chain") ? sort : ""),
+        createJunction(
+            "minutes", "'next'", "{'window': {'time': 'time', 'gap': '5s', 'idleTimeout': '12s'}}"));
+    for (long second = 0; second < 45; second++) {
+      if (second == 10 || second == 35) {
+        cluster.setPaused(pausedId, second == 10);
+      }
+      cluster.appendTimes("p.a", second);
+      // Behind a keyed relay, the session would wait for the held records of any key.
+      if (!path.equals("relay")) {
+        cluster.appendRecords("p.b", List.of("other"));
+      }
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(cluster.getOutputs()).isEmpty();
+    cluster.appendTimes("p.a", 100, 102, 104, 106);
+    assertThat(awaitWindows()).containsExactly("45 false");
+  }
+
+  /** The window of {@code silent} becomes idle during the pause, in a partition that has no lag. */
+  @ParameterizedTest
+  @ValueSource(strings = {"p.clean", "p.quarters"})
+  void holdsARekeyedWindowForARowThatAPauseHasKeptUpstream(String pausedId) {
+    startGraph(
+        createNode("p.b", "data-2", INGESTOR),
+        createJunction("clean", "'b'", ""),
+        createJunction(
+            "quarters",
+            "'a', 'clean'",
+            MINUTE.replace("60s", "15s").replace("1h", "14s") + ", {'set': {'feeder': 1}}"),
+        createNode("p.spread", "data-3", "'kind': 'relay', 'key': 'feeder', 'inputs': ['quarters']"),
+        createJunction("minutes", "'spread'", MINUTE.replace("1h", "25s")));
+    cluster.appendRecords("p.a", List.of("silent"));
+    cluster.appendTimes("p.a", 0, 60, 75);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.setPaused(pausedId, true);
+    for (long second = 0; second < 40; second++) {
+      cluster.appendTimes("p.a", 76);
+      cluster.appendTimes("p.b", 76);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    cluster.setPaused(pausedId, false);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getOutputs()).isNotEmpty().noneMatch(output -> output.id().endsWith("/late"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"p.minutes, false", "p.minutes, true", "p.clean, false", "p.clean, true"})
   void keepsTheOutputsOfABacklogWhenAnotherIngestorIsConnected(String pausedId, boolean sendsKey) {
     String steps =
