@@ -10,13 +10,15 @@ by ingestor.
 ingestor, and downstream. They are `PlanSummary.waits` and not `gates`, because replays read a gate as a barrier. Holding `south` at the input of the
 relay was considered and not built: it would stop the time of the relay, and so its windows, and `south` at healthy sinks.
 
-**Test.** The two tests of the scope in `IngestorReplacementTest`.
+That only announced the wait. Now the segment also stores the ingestors whose keys no predecessor can have passed on (`WaitExemptions`), and passes their records while its gate is closed (`GateBypass`).
+It stops at the first record of another ingestor, or the first window. A pause that holds the backlog of `south` also holds its new records, so `north` continues.
 
-**Cost.** `north` still waits. The `planHash` omits these flows, because they depend on backlogs: a change between the dry run and the commit can add
-some.
+**What must wait.** If a new record of `south` enters the stream before the backlog has left, the later ones of `north` wait behind it, as the plan announces. Delivering them first would break the stream's one order for all consumers.
+A `window`, `sort` or keyed relay that reads the stream waits as a whole, because its own barrier awaits the backlog.
 
-**Still open.** `IngestorReplacementTest.delaysNoOtherIngestorOfAStreamThatAPausedOneJoins` is an expected failure. Two more designs were considered, and neither was built.
-Delivering the rows of `north` ahead of those of `south` breaks the relay's one order for all consumers. Waiting only from the first row of `south` on keeps that order, and
-suffices while the pause also holds the new rows of `south`. It needs each segment to store the ingestors that none of its predecessors concerns.
+**Test.** `IngestorReplacementTest`: the two tests of the scope, `delaysNoOtherIngestorOfAStreamThatAPausedOneJoins` and `holdsAStreamFromTheFirstRecordOfAReplacingIngestor`.
+
+**Cost.** The `planHash` omits these flows, because they depend on backlogs: a change between the dry run and the commit can add
+some. A redirect to the same sink ends the exemptions, and so does the departure of an ingestor while a wait lasts.
 
 **Why no generator reached it.** No simulated run compares delays with the scope behind a stream.

@@ -187,6 +187,7 @@ public sealed interface SliceItem {
    * @param committedNanos for a stateful junction, when {@code openRevision} committed; otherwise,
    *     or if that is unknown, 0
    * @param closesWaitCycle whether its predecessors can wait for the held rows of older segments
+   * @param exemptIngestorKeys the ingestors whose records need not wait for its predecessors
    */
   record Segment(
       long openRevision,
@@ -199,7 +200,8 @@ public sealed interface SliceItem {
       long omittedRevision,
       long alignedRevision,
       long committedNanos,
-      boolean closesWaitCycle) {
+      boolean closesWaitCycle,
+      List<Long> exemptIngestorKeys) {
     public boolean closed() {
       return closeRevision != 0;
     }

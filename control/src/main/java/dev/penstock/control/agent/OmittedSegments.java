@@ -205,7 +205,8 @@ final class OmittedSegments {
               Objects.equals(lastRevision, entry.previousRevision) ? 0 : entry.previousRevision,
               segment.alignedRevision(),
               segment.committedNanos(),
-              segment.closesWaitCycle()));
+              segment.closesWaitCycle(),
+              segment.exemptIngestorKeys()));
     }
     return new SliceItem.Flow(
         flow.nodeKey(),

@@ -165,7 +165,8 @@ final class FlowRenderer {
         segment.hasPredecessors()
             && segment.version().destination() != null
             && flow.readsJunctionStream()
-            && new WaitCycles(state).closesCycle(flow, segment));
+            && new WaitCycles(state).closesCycle(flow, segment),
+        segment.exemptIngestorKeys());
   }
 
   /**

@@ -62,6 +62,8 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
    *     without a discard, and has therefore dropped the records that fail
    * @param inheritedRevisions for each stream that it awaits only because an earlier segment does,
    *     by key, the opening revision of that segment
+   * @param exemptIngestorKeys the ingestors of a junction's or relay's stream whose records need
+   *     not wait for the predecessors
    */
   public record Segment(
       long openRevision,
@@ -70,14 +72,23 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
       List<SegmentId> predecessors,
       List<String> overtakenAt,
       boolean consumed,
-      Map<Long, Long> inheritedRevisions) {
+      Map<Long, Long> inheritedRevisions,
+      List<Long> exemptIngestorKeys) {
     public Segment(
         long openRevision,
         long closeRevision,
         Version version,
         List<SegmentId> predecessors,
         List<String> overtakenAt) {
-      this(openRevision, closeRevision, version, predecessors, overtakenAt, false, Map.of());
+      this(
+          openRevision,
+          closeRevision,
+          version,
+          predecessors,
+          overtakenAt,
+          false,
+          Map.of(),
+          List.of());
     }
 
     public boolean isClosed() {
@@ -97,12 +108,13 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
     }
 
     public Segment withPredecessors(List<SegmentId> ids) {
-      return withPredecessors(ids, inheritedRevisions);
+      return withPredecessors(ids, inheritedRevisions, List.of());
     }
 
-    Segment withPredecessors(List<SegmentId> ids, Map<Long, Long> inherited) {
+    Segment withPredecessors(
+        List<SegmentId> ids, Map<Long, Long> inherited, List<Long> exemptKeys) {
       return new Segment(
-          openRevision, closeRevision, version, ids, overtakenAt, consumed, inherited);
+          openRevision, closeRevision, version, ids, overtakenAt, consumed, inherited, exemptKeys);
     }
 
     /** Returns the revision by which the awaited segments of a predecessor's stream have closed. */
@@ -112,7 +124,14 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
 
     Segment withClose(long revision) {
       return new Segment(
-          openRevision, revision, version, predecessors, overtakenAt, consumed, inheritedRevisions);
+          openRevision,
+          revision,
+          version,
+          predecessors,
+          overtakenAt,
+          consumed,
+          inheritedRevisions,
+          exemptIngestorKeys);
     }
 
     /** A repair that moves the segment to a destination has accepted the order there. */
@@ -128,7 +147,8 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           predecessors,
           others,
           consumed,
-          inheritedRevisions);
+          inheritedRevisions,
+          exemptIngestorKeys);
     }
 
     Segment withOvertakenAt(List<String> destinations) {
@@ -139,7 +159,8 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           predecessors,
           destinations,
           consumed,
-          inheritedRevisions);
+          inheritedRevisions,
+          exemptIngestorKeys);
     }
 
     public Segment withConsumed() {
@@ -150,7 +171,8 @@ public record FlowRecord(FlowId id, String ingestorId, int partitionCount, List<
           predecessors,
           overtakenAt,
           true,
-          inheritedRevisions);
+          inheritedRevisions,
+          exemptIngestorKeys);
     }
   }
 

@@ -70,12 +70,14 @@ public final class PredecessorFinder {
   private final Map<String, Set<String>> aliasesByDomain = new HashMap<>();
   private final IngestorDepartures departures;
   private final StreamMoves streamMoves;
+  private final WaitExemptions exemptions;
 
   public PredecessorFinder(ControlState state) {
     this.state = state;
     flows = state.flows;
     departures = new IngestorDepartures(state);
     streamMoves = new StreamMoves(state);
+    exemptions = new WaitExemptions(state);
   }
 
   /** Returns the groups of all ingestors that have a closed segment in the domain or an alias. */
@@ -144,7 +146,8 @@ public final class PredecessorFinder {
 
   /**
    * Returns {@code flow} with the predecessors that its segments from {@code startIndex} on need,
-   * or null if they have all of them.
+   * or null if they have all of them. A repair orders a flow from index 0, and exempts no ingestor,
+   * because it can have brought any backlog to the destination.
    */
   public @Nullable FlowRecord addPredecessors(FlowRecord flow, int startIndex) {
     List<FlowRecord.Segment> segments = null;
@@ -153,7 +156,8 @@ public final class PredecessorFinder {
           flow.isContinued(index - 1)
               ? Objects.requireNonNullElse(segments, flow.segments()).get(index - 1)
               : null;
-      FlowRecord.Segment extended = extendPredecessors(flow, previous, flow.segments().get(index));
+      FlowRecord.Segment extended =
+          extendPredecessors(flow, previous, flow.segments().get(index), startIndex > 0);
       if (extended != null) {
         segments = segments == null ? new ArrayList<>(flow.segments()) : segments;
         segments.set(index, extended);
@@ -164,7 +168,10 @@ public final class PredecessorFinder {
 
   /** Returns null if {@code segment} needs no further predecessor. */
   private FlowRecord.@Nullable Segment extendPredecessors(
-      FlowRecord flow, FlowRecord.@Nullable Segment previous, FlowRecord.Segment segment) {
+      FlowRecord flow,
+      FlowRecord.@Nullable Segment previous,
+      FlowRecord.Segment segment,
+      boolean isCommit) {
     OrderGroup group = flows.findGroup(flow, segment);
     if (group == null) {
       return null;
@@ -188,17 +195,29 @@ public final class PredecessorFinder {
         }
       }
     }
-    for (SegmentId id : findPredecessorIds(flow, previous, segment, group)) {
+    boolean inheritsWaits = !idsByIngestor.isEmpty();
+    List<SegmentId> addedIds = findPredecessorIds(flow, previous, segment, group);
+    for (SegmentId id : addedIds) {
       long streamKey = id.flowId().ingestorKey();
       idsByIngestor.putIfAbsent(streamKey, id);
       inheritedRevisions.remove(streamKey);
     }
+    List<Long> exemptKeys =
+        isCommit
+                && previous != null
+                && storedCount == 0
+                && !idsByIngestor.isEmpty()
+                && flow.readsJunctionStream()
+            ? exemptions.findExemptKeys(flow, previous, segment, addedIds, inheritsWaits)
+            : List.of();
     return idsByIngestor.size() == storedCount
+            && exemptKeys.equals(segment.exemptIngestorKeys())
             && inheritedRevisions.equals(segment.inheritedRevisions())
         ? null
         : segment.withPredecessors(
             List.copyOf(idsByIngestor.values()),
-            inheritedRevisions.isEmpty() ? Map.of() : inheritedRevisions);
+            inheritedRevisions.isEmpty() ? Map.of() : inheritedRevisions,
+            exemptKeys);
   }
 
   /** Returns whether a predecessor in {@code group} or an alias has closed by {@code revision}. */

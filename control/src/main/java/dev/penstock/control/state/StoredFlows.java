@@ -113,7 +113,8 @@ public record StoredFlows(List<FlowNode> templates, List<byte[]> blocks) {
               segment.predecessors(),
               segment.overtakenAt(),
               segment.consumed(),
-              segment.inheritedRevisions()));
+              segment.inheritedRevisions(),
+              segment.exemptIngestorKeys()));
     }
     return flow.withSegments(segments);
   }

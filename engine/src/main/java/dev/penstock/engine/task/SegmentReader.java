@@ -53,6 +53,7 @@ final class SegmentReader {
   private final CursorKey key;
   private final String signature;
   private final Gate gate;
+  private final GateBypass bypass;
   private final StepEvaluator evaluator;
   private InputMerger inputs;
   private State state = State.COMPILING;
@@ -69,13 +70,6 @@ final class SegmentReader {
   private long firstDeferredNumber = Long.MAX_VALUE;
 
   private boolean awaitsPredecessors;
-
-  /** Whether the gate is closed, but the steps that depend on nothing that it awaits may pass. */
-  private boolean bypassesGate;
-
-  /** Whether the output has admitted the segment. Valid while {@link #bypassesGate}. */
-  private boolean isAligned;
-
   private boolean hasDeferralDelayExpired;
   private boolean hasUncommittedMarks;
   private long closedNanos;
@@ -91,6 +85,7 @@ final class SegmentReader {
     key = context.createKey(openRevision);
     repair = new SegmentRepair(context.task().repair(), key);
     gate = new Gate(context.server(), context.task().nodeId(), key, context.wake());
+    bypass = new GateBypass(lane, output, key);
     inputs = context.createMerger();
     evaluator =
         new StepEvaluator(
@@ -342,19 +337,14 @@ final class SegmentReader {
     // depend on this one through the gate of another lane.
     boolean isRepeated = output.hasClosedSegment(partitionId, openRevision);
     if (!gate.isOpen()) {
-      SliceItem.Segment known = findSliceSegment();
-      isAligned = isRepeated || output.admitsSegment(current, partitionId, openRevision);
-      bypassesGate =
-          !isAligned
-              && output.admitsUnalignedSegment(current, partitionId, openRevision)
-              && gate.canOpen(known, lane.getActiveRevision(), ignoresPredecessors(current));
-      if (!isAligned && !bypassesGate) {
+      boolean isAligned = isRepeated || output.admitsSegment(current, partitionId, openRevision);
+      boolean ignoresPredecessors = ignoresPredecessors(current);
+      if (!(isAligned
+              && gate.tryOpen(findSliceSegment(), lane.getActiveRevision(), ignoresPredecessors))
+          && !bypass.update(current, gate, isAligned, ignoresPredecessors)) {
         // A new flow first passes its opening barrier, because eviction needs its time.
-        return awaitsPredecessors || output.hasPassedBarrier(partitionId, openRevision);
-      }
-      if (isAligned
-          && !gate.tryOpen(known, lane.getActiveRevision(), ignoresPredecessors(current))) {
-        return awaitsPredecessors;
+        return awaitsPredecessors
+            || (!isAligned && output.hasPassedBarrier(partitionId, openRevision));
       }
     }
     return (lane.isPaused() && output.hasPassedBarrier(partitionId, openRevision))
@@ -365,13 +355,10 @@ final class SegmentReader {
 
   /** Returns whether {@code step} may pass although the gate is closed. */
   private boolean tryBypassGate(Program current, Step step, boolean isOwn) {
-    if (!bypassesGate) {
+    if (!bypass.isEnabled()) {
       return false;
     }
-    boolean isAdmitted =
-        !isOwn
-            || isAligned
-            || output.admitsUnalignedStep(current, key.partitionId(), key.openRevision(), step);
+    boolean isAdmitted = !isOwn || bypass.admitsStep(current, step);
     if (!isAdmitted) {
       // The awaited lanes may need the task's loan.
       inputs.releaseLoans();

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static dev.penstock.testing.simulator.SequencedCluster.renameIngestor;
@@ -16,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An ingestor with a backlog gets a successor, while the keyed relays {@code first} and {@code
@@ -86,28 +86,61 @@ final class IngestorReplacementTest {
     assertThat(planIngestorsInScope(addition)).containsExactly("p.next");
   }
 
-  @Test
-  void delaysNoOtherIngestorOfAStreamThatAPausedOneJoins() {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "edit", "failover", "state"})
+  void delaysNoOtherIngestorOfAStreamThatAPausedOneJoins(String variant) {
     String relay = "'kind': 'relay', 'key': 'key', 'inputs': [%s]";
+    String junction = "'kind': 'junction', 'inputs': [%s], 'steps': [%s]";
+    String steps = variant.equals("state") ? "{'state': {'n': {'initial': 0, 'update': 1}}}" : "";
     ScriptedCluster scripted = cluster.scripted;
     cluster.applyChange(
         createNode("p.north", "data-1", ScriptedCluster.INGESTOR),
         createNode("p.south", "data-1", ScriptedCluster.INGESTOR),
-        createNode("p.clean", "data-2", "'kind': 'junction', 'inputs': ['south'], 'steps': []"),
-        createNode("p.spread", "data-3", relay.formatted("'north'")),
-        SequencedCluster.createEmitter("p.out", "data-4", "spread', 'clean", 1));
+        createNode("p.clean", "data-2", junction.formatted("'south'", "")),
+        createNode("p.check", "data-2", junction.formatted("'north'", "")),
+        createNode("p.spread", "data-3", relay.formatted("'check'")),
+        createNode("p.merge", "data-4", junction.formatted("'spread', 'clean'", steps)),
+        SequencedCluster.createEmitter("p.out", "data-4", "merge", 1));
     scripted.setPaused("p.clean", true);
-    scripted.appendRecords("p.south", List.of("south"));
+    scripted.appendRecords("p.south", List.of("earlier"));
     cluster.applyChange(
-        createNode("p.spread", "data-3", relay.formatted("'north', 'clean'")),
-        SequencedCluster.createEmitter("p.out", "data-4", "spread", 1));
+        createNode("p.spread", "data-3", relay.formatted("'check', 'clean'")),
+        createNode("p.merge", "data-4", junction.formatted("'spread'", steps)));
+    scripted.appendRecords("p.south", List.of("later"));
+    if (variant.equals("edit")) {
+      cluster.applyChange(
+          createNode("p.check", "data-2", junction.formatted("'north'", "{'filter': true}")));
+    } else if (variant.equals("failover")) {
+      cluster.simulation.getServer("data-4").kill();
+    }
     scripted.appendRecords("p.north", List.of("north"));
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-    int countDuringPause = scripted.getOutputs().size();
-    scripted.setPaused("p.clean", false);
 
-    assertThat(scripted.getOutputs()).hasSize(2);
-    expectFailure("audit-6", () -> assertThat(countDuringPause).isOne());
+    assertThat(awaitValues("key")).containsExactly("north");
+    scripted.setPaused("p.clean", false);
+    assertThat(awaitValues("key")).containsExactly("north", "earlier", "later");
+  }
+
+  @Test
+  void holdsAStreamFromTheFirstRecordOfAReplacingIngestor() {
+    createBacklog("out");
+    applyWithDeletion(createPath("p.next", "first"));
+
+    cluster.appendRecords("p.north", 1);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.appendRecords("p.next", 1);
+
+    // The emitters of both relays deliver the records of p.north.
+    assertThat(awaitValues("seq")).hasSize(2 * SequencedCluster.KEY_COUNT).containsOnly(5L);
+    cluster.stalledDestinations.clear();
+    assertThat(awaitValues("seq").stream().filter(seq -> !seq.equals(5L)).distinct())
+        .containsExactly(0L, 1L, 2L, 3L, 4L, 6L);
+  }
+
+  private List<Object> awaitValues(String field) {
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return cluster.scripted.getOutputs().stream()
+        .map(output -> output.fields().get(field))
+        .toList();
   }
 
   private void createBacklog(String consumer) {

@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 
 /** A scripted cluster whose records are numbered in the field {@code seq}, for tests of order. */
 final class SequencedCluster {
-  private static final int KEY_COUNT = 6;
+  static final int KEY_COUNT = 6;
   private static final Schema SCHEMA =
       Schema.of(new Field("key", FieldType.STRING, false), new Field("seq", FieldType.INT, false));
 

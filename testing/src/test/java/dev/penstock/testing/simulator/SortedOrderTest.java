@@ -583,9 +583,23 @@ final class SortedOrderTest {
     cluster.appendTimes("p.border", 500);
     cluster.appendTimes("p.b", 5);
     moveBorderToSouth();
-    cluster.appendTimes("p.b", 3, 100);
+    cluster.appendTimes("p.border", 3);
+    cluster.appendTimes("p.b", 100);
 
     assertThat(awaitSeconds()).containsExactly(500L, 3L, 5L, 100L);
+  }
+
+  @Test
+  void passesTheRecordsOfAnUnmovedIngestorWhileTheSinkWaitsForAnotherSort() {
+    createTwoSorts();
+    cluster.appendTimes("p.border", 500);
+    cluster.appendTimes("p.b", 5);
+    moveBorderToSouth();
+    cluster.appendTimes("p.b", 3, 100);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listSeconds()).containsExactly(3L, 5L);
+    assertThat(awaitSeconds()).containsExactlyInAnyOrder(3L, 5L, 100L, 500L);
   }
 
   @Test
@@ -594,9 +608,9 @@ final class SortedOrderTest {
     cluster.appendTimes("p.a", 500);
     moveBorderToSouth();
     cluster.appendTimes("p.a", 550);
-    cluster.appendTimes("p.b", 5);
+    cluster.appendTimes("p.border", 5);
     applyChange(createJunction("both", "'north', 'south'", FILTER));
-    cluster.appendTimes("p.b", 3, 100);
+    cluster.appendTimes("p.border", 3, 100);
     cluster.appendTimes("p.a", 570);
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
