@@ -11,7 +11,18 @@ So it did after a removal of the step, a rename and its return.
 
 **Cost.** Such a change is planned twice, and the first windows of every key in the new junction are partial.
 
-**Open.** A window that a later change adds under another id is not related to the former one, because the history has no destinations of a discarded window. No fix was attempted.
+**Tests.** `WindowCompletenessTest.marksTheRestOfASplitWindowAsPartialInAnotherJunctionOfItsSink`, `marksTheRestOfASplitWindowAsPartialInARenamedJunction` and `marksTheRestOfASplitWindowAsPartialInAJunctionOfALaterChange`.
 
-**Tests.** `WindowCompletenessTest.marksTheRestOfASplitWindowAsPartialInAnotherJunctionOfItsSink` and `marksTheRestOfASplitWindowAsPartialInARenamedJunction`.
-Expected failure: `marksTheRestOfASplitWindowAsPartialInAJunctionOfALaterChange`.
+## An ingestor that returns under another name
+
+A new ingestor counted as having had records only if the same change deleted one, or if it had a deleted one's name. Added by a later change under another name, it gave complete windows beside the parts of its predecessor.
+
+**Fix.** It also counts if a deleted ingestor that fed windows within a day was in its pipeline, or had one of its sinks (`FormerWindows`). Its first barrier carries that.
+
+**Test.** `marksTheRestOfASplitWindowAsPartialBehindALaterIngestorOfItsPipelineOrSink`. The generators delete and add an ingestor in one change.
+
+**Cost.** A backfill into such an ingestor is partial. In another pipeline, the `sink` must be written the same way.
+
+**Open.** The doubt about a moved key ends `maxClockSkew` after the change, by the new window's own value. A former window with a larger value can have had later records.
+The planner could store the largest former value in each barrier, but the window may have been deleted any number of changes earlier. That was not built, and [guarantees](../docs/guarantees.md#rules) states the assumption.
+`completesNoWindowThatAFormerOneWithALargerSkewHasHad` is an expected failure.

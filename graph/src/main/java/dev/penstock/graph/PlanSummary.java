@@ -156,7 +156,11 @@ public record PlanSummary(
     /** A sort releases its records at the change. */
     DRAIN,
     /** A sort keeps its records, and will release each under its own revision. */
-    HOLD
+    HOLD;
+
+    public boolean concernsSort() {
+      return this == DRAIN || this == HOLD;
+    }
   }
 
   /**

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param flows one element for each other node whose flow from this ingestor is in scope
  * @param sharingNodeKeys the emitters, in scope or not, that are members of a {@link SharedSink}
  * @param streams the barriers of the junctions downstream
+ * @param followsWindows whether it starts an ingestor that can get the remaining records of windows
+ *     which a deleted one has fed
  */
 public record Barrier(
     long revision,
@@ -23,14 +25,16 @@ public record Barrier(
     @Nullable IngestorLogic ingestor,
     List<FlowChange> flows,
     List<Long> sharingNodeKeys,
-    List<JunctionChange> streams) {
+    List<JunctionChange> streams,
+    boolean followsWindows) {
   public Barrier(
       long revision, long ingestorKey, @Nullable IngestorLogic ingestor, List<FlowChange> flows) {
-    this(revision, ingestorKey, ingestor, flows, List.of(), List.of());
+    this(revision, ingestorKey, ingestor, flows, List.of(), List.of(), false);
   }
 
   public Barrier withFlows(List<FlowChange> newFlows) {
-    return new Barrier(revision, ingestorKey, ingestor, newFlows, sharingNodeKeys, streams);
+    return new Barrier(
+        revision, ingestorKey, ingestor, newFlows, sharingNodeKeys, streams, followsWindows);
   }
 
   /** Returns the barrier of a junction downstream, which carries the others on, or null. */
@@ -66,7 +70,7 @@ public record Barrier(
       boolean gainsIngestor,
       List<SourceChange> sourceChanges) {
     public Barrier createBarrier(long revision, List<JunctionChange> streams) {
-      return new Barrier(revision, nodeKey, null, flows, sharingNodeKeys, streams);
+      return new Barrier(revision, nodeKey, null, flows, sharingNodeKeys, streams, false);
     }
   }
 

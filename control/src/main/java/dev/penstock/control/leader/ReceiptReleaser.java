@@ -5,7 +5,6 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.ReceiptHolders;
 import dev.penstock.graph.FlowNode;
-import dev.penstock.graph.PlanSummary;
 import dev.penstock.slice.Report;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,8 +23,6 @@ import java.util.stream.Stream;
 final class ReceiptReleaser {
   private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int MAX_HOLDER_COUNT = 4096;
-  private static final Set<PlanSummary.WindowEffect> SORT_EFFECTS =
-      Set.of(PlanSummary.WindowEffect.HOLD, PlanSummary.WindowEffect.DRAIN);
 
   private final LeaderContext context;
   private final ControlState state;
@@ -88,7 +85,7 @@ final class ReceiptReleaser {
       state.getHistory().copyCommittedAfter(scannedRevision).stream()
           .flatMap(change -> Stream.ofNullable(change.view().plan()))
           .flatMap(plan -> plan.windows().stream())
-          .filter(windows -> !SORT_EFFECTS.contains(windows.effect()))
+          .filter(windows -> !windows.effect().concernsSort())
           .forEach(windows -> windowIngestorKeys.addAll(windows.ingestorKeys()));
       Set<Long> formerKeys = new HashSet<>(state.getGraph().mapFormerKeys().keySet());
       for (ReceiptHolders.ReceiptHolder holder : state.getReceiptHolders().getAll()) {

@@ -1,5 +1,6 @@
 package dev.penstock.control.state;
 
+import com.google.common.base.Suppliers;
 import com.google.common.graph.Traverser;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.slice.Barrier;
@@ -8,11 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Creates the barriers of one revision from a state that already has its nodes and segments. */
 public final class BarrierFactory {
   private final ControlState state;
   private final long revision;
+  private final Supplier<FormerWindows> formerWindows;
   private final Map<Long, List<Barrier.FlowChange>> changesByStream = new HashMap<>();
   private final Map<Long, Barrier.JunctionChange> barriersByJunction = new HashMap<>();
 
@@ -23,6 +26,7 @@ public final class BarrierFactory {
       ControlState state, long revision, GraphEdit edit, List<StreamChange> streams) {
     this.state = state;
     this.revision = revision;
+    formerWindows = Suppliers.memoize(() -> new FormerWindows(state));
     addFlowChanges(edit.flows());
     streams.forEach(this::addStream);
     for (GraphEdit.FlowEdit flow : edit.flows()) {
@@ -38,13 +42,15 @@ public final class BarrierFactory {
     Traverser.<Long>forGraph(junctionKeysByInput::get)
         .breadthFirst(junctionKeysByInput.get(ingestorKey))
         .forEach(key -> streams.add(Objects.requireNonNull(barriersByJunction.get(key))));
+    NodeRecord ingestor = state.getNode(ingestorKey);
     return new Barrier(
         revision,
         ingestorKey,
-        state.getNode(ingestorKey).createIngestorLogic(),
+        ingestor.createIngestorLogic(),
         changesByStream.getOrDefault(ingestorKey, List.of()),
         state.sharedSinks.findMemberKeys(ingestorKey),
-        streams);
+        streams,
+        ingestor.activeRevision() == 0 && formerWindows.get().mayPrecede(ingestor.definition()));
   }
 
   private void addStream(StreamChange stream) {

@@ -190,7 +190,8 @@ public final class Activation {
           change,
           partition,
           () -> {
-            if (change.barriers().stream().anyMatch(other -> other.ingestor() == null)) {
+            if (barrier.followsWindows()
+                || change.barriers().stream().anyMatch(other -> other.ingestor() == null)) {
               partition.getWriter().markAsReplacement();
             }
             partition.appendBarrier(barrier, onDurable);

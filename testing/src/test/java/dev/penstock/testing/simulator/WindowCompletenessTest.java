@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -269,7 +270,9 @@ final class WindowCompletenessTest {
             ? createNode("p.next", "data-3", "'kind': 'relay', 'key': 'key', 'inputs': ['sorted']")
             : createJunction("next", "'sorted'", path.equals("chain") ? sort : ""),
         createJunction(
-            "minutes", "'next'", "{'window': {'time': 'time', 'gap': '5s', 'idleTimeout': '12s'}}"));
+            "minutes",
+            "'next'",
+            "{'window': {'time': 'time', 'gap': '5s', 'idleTimeout': '12s'}}"));
     for (long second = 0; second < 45; second++) {
       if (second == 10 || second == 35) {
         cluster.setPaused(pausedId, second == 10);
@@ -298,7 +301,8 @@ final class WindowCompletenessTest {
             "quarters",
             "'a', 'clean'",
             MINUTE.replace("60s", "15s").replace("1h", "14s") + ", {'set': {'feeder': 1}}"),
-        createNode("p.spread", "data-3", "'kind': 'relay', 'key': 'feeder', 'inputs': ['quarters']"),
+        createNode(
+            "p.spread", "data-3", "'kind': 'relay', 'key': 'feeder', 'inputs': ['quarters']"),
         createJunction("minutes", "'spread'", MINUTE.replace("1h", "25s")));
     cluster.appendRecords("p.a", List.of("silent"));
     cluster.appendTimes("p.a", 0, 60, 75);
@@ -312,7 +316,9 @@ final class WindowCompletenessTest {
     cluster.setPaused(pausedId, false);
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(cluster.getOutputs()).isNotEmpty().noneMatch(output -> output.id().endsWith("/late"));
+    assertThat(cluster.getOutputs())
+        .isNotEmpty()
+        .noneMatch(output -> output.id().endsWith("/late"));
   }
 
   @ParameterizedTest
@@ -554,6 +560,27 @@ final class WindowCompletenessTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"p, 1, true", "p, 2, true", "q, 1, true", "q, 2, false"})
+  void marksTheRestOfASplitWindowAsPartialBehindALaterIngestorOfItsPipelineOrSink(
+      String pipeline, int destination, boolean isPartial) {
+    startGraph(createJunction("minutes", "'a'", MINUTE));
+    cluster.appendTimes("p.a", 60, 61, 62);
+    cluster.applyChange(Stream.of("p.a", "p.minutes", "p.out").map(Operation::delete).toList());
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.applyChange(
+        List.of(
+            createNode(pipeline + ".b", "data-2", INGESTOR),
+            createNode(
+                pipeline + ".next",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['b'], 'steps': [" + MINUTE + "]"),
+            SequencedCluster.createEmitter(pipeline + ".sink", "data-3", "next", destination)));
+    cluster.appendTimes(pipeline + ".b", 63, 64, 120);
+
+    assertThat(awaitWindows()).containsExactly("3 true", "2 " + isPartial);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void marksTheRestOfAKeptWindowAsPartialAfterItsIngestorIsRestored(boolean isRepartitioned) {
     startGraph(createJunction("minutes", "'a'", MINUTE), createNode("p.b", "data-2", INGESTOR));
@@ -570,6 +597,25 @@ final class WindowCompletenessTest {
     cluster.appendTimes("p.a", 63, 64, 120);
 
     assertThat(awaitWindows()).containsExactly("3 true", "2 true");
+  }
+
+  @Test
+  void completesNoWindowThatAFormerOneWithALargerSkewHasHad() {
+    String window = "{'window': {'time': 'time', 'size': '1s', 'maxClockSkew': '%ds'}}";
+    long second = START_EPOCH_SECONDS + 60;
+    startGraph(createJunction("minutes", "'a'", window.formatted(600)));
+    cluster.appendTimes("p.a", second);
+    cluster.applyChange(
+        List.of(
+            Operation.delete("p.minutes"),
+            createJunction("next", "'a'", window.formatted(1)),
+            createEmitter("next", 1)));
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    cluster.appendTimes("p.a", second - 10, second, second + 1);
+    List<String> windows = awaitWindows();
+
+    assertThat(windows).hasSize(3).startsWith("1 true");
+    expectFailure("history-92", () -> assertThat(windows).endsWith("1 true"));
   }
 
   /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
