@@ -11,3 +11,6 @@ Both windows left with `partial: false` and one of two readings, and the others 
 
 **Cost.** Entries have a fifth version. All windows behind the relay wait during such a delay, and are partial if it lasts for their `idleTimeout`.
 A native client sends each partition its own request, so the server cannot know that two belong together. A part that it sends more than 3 s after a new key's first is late data.
+
+**Open.** `completesTheWindowsWithAPartThatItsClientSendsSeparately` is an expected failure. Two designs were examined, and neither was built. A partition could report unknown `HeldTimes` for 3 s after each failover, so that
+retries arrive first. That delays all windows at every move, and misses a cut between the client and a healthy partition, which no server sees. A complete fix needs each request to name the partitions of its siblings, which extends the native protocol.

@@ -12,3 +12,7 @@ Until the partition's time has caught up with the evicted period, its records ar
 **Rejected.** A correction from the junction's own progress alone would drop valid records when its slice arrives late. Starting a partition's time at the commit would spread a wrong clock of the leader.
 
 **Cost.** One small entry for each such partition. The correction needs an input without a keyed relay, `window` or `sort`.
+
+**Open.** `dropsTheDuplicateOfANewIngestorWhoseClockIsBehindAtAKeyedRelay` is an expected failure. The junction does not see the new partition's barrier there. Two estimates of the lag were examined, and rejected without a build.
+The relay's time stands still until the slow clock has reached it, so the difference from that time is too small for any record that comes later. The difference from the key's latest pass would drop a valid record that follows more than `within` after it.
+The relay's lane has the barrier, and would have to store the lag and pass it on with each row.

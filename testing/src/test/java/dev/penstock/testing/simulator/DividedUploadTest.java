@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.FeederCluster.createBatch;
 import static dev.penstock.testing.simulator.FeederCluster.createIngestor;
 import static dev.penstock.testing.simulator.FeederCluster.createRelay;
@@ -14,6 +15,7 @@ import dev.penstock.engine.entry.EncodedShare;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,5 +68,21 @@ final class DividedUploadTest {
     feeder.cluster.simulation.getTopology().heal();
 
     assertThat(feeder.awaitWindows()).containsExactly("0 2 false", "1 2 false");
+  }
+
+  @Test
+  void completesTheWindowsWithAPartThatItsClientSendsSeparately() {
+    FeederCluster feeder = new FeederCluster(1);
+    feeder.startGraph(
+        createIngestor("a", "meter", ", 'partitions': 2"),
+        createRelay("'a'"),
+        createTotals("'byFeeder'", "1h"));
+    feeder.sendMinutes("a", findMeter(0, 2), 0, 1, 2);
+    feeder.cluster.simulation.runFor(Duration.ofSeconds(10));
+    feeder.sendMinutes("a", findMeter(1, 2), 0, 1, 2);
+    List<String> windows = feeder.awaitWindows();
+
+    assertThat(windows).isNotEmpty();
+    expectFailure("J15", () -> assertThat(windows).containsExactly("0 2 false", "1 2 false"));
   }
 }

@@ -114,6 +114,36 @@ final class StepKnownBugsTest {
     assertThat(listValues("key")).endsWith("marker", "k");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60})
+  void dropsTheDuplicateOfANewIngestorWhoseClockIsBehindAtAKeyedRelay(long skewSeconds) {
+    String relay = "'kind': 'relay', 'key': 'key', 'inputs': [%s]";
+    cluster.simulation.getServer("data-2").stepClock(Duration.ofSeconds(-skewSeconds));
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createNode("p.spread", "data-3", relay.formatted("'in'")),
+            createJunction(
+                "step", "'spread'", "{'deduplicate': {'fields': ['key'], 'within': '20s'}}"),
+            createEmitter("p.out", "data-2", "step", 1)));
+    cluster.applyChange(
+        List.of(
+            createNode("p.other", "data-2", INGESTOR),
+            createNode("p.spread", "data-3", relay.formatted("'in', 'other'"))));
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    appendReading(0, 0, "");
+    appendKeys("p.other", "k", "marker");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listValues("key")).startsWith("k").endsWith("marker");
+    Runnable assertion = () -> assertThat(listValues("key")).containsExactly("k", "marker");
+    if (skewSeconds > 0) {
+      expectFailure("J18", assertion);
+    } else {
+      assertion.run();
+    }
+  }
+
   private void startPipeline(String steps) {
     cluster.applyChange(
         List.of(
