@@ -18,6 +18,7 @@ The scan reads the log in which the stream starts, so it also covers a backlog t
 
 **What must wait.** Records that share state cannot both run ahead of a backlog and stay invisible to it without a second version of the state, and two versions of an arbitrary variable cannot be merged.
 The later records of their partition wait behind them, because a log has one position for each partition. A `deduplicate` without the key shares its state among all keys, and the stream of a `window` or `sort` has one barrier.
+A dry run therefore warns of each paused junction before a stateful one or a keyed relay in scope (`PausedInputs`).
 
 **Cost.** A second read of the backlog, and up to 500,000 key hashes on a server. Beyond those, or if the log has released a part of the backlog, the lane waits as before.
 

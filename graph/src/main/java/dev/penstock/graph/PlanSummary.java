@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param instances the nodes whose number of instances the change alters, or decides anew
  * @param waits the flows that get no barrier, but can wait in one stream with those of {@code
  *     gates}. The leader adds them, because they depend on backlogs, so the hash omits them
+ * @param pausedInputs added by the leader too
  */
 public record PlanSummary(
     String planHash,
@@ -36,19 +37,30 @@ public record PlanSummary(
     List<StreamChange> streams,
     List<KeyMove> keyMoves,
     List<Instances> instances,
-    List<Gate> waits) {
+    List<Gate> waits,
+    List<PausedInput> pausedInputs) {
   /** Creates the summary of a change that affects no state. */
   public PlanSummary(
       String planHash, List<NodeDiff> diff, List<Gate> gates, List<String> pipelines) {
     this(
         planHash, diff, gates, pipelines, List.of(), List.of(), Map.of(), List.of(), List.of(),
-        List.of(), List.of());
+        List.of(), List.of(), List.of());
   }
 
-  public PlanSummary withWaits(List<Gate> newWaits) {
+  public PlanSummary withWaits(List<Gate> newWaits, List<PausedInput> newPausedInputs) {
     return new PlanSummary(
-        planHash, diff, gates, pipelines, discards, windows, renames, streams, keyMoves, instances,
-        newWaits);
+        planHash,
+        diff,
+        gates,
+        pipelines,
+        discards,
+        windows,
+        renames,
+        streams,
+        keyMoves,
+        instances,
+        newWaits,
+        newPausedInputs);
   }
 
   /**
@@ -141,6 +153,12 @@ public record PlanSummary(
    * @param reason why a stateful junction or a replicated relay has only one
    */
   public record Instances(String node, int previousCount, int count, @Nullable String reason) {}
+
+  /**
+   * The other ingestors of a stateful junction or keyed relay in scope can wait for the backlog of
+   * a paused junction upstream.
+   */
+  public record PausedInput(String node, String pausedNode) {}
 
   /** Keys can move from one junction to another, and leave their state behind. */
   public record KeyMove(String fromNode, String toNode) {}

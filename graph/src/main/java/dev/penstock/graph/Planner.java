@@ -381,6 +381,7 @@ public final class Planner {
         streams.listStreamChanges(),
         keyMoves,
         instances,
+        List.of(),
         List.of());
   }
 

@@ -9,6 +9,7 @@ import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.EndedIdPeriods;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
+import dev.penstock.control.state.PausedInputs;
 import dev.penstock.control.state.RedirectOrder;
 import dev.penstock.control.state.ServerRecord;
 import dev.penstock.control.state.SinkBacklogs;
@@ -76,11 +77,14 @@ final class ChangePlanner {
     }
 
     Planned withChecks(
-        List<PlanSummary.Gate> waits, SortInterruptions.@Nullable Conflict interruption) {
+        List<PlanSummary.Gate> waits,
+        List<PlanSummary.PausedInput> pausedInputs,
+        SortInterruptions.@Nullable Conflict interruption) {
       return new Planned(
           baseRevision,
           baseGraph,
-          new PlanResult.Plan(delta(), summary().withWaits(waits), result.transition()),
+          new PlanResult.Plan(
+              delta(), summary().withWaits(waits, pausedInputs), result.transition()),
           edit,
           sourceEdits,
           endedIdPeriods,
@@ -307,7 +311,9 @@ final class ChangePlanner {
     }
     return problems.isEmpty()
         ? plan.withChecks(
-            WaitScope.findWaits(context.state, plan.baseGraph(), plan.result()), interruption)
+            WaitScope.findWaits(context.state, plan.baseGraph(), plan.result()),
+            PausedInputs.findInputs(context.state, plan.baseGraph(), plan.summary()),
+            interruption)
         : createInvalid(problems);
   }
 

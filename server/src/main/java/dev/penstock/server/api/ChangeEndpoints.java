@@ -68,6 +68,10 @@ final class ChangeEndpoints {
             request.operations(),
             change.plan() == null ? List.of() : change.plan().diff(),
             change.plan() == null ? List.of() : change.plan().renames().values());
+        if (change.plan() != null) {
+          StateEffectDocuments.addPausedInputs(
+              document.withArrayProperty("warnings"), change.plan());
+        }
         call.sendJson(document);
       }
       case ACTIVE, RETIRED -> call.sendJson(ChangeDocuments.renderChange(change));

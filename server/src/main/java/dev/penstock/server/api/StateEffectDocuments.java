@@ -71,6 +71,14 @@ final class StateEffectDocuments {
     return tables;
   }
 
+  static void addPausedInputs(ArrayNode warnings, PlanSummary plan) {
+    for (PlanSummary.PausedInput input : plan.pausedInputs()) {
+      warnings.add(
+          "%s is paused, so the other inputs of %s can wait until it is resumed or its backlog is discarded"
+              .formatted(input.pausedNode(), input.node()));
+    }
+  }
+
   static void addDiscards(
       ArrayNode array, PlanSummary plan, Map<String, List<TableUsage>> tablesByNode) {
     for (PlanSummary.Discard discard : plan.discards()) {

@@ -21,8 +21,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
-class ChangeEndpointsTest {
+final class ChangeEndpointsTest {
   private static final String CHANGE = "{'id':'c','operations':[{'op':'delete','node':'p.x'}]}";
   private static final PlanSummary PLAN =
       new PlanSummary(
@@ -79,6 +81,18 @@ class ChangeEndpointsTest {
   }
 
   @Test
+  void warnsOfAPausedInput() {
+    ArrayNode warnings = JsonNodeFactory.instance.arrayNode();
+
+    StateEffectDocuments.addPausedInputs(
+        warnings,
+        PLAN.withWaits(List.of(), List.of(new PlanSummary.PausedInput("p.x", "p.clean"))));
+
+    assertThat(warnings.get(0).asString())
+        .startsWith("p.clean is paused, so the other inputs of p.x can wait");
+  }
+
+  @Test
   void countsTheStateAndTheWindowsThatAPlanAffects() throws Exception {
     PlanSummary plan =
         new PlanSummary(
@@ -93,6 +107,7 @@ class ChangeEndpointsTest {
                 new PlanSummary.Windows(
                     "p.x", 4096, PlanSummary.WindowEffect.SPLIT, List.of(1024L), List.of())),
             Map.of(),
+            List.of(),
             List.of(),
             List.of(),
             List.of(),

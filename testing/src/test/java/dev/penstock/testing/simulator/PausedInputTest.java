@@ -4,8 +4,10 @@ import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
+import dev.penstock.graph.PlanSummary;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,28 @@ final class PausedInputTest {
     assertThat(valuesDuringPause).hasSize(field.equals("key") ? 1 : 0);
     assertThat(awaitValues("own")).isEqualTo(valuesDuringPause);
     assertThat(awaitValues("shared")).containsExactly(1L);
+  }
+
+  @Test
+  void announcesTheWaitForAPausedInput() {
+    startGraph(1, "", COUNTER.formatted(1));
+    assertThat(planPausedInputs(createCounter(INPUTS, 2))).isEmpty();
+    createBacklog();
+
+    assertThat(planPausedInputs(createCounter(INPUTS, 2)))
+        .containsExactly(new PlanSummary.PausedInput("p.state", "p.clean"));
+    assertThat(planPausedInputs(createJunction("clean", "'lagging'", "{'filter': true}")))
+        .isEmpty();
+  }
+
+  private List<PlanSummary.PausedInput> planPausedInputs(Operation operation) {
+    ChangeRequest request =
+        new ChangeRequest("plan", "operator", "", null, null, true, List.of(operation));
+    return cluster
+        .members
+        .await(member -> member.control().submitChange(request))
+        .plan()
+        .pausedInputs();
   }
 
   private void startGraph(int partitionCount, String cleanSteps, String steps) {
