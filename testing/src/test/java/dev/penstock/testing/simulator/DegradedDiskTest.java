@@ -266,9 +266,12 @@ final class DegradedDiskTest {
             createEmitter("d.out", "data-2", "count", 2)));
     cluster.members.dataServers.forEach(name -> limitFreeSpace(getDisk(cluster, name), 3 << 20));
     setPaused(cluster, "d.clean", true);
-    int acceptedCount = submitLargeKeys(cluster, "d.b", 50);
+    int acceptedCount = submitLargeKeys(cluster, "d.b", 49);
+    // Only a key of the backlog makes the other input wait.
+    cluster.appendRecords("d.b", List.of("shared"));
     cluster.applyChange(List.of(createNode("d.count", "data-1", junction.replace("+ 1", "+ 2"))));
-    acceptedCount += submitLargeKeys(cluster, "d.a", 750);
+    cluster.appendRecords("d.a", List.of("shared"));
+    acceptedCount += 2 + submitLargeKeys(cluster, "d.a", 749);
     assertThat(acceptedCount).isLessThan(800);
 
     setPaused(cluster, "d.clean", false);
