@@ -11,6 +11,6 @@ The next step tests a key for idleness at its first row in a batch, and dates it
 
 **Test.** `WindowCompletenessTest.holdsARekeyedWindowForARowThatAPauseHasKeptUpstream` and `keepsASessionWholeWhileAPauseHoldsItsRecordsUpstream`.
 
-**Cost.** The stream's time waits at most 10 s for one due key, because a partition that waits at a barrier examines none. A key that a new primary has not swept yet does not hold it.
+**Cost.** See [core9-2](core9-2-pause-makes-other-feed-late.md).
 
 **Why no generator reached it.** The simulated chains have idle timeouts of hours, which no pause reaches.

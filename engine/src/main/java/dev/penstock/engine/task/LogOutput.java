@@ -103,7 +103,12 @@ final class LogOutput implements TaskOutput {
     memory = new MemoryAdmission(context.loop(), log, watermark);
     evictor = new StateEvictor(context.loop(), log);
     sweeper = new WindowSweeper(context.loop(), log.getStateAccount(), services);
-    overdueRows = new OverdueRows(context.loop(), state.getInputClockSteps());
+    overdueRows =
+        new OverdueRows(
+            context.loop(),
+            state.getInputClockSteps(),
+            lanes,
+            () -> hasWaitingPartition() || delaysHeldRows());
     ownStream = new JunctionStream(context, log, share, services, lanes, wakeLanes);
     times = new TimeAlignment(context.loop(), state, watermark, lanes, ownStream, wakeLanes);
   }
@@ -191,13 +196,7 @@ final class LogOutput implements TaskOutput {
     if (!memory.isMemoryShort(junction) || isAppended(step.getHeader()) || !step.hasRows()) {
       return true;
     }
-    String shortage =
-        memory.findShortage(
-            junction,
-            origin,
-            ownStream.hasWaitingPartition()
-                || alignment.hasWaitingPartition()
-                || times.hasWaitingPartition());
+    String shortage = memory.findShortage(junction, origin, hasWaitingPartition());
     if (shortage == null) {
       return true;
     }
@@ -450,6 +449,12 @@ final class LogOutput implements TaskOutput {
     junctionState.appendUpdates();
   }
 
+  private boolean hasWaitingPartition() {
+    return ownStream.hasWaitingPartition()
+        || alignment.hasWaitingPartition()
+        || times.hasWaitingPartition();
+  }
+
   private void onBacklogScanned() {
     wakeLanes.run();
     handover.checkExport();
@@ -527,7 +532,8 @@ final class LogOutput implements TaskOutput {
         header,
         inputRowCount,
         result,
-        overdueRows.limitTime(watermarkNanos, junctionState.getEarliestDueNanos()),
+        overdueRows.limitTime(
+            header.origin().partitionId(), watermarkNanos, junctionState.getEarliestDueNanos()),
         step.getEntry().getRecordCount() == 0);
     services.requestDueTime();
     if (header.mark().revisions() != null) {

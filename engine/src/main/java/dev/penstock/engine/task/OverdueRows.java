@@ -3,7 +3,11 @@ package dev.penstock.engine.task;
 import dev.penstock.engine.state.InputClockSteps;
 import dev.penstock.operator.Holder;
 import dev.penstock.runtime.EventLoop;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps the time of a junction's stream near that of its overdue rows. When a lagging input catches
@@ -11,26 +15,39 @@ import java.util.concurrent.TimeUnit;
  * have stopped waiting for them, or have found their keys idle.
  */
 final class OverdueRows {
-  /** A partition that waits at a barrier examines no key, and may wait for this stream's time. */
+  /** The limit for one due time, unless its partition can be paused or behind. */
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop loop;
   private final InputClockSteps clockSteps;
+  private final Collection<Lane> lanes;
+  private final BooleanSupplier hasWaitingLane;
+
+  /** The partitions that have had an entry since {@link #holdStartNanos}. */
+  private final Set<Long> sweptPartitionIds = new HashSet<>();
+
   private long heldDueNanos;
   private long holdStartNanos;
 
-  OverdueRows(EventLoop loop, InputClockSteps clockSteps) {
+  /** A lane that waits inside the junction examines no key, and may wait for this stream's time. */
+  OverdueRows(
+      EventLoop loop,
+      InputClockSteps clockSteps,
+      Collection<Lane> lanes,
+      BooleanSupplier hasWaitingLane) {
+    this.lanes = lanes;
+    this.hasWaitingLane = hasWaitingLane;
     this.loop = loop;
     this.clockSteps = clockSteps;
   }
 
   /**
-   * Returns the time for the stream's next entry.
+   * Returns the time for the stream's next entry, after one of {@code partitionId}.
    *
    * @param watermarkNanos the ingest time that every input has reached
    * @param dueNanos the earliest time at which a partition has yet to examine a key
    */
-  long limitTime(long watermarkNanos, long dueNanos) {
+  long limitTime(long partitionId, long watermarkNanos, long dueNanos) {
     if (dueNanos >= watermarkNanos - Holder.MAX_EMISSION_DELAY_NANOS) {
       return watermarkNanos;
     }
@@ -38,10 +55,20 @@ final class OverdueRows {
     if (dueNanos != heldDueNanos) {
       heldDueNanos = dueNanos;
       holdStartNanos = nowNanos;
+      sweptPartitionIds.clear();
     }
+    sweptPartitionIds.add(partitionId);
     // The stream would mark only the part of a step that its time first jumps over.
-    return nowNanos - holdStartNanos < MAX_HOLD_NANOS
+    return nowNanos - holdStartNanos < MAX_HOLD_NANOS || awaitsEntry()
         ? clockSteps.findStepStartNanos(dueNanos + Holder.MAX_EMISSION_DELAY_NANOS)
         : watermarkNanos;
+  }
+
+  private boolean awaitsEntry() {
+    return !hasWaitingLane.getAsBoolean()
+        && lanes.stream().noneMatch(Lane::awaitsPredecessors)
+        && lanes.stream()
+            .anyMatch(
+                lane -> lane.hasInput() && !sweptPartitionIds.contains(lane.getPartitionId()));
   }
 }

@@ -292,14 +292,15 @@ final class WindowCompletenessTest {
 
   /** The window of {@code silent} becomes idle during the pause, in a partition that has no lag. */
   @ParameterizedTest
-  @ValueSource(strings = {"p.clean", "p.quarters"})
-  void holdsARekeyedWindowForARowThatAPauseHasKeptUpstream(String pausedId) {
+  @CsvSource({"p.clean, false", "p.quarters, false", "p.clean, true"})
+  void holdsARekeyedWindowForARowThatAPauseHasKeptUpstream(String pausedId, boolean pausesOther) {
     startGraph(
         createNode("p.b", "data-2", INGESTOR),
         createJunction("clean", "'b'", ""),
+        createJunction("check", "'a'", ""),
         createJunction(
             "quarters",
-            "'a', 'clean'",
+            "'check', 'clean'",
             MINUTE.replace("60s", "15s").replace("1h", "14s") + ", {'set': {'feeder': 1}}"),
         createNode(
             "p.spread", "data-3", "'kind': 'relay', 'key': 'feeder', 'inputs': ['quarters']"),
@@ -313,7 +314,10 @@ final class WindowCompletenessTest {
       cluster.appendTimes("p.b", 76);
       cluster.simulation.runFor(Duration.ofSeconds(1));
     }
+    cluster.setPaused("p.check", pausesOther);
     cluster.setPaused(pausedId, false);
+    cluster.simulation.runFor(Duration.ofSeconds(pausesOther ? 30 : 0));
+    cluster.setPaused("p.check", false);
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.getOutputs())
