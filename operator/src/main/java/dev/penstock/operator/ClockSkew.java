@@ -1,5 +1,6 @@
 package dev.penstock.operator;
 
+import java.util.Collections;
 import java.util.Map;
 
 /**
@@ -13,6 +14,12 @@ import java.util.Map;
  */
 public record ClockSkew(long nextCutNanos, Map<Long, Long> confirmedNanosByPartitionId) {
   public static final ClockSkew NONE = new ClockSkew(Long.MAX_VALUE, Map.of());
+
+  public long getLatestConfirmedNanos() {
+    return confirmedNanosByPartitionId.isEmpty()
+        ? 0
+        : Collections.max(confirmedNanosByPartitionId.values());
+  }
 
   public long getConfirmedNanos(long partitionId) {
     return confirmedNanosByPartitionId.getOrDefault(partitionId, 0L);

@@ -26,6 +26,10 @@ final class IdleSweep {
   private final @Nullable SilenceTimer silence;
   private final EmittedWindows emitted;
   private final EmissionBudget budget = new EmissionBudget();
+
+  /** The time of the fastest clock, which a key has if that partition has sent it. */
+  private final long latestNanos;
+
   private int remainingKeyCount;
 
   IdleSweep(
@@ -38,6 +42,7 @@ final class IdleSweep {
     this.request = request;
     this.state = state;
     origin = request.inputOrigin();
+    latestNanos = Math.max(origin.ingestTimeNanos(), state.clockSkew().getLatestConfirmedNanos());
     remainingKeyCount = maxKeyCount;
     table = step.declaration().openTable(state);
     closer =
@@ -88,7 +93,7 @@ final class IdleSweep {
     }
     long nowNanos = origin.ingestTimeNanos();
     long lastNanos = table.getTimeNanos(address);
-    if (nowNanos < lastNanos + step.timing().idleNanos()
+    if (latestNanos < lastNanos + step.timing().idleNanos()
         && !isDeferred
         && !KeyWindowsCodec.mayHaveDueWindow(
             table, address, nowNanos - step.timing().maxHoldNanos())) {

@@ -344,8 +344,7 @@ final class WindowCloser {
                   Math.min(untilNanos, idleFromNanos - 1),
                   timing.maxHoldNanos())));
     }
-    if (untilNanos >= idleFromNanos
-        || clock.hasPassedAhead(entry.partitionId, lastNanos, timing.idleNanos())) {
+    if (untilNanos >= idleFromNanos || isIdleAhead(entry, lastNanos, untilNanos)) {
       entry.loadPages(entry.windows.size());
       // After a restore, the source has yet to send again what the original had accepted in time.
       removed.addAll(
@@ -363,6 +362,21 @@ final class WindowCloser {
    */
   long getIdleFromNanos(long keyPartitionId, long lastNanos) {
     return clock.addDuration(keyPartitionId, lastNanos, step.timing().idleNanos());
+  }
+
+  /** Returns whether each source is idle, if {@code lastNanos} has a clock that is ahead. */
+  private boolean isIdleAhead(KeyWindows entry, long lastNanos, long untilNanos) {
+    if (entry.progress == null || state.clockSkew().getLatestConfirmedNanos() == 0) {
+      return false;
+    }
+    List<KeyProgress.Source> sources = entry.progress.sources;
+    // A late record renews the key's time, but not that of its source.
+    return (sources.stream().anyMatch(source -> source.lastNanos == lastNanos)
+            || clock.hasPassedAhead(entry.partitionId, lastNanos, step.timing().idleNanos()))
+        && sources.stream()
+            .allMatch(source ->
+                getIdleFromNanos(entry.partitionId, source.lastNanos) <= untilNanos
+                    || isIdleAhead(source, source.lastNanos));
   }
 
   /** Returns whether {@code source} is idle by its own clock, if that is ahead of the progress. */

@@ -131,6 +131,21 @@ final class ClockStepTest {
     assertThat(listValues("partial")).containsExactly(false, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"data-1", "data-2"})
+  void emitsAnIdleKeyOfTwoIngestorsWhileAClockIsAhead(String server) {
+    stepClocks(server);
+    startGraph("", 1, "ab", SESSION);
+    cluster.appendTimes("p.a", 0);
+    runFor(40);
+    cluster.appendTimes("p.b", 10);
+    runFor(40);
+    assertThat(listValues("recordCount")).isEmpty();
+
+    runFor(50);
+    assertThat(listValues("recordCount")).containsExactly(2L);
+  }
+
   @Test
   void stopsWaitingForAnIdleSourceWhoseClockIsAhead() {
     stepClocks("data-1");
