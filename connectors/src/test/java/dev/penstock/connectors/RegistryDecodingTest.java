@@ -238,6 +238,15 @@ class RegistryDecodingTest {
     assertThat(refusedCount).isGreaterThan(2500);
   }
 
+  @ParameterizedTest
+  @CsvSource({"int32 wh = 1;, 0807, 1", "int32 gateway = 1;, 0807, 0", "int32 gateway = 1;, 12020807, 1"})
+  void readsAProtobufMessageWithoutItsRecordsAsARecordIfItHasTheirFields(String field, String hex, int expectedCount) {
+    int id = registerSchema("PROTOBUF", "syntax = 'proto3'; message M { %s repeated R readings = 2; } message R { int32 wh = 1; }".formatted(field));
+    MessageDecoder decoder = createDecoder("protobuf", "wh:int", ",'options':{'recordsPath':'readings'}");
+
+    assertThat(decodeRows(decoder, null, frameHex(id, "00" + hex))).isEqualTo("{'wh':7}".repeat(expectedCount));
+  }
+
   @Test
   void readsEveryVersionOfAnEvolvingSchema() throws IOException {
     MessageDecoder decoder = createDecoder("avro", "wh:double phase:string?", "");

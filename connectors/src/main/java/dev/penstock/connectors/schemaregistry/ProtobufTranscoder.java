@@ -33,8 +33,10 @@ final class ProtobufTranscoder implements Transcoder {
   private final List<MessageType> types;
 
   private final String messageIndexes;
+  private final String recordsPath;
 
-  ProtobufTranscoder(RegisteredSchema schema, String messageIndexes) {
+  ProtobufTranscoder(RegisteredSchema schema, String messageIndexes, String recordsPath) {
+    this.recordsPath = recordsPath;
     this.messageIndexes = messageIndexes;
     types = createTypes(ProtoFiles.parseSchema(schema).getMessageTypes());
   }
@@ -194,7 +196,16 @@ final class ProtobufTranscoder implements Transcoder {
   private MessageWriter createCollectionWriter(FieldDescriptor field) {
     boolean isMap = field.isMapField();
     ValueWriter item = isMap ? createEntryWriter(field.getMessageType()) : createValueWriter(field);
+    // An empty list is an absent one. If its message can be a record itself, null lets the decoder decide.
+    boolean isNullIfEmpty =
+        !isMap && recordsPath.endsWith(field.getName())
+            && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+            && field.getMessageType().getFields().stream().anyMatch(member -> field.getContainingType().findFieldByName(member.getName()) != null);
     return (message, output) -> {
+      if (isNullIfEmpty && !message.hasField(field)) {
+        output.writeNull();
+        return;
+      }
       output.startContainer(isMap ? '{' : '[');
       message.visitElements(field, next -> item.accept(next, output));
       output.endContainer(isMap ? '}' : ']');

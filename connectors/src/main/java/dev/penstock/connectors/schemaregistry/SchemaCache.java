@@ -1,5 +1,6 @@
 package dev.penstock.connectors.schemaregistry;
 
+import java.util.Objects;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
@@ -128,7 +129,7 @@ public final class SchemaCache {
   private Transcoder createTranscoder(RegisteredSchema schema, boolean isKey) {
     return switch (schema.format()) {
       case "avro" -> new AvroTranscoder(schema, paths, isKey);
-      case "protobuf" -> new ProtobufTranscoder(schema, settings.messageIndexes());
+      case "protobuf" -> new ProtobufTranscoder(schema, settings.messageIndexes(), Objects.requireNonNullElse(paths.recordsPath(), ""));
       case "json" ->
           (message, output) ->
               output.writeLiteral(
