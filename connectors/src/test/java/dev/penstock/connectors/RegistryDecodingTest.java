@@ -239,12 +239,23 @@ class RegistryDecodingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"int32 wh = 1;, 0807, 1", "int32 gateway = 1;, 0807, 0", "int32 gateway = 1;, 12020807, 1"})
-  void readsAProtobufMessageWithoutItsRecordsAsARecordIfItHasTheirFields(String field, String hex, int expectedCount) {
-    int id = registerSchema("PROTOBUF", "syntax = 'proto3'; message M { %s repeated R readings = 2; } message R { int32 wh = 1; }".formatted(field));
-    MessageDecoder decoder = createDecoder("protobuf", "wh:int", ",'options':{'recordsPath':'readings'}");
+  @CsvSource({
+    "int32 wh = 1;, 0807, 1",
+    "int32 gateway = 1;, 0807, 0",
+    "int32 gateway = 1;, 12020807, 1"
+  })
+  void readsAProtobufMessageWithoutItsRecordsAsARecordIfItHasTheirFields(
+      String field, String hex, int expectedCount) {
+    int id =
+        registerSchema(
+            "PROTOBUF",
+            "syntax = 'proto3'; message M { %s repeated R readings = 2; } message R { int32 wh = 1; }"
+                .formatted(field));
+    MessageDecoder decoder =
+        createDecoder("protobuf", "wh:int", ",'options':{'recordsPath':'readings'}");
 
-    assertThat(decodeRows(decoder, null, frameHex(id, "00" + hex))).isEqualTo("{'wh':7}".repeat(expectedCount));
+    assertThat(decodeRows(decoder, null, frameHex(id, "00" + hex)))
+        .isEqualTo("{'wh':7}".repeat(expectedCount));
   }
 
   @Test

@@ -36,7 +36,10 @@ final class ColdRestoreTest {
             log.restoreGaps().stream()
                 .map(RestoreGap::cutNanos)
                 .toList()
-                .equals(List.of(1000L, 2000L)));
+                .equals(List.of(1000L, 2000L)))
+        .flatMap(SliceItem.Log::restoreGaps)
+        .extracting(RestoreGap::originalClusterId)
+        .containsOnly("grid");
   }
 
   @Test
@@ -106,7 +109,8 @@ final class ColdRestoreTest {
   }
 
   private static ColdBackup createBackup(long timeNanos, String secret, String... replacedSecrets) {
-    return new ColdBackup(timeNanos, Hashes.computeSha256(secret), computeHashes(replacedSecrets));
+    return new ColdBackup(
+        timeNanos, "grid", Hashes.computeSha256(secret), computeHashes(replacedSecrets));
   }
 
   private static List<String> computeHashes(String... secrets) {

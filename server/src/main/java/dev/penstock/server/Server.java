@@ -156,6 +156,7 @@ public final class Server {
             ? null
             : new ColdBackup(
                 Instant.EPOCH.until(coldBackupTime, ChronoUnit.NANOS),
+                server.credentials.identity().getClusterId(),
                 Hashes.computeSha256(server.credentials.token()),
                 Credentials.readReplacedTokenHashes(configDirectory));
     long incarnation = new SecureRandom().nextLong();

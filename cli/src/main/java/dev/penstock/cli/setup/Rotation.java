@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -137,7 +138,42 @@ final class Rotation {
     if (Files.exists(setup.getRetiredFile())) {
       revoked.add(revokeCertificates() + " certificate(s)");
     }
+    int restoredCount = repeatRevocations();
+    if (restoredCount > 0) {
+      revoked.add(restoredCount + " certificate(s) that a restore had made valid again");
+    }
     return revoked;
+  }
+
+  /** Returns the number of earlier revocations that the cluster had lost. */
+  private int repeatRevocations() throws IOException {
+    if (!Files.exists(getRevokedFile())) {
+      return 0;
+    }
+    ClusterFile cluster = readCluster();
+    List<String> missing = new ArrayList<>(Files.readAllLines(getRevokedFile()));
+    try (ApiClient api = new ApiClient(cluster)) {
+      missing.removeAll(
+          api.get(CERTIFICATES_PATH)
+              .path("revoked")
+              .valueStream()
+              .map(JsonNode::asString)
+              .collect(Collectors.toSet()));
+    }
+    if (!missing.isEmpty()) {
+      commitRevocation(selectMembers(cluster), missing);
+    }
+    return missing.size();
+  }
+
+  private void saveRevocations(List<String> fingerprints) throws IOException {
+    Set<String> all = new TreeSet<>(fingerprints);
+    if (Files.exists(getRevokedFile())) {
+      all.addAll(Files.readAllLines(getRevokedFile()));
+    }
+    Credentials.writeSecret(
+        getRevokedFile(),
+        all.stream().map(fingerprint -> fingerprint + "\n").collect(Collectors.joining()));
   }
 
   private int revokeCertificates() throws IOException {
@@ -179,6 +215,7 @@ final class Rotation {
 
   private void commitRevocation(ClusterFile cluster, List<String> fingerprints) throws IOException {
     postCertificates(cluster, "revoke", fingerprints);
+    saveRevocations(fingerprints);
     waitForServers(
         cluster,
         (_, status) ->
@@ -299,6 +336,11 @@ final class Rotation {
 
   private ClusterFile readCluster() throws IOException {
     return ClusterFile.read(setup.getClusterFilePath());
+  }
+
+  /** Lists the fingerprints of all revoked certificates, which outlive a cold restore here. */
+  private Path getRevokedFile() {
+    return setup.directory().resolve("revoked-certificates");
   }
 
   /** Exists while the previous token is valid. */

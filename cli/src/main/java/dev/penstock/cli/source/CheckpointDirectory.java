@@ -68,7 +68,7 @@ final class CheckpointDirectory {
     for (RestoreGap gap : gaps.reversed()) {
       copyFromHistory(getHistory(gap), name);
     }
-    // A cold backup and an archive from before release 0.5.0 do not name their cluster.
+    // An archive from before release 0.5.0 does not name its cluster.
     boolean isRootUnknown = !gaps.isEmpty() && gaps.getFirst().originalClusterId().isEmpty();
     List<Candidate> ambiguous = isRootUnknown ? copyFromOriginal(name) : List.of();
     copyFromEarlierRelease(name);

@@ -196,11 +196,15 @@ final class ProtobufTranscoder implements Transcoder {
   private MessageWriter createCollectionWriter(FieldDescriptor field) {
     boolean isMap = field.isMapField();
     ValueWriter item = isMap ? createEntryWriter(field.getMessageType()) : createValueWriter(field);
-    // An empty list is an absent one. If its message can be a record itself, null lets the decoder decide.
+    // An empty list is an absent one. If its message can be a record itself, null lets the decoder
+    // decide.
     boolean isNullIfEmpty =
-        !isMap && recordsPath.endsWith(field.getName())
+        !isMap
+            && recordsPath.endsWith(field.getName())
             && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-            && field.getMessageType().getFields().stream().anyMatch(member -> field.getContainingType().findFieldByName(member.getName()) != null);
+            && field.getMessageType().getFields().stream()
+                .anyMatch(
+                    member -> field.getContainingType().findFieldByName(member.getName()) != null);
     return (message, output) -> {
       if (isNullIfEmpty && !message.hasField(field)) {
         output.writeNull();

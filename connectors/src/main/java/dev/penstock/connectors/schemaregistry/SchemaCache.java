@@ -1,12 +1,12 @@
 package dev.penstock.connectors.schemaregistry;
 
-import java.util.Objects;
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.core.format.FormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +129,11 @@ public final class SchemaCache {
   private Transcoder createTranscoder(RegisteredSchema schema, boolean isKey) {
     return switch (schema.format()) {
       case "avro" -> new AvroTranscoder(schema, paths, isKey);
-      case "protobuf" -> new ProtobufTranscoder(schema, settings.messageIndexes(), Objects.requireNonNullElse(paths.recordsPath(), ""));
+      case "protobuf" ->
+          new ProtobufTranscoder(
+              schema,
+              settings.messageIndexes(),
+              Objects.requireNonNullElse(paths.recordsPath(), ""));
       case "json" ->
           (message, output) ->
               output.writeLiteral(

@@ -9,12 +9,14 @@ import java.util.List;
  * which are not part of it, say about the administrator token.
  *
  * @param timeNanos when the servers were stopped for the backup
+ * @param clusterId that of the restored directories, which a server accepts only from its own
+ *     cluster
  * @param adminSecretHash the hash of the secret in this server's token file
  * @param replacedSecretHashes the hashes of the secrets that preceded it. A token file can be older
  *     than the backup, so only these prove that it is newer.
  */
 public record ColdBackup(
-    long timeNanos, String adminSecretHash, List<String> replacedSecretHashes) {
+    long timeNanos, String clusterId, String adminSecretHash, List<String> replacedSecretHashes) {
   /** Returns whether {@code tokens} has an administrator secret that a rotation has replaced. */
   boolean hasReplacedSecret(TokenSet tokens) {
     return replacedSecretHashes.stream()

@@ -270,7 +270,8 @@ final class SessionManager {
     }
     return isPending
         ? new Command.RecordColdRestore(
-            new RestoreGap(backup.timeNanos(), context.getEpochNanos(), ""), context.generateId())
+            new RestoreGap(backup.timeNanos(), context.getEpochNanos(), backup.clusterId()),
+            context.generateId())
         : null;
   }
 

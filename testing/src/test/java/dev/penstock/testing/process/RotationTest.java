@@ -273,6 +273,24 @@ final class RotationTest {
     runUnderLoad(() -> runStep("finish-rotation"));
   }
 
+  /** A cold restore leaves a cluster that lacks some revocations of its directory. */
+  @Test
+  void repeatsTheRevocationsThatTheClusterHasLost() throws Exception {
+    Path revokedFile = setup.directory().resolve("revoked-certificates");
+    X509Certificate old = Credentials.read(getServerDirectory("s1")).identity().getCertificate();
+    runStep("rotate-certificate", "s1");
+    runStep("finish-rotation");
+    assertThat(revokedFile).hasContent(TlsIdentity.computeFingerprint(old));
+    TlsIdentity spare = readAuthority().issueIdentity("spare", HOST);
+    Files.writeString(revokedFile, TlsIdentity.computeFingerprint(spare.getCertificate()));
+
+    try (MeshPeer peer = new MeshPeer(spare)) {
+      peer.assertAdmitted();
+      runStep("finish-rotation");
+      peer.assertRefused(SERVERS);
+    }
+  }
+
   private JsonNode getClusterStatus() throws IOException {
     try (ApiClient api = new ApiClient(readCluster(), Waits.TIMEOUT)) {
       return api.get("/v1/cluster");
