@@ -71,11 +71,21 @@ final class RowBuffer {
         fields.add(new Field(name, FieldType.BOOL, true));
       } else if (value != null && !name.equals(keyField)) {
         int index = known.indexOf(name);
-        boolean fits = index >= 0 && tryConvertValue(known.getField(index).type(), value) != null;
+        boolean fits = index >= 0 && isExact(known.getField(index).type(), value);
         fields.add(new Field(name, fits ? known.getField(index).type() : inferType(value), false));
       }
     });
     return new Schema(fields);
+  }
+
+  /**
+   * The field may have become an {@code int}, so a long must not be rounded for a former double.
+   */
+  private static boolean isExact(FieldType type, Object value) {
+    return tryConvertValue(type, value) != null
+        && !(type == FieldType.DOUBLE
+            && value instanceof Long number
+            && (number >= 1L << 53 || number <= -(1L << 53)));
   }
 
   private static FieldType inferType(Object value) {
