@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +82,37 @@ class LoadTest {
     cluster.simulation.runFor(Duration.ofSeconds(4));
 
     assertThat(cluster.getPrimary("p0.in")).isEqualTo(primary);
+  }
+
+  @Test
+  void movesNoOtherPrimaryToAServerWhoseOwnAreStillReturning() {
+    IntStream.range(18, 90)
+        .forEach(index -> cluster.submitChange(ControlCluster.createPipeline("p" + index)));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    IntStream.range(0, 90)
+        .forEach(index ->
+            cluster.shared.costsByNodeId.put("p" + index + ".in", new Cost(40_000_000, 0, 0)));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    Set<String> ownNodeIds = listNodeIds("d0");
+    cluster.simulation.getServer("d0").pause();
+    IntStream.range(1, 6).forEach(index -> busyServers.add("d" + index));
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(listNodeIds("d0")).isEmpty();
+
+    cluster.simulation.getServer("d0").resume();
+
+    for (int step = 0; step < 100; step++) {
+      cluster.simulation.runFor(Duration.ofMillis(100));
+      assertThat(listNodeIds("d0")).isSubsetOf(ownNodeIds);
+    }
+    assertThat(listNodeIds("d0")).isEqualTo(ownNodeIds);
+  }
+
+  private Set<String> listNodeIds(String primary) {
+    return listNodes().stream()
+        .filter(node -> node.instances().getFirst().primary().equals(primary))
+        .map(NodePlacement::nodeId)
+        .collect(Collectors.toSet());
   }
 
   /** Pauses the primary of a costly pipeline, and returns the server that takes it over. */

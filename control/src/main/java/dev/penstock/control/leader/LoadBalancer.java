@@ -9,10 +9,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -149,9 +151,14 @@ final class LoadBalancer {
 
   /** Returns whether the server runs primaries for one that has had a fault. */
   private boolean isSuccessor(String server) {
+    return findPredecessors(server).findAny().isPresent();
+  }
+
+  /** Returns the servers that have had a fault, and whose primaries run on {@code server}. */
+  private Stream<String> findPredecessors(String server) {
     return state.getAssignments().getIdsByPrimary(server).stream()
         .map(id -> Objects.requireNonNullElse(state.getAssignments().get(id).preferred(), server))
-        .anyMatch(preferred ->
+        .filter(preferred ->
             !preferred.equals(server)
                 && (health.isVacating(preferred) || health.countRecentFaults(preferred) > 0));
   }
@@ -178,6 +185,9 @@ final class LoadBalancer {
     private final Map<String, Double> serverCosts = new TreeMap<>();
     private final List<Move> activeMoves = new ArrayList<>();
 
+    /** Their costs lack the primaries that have yet to return to them, so they are no targets. */
+    private final Set<String> predecessors = new HashSet<>();
+
     /** The lower of the mean and the median. */
     private final double typicalCost;
 
@@ -185,6 +195,7 @@ final class LoadBalancer {
       this.draft = draft;
       for (String server : servers) {
         serverCosts.put(server, capacities.getCostFactor(server) * costs.computeServerCost(server));
+        findPredecessors(server).forEach(predecessors::add);
       }
       for (Move move : recentMovesByRootId.values()) {
         Assignment root = state.getAssignments().find(move.unit.getFirstRoot().id());
@@ -248,7 +259,7 @@ final class LoadBalancer {
     private Optional<Option> chooseMove(String source, boolean movesEmitters, boolean mayCopy) {
       List<String> targets =
           serverCosts.keySet().stream()
-              .filter(server -> !health.isOverloaded(server))
+              .filter(server -> !health.isOverloaded(server) && !predecessors.contains(server))
               // A new process has compiled no code yet.
               .filter(server ->
                   health.isStable(server, health.hasRestarted(server) ? UNIT_HOLD_NANOS : 0))
