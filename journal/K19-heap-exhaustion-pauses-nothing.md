@@ -26,4 +26,8 @@ two servers can halt. Memory that a connector's thread or one huge array takes i
 compiler's threads to a node was not built: a paused junction is still compiled, so its server would still halt. A budget that refuses a compilation would stop
 whichever pipeline came last. `RegisterCache` instead holds the expressions above 16 KiB in an eighth of the heap. An evicted one is compiled again on a worker, at its
 pipeline's expense and outside the record's allocation budget, so no result changes. `CompilationOutOfMemoryTest` delivers through about 150 MiB of them with a heap of 64 MiB.
-A single expression must still fit in the heap. No way is known to exhaust it from a connector's thread or with one array, so those cases have no test.
+A single expression must still fit in the heap. No way is known to exhaust it from a connector's thread or with one array, so those cases have no test on real processes.
+
+**Still open.** Two designs were examined, and neither was built. Attributing a source's thread to its ingestor would change nothing, because an ingestor cannot be paused; `JunctionRepairTest.pausesAnIngestorAfterItsSecondOutOfMemoryReport`
+is the expected failure for that. HTTP and native sinks share their threads, so they cannot be attributed by thread at all. A single failed allocation counts no bytes. Reporting every node that runs at that moment would
+name busy, innocent pipelines at each crash, and pause them at the second.

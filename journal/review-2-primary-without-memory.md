@@ -6,6 +6,6 @@ state that had been loaded also took the memory of the server's other pipelines.
 Such a primary now discards that part, shows the shortage as the junction's error, and sets `LogStatus.lacksMemory`. The leader moves the log to a
 replica that has not failed in this way. If there is none, the primary loads the state again once memory has been released.
 
-Cost: a junction returns to its pinned or preferred server after 30 min or a change of the leader, and pauses again if it still does not fit.
+Cost: a junction returned to its pinned or preferred server after 30 min or a change of the leader, until [J45](J45-junction-returns-to-a-full-server.md) was fixed.
 
 Tests: `StateLimitTest.aPrimaryWithoutMemoryForItsStateIsReplacedByAnotherReplica` and the one after it.

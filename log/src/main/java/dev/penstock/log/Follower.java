@@ -141,7 +141,8 @@ final class Follower {
         replica.isReplaying(),
         log.getSpace().isSpaceCritical(),
         log.hasDeferredEntries(),
-        replica.getRetention().getBackfillSources());
+        replica.getRetention().getBackfillSources(),
+        replica.lacksMemory());
   }
 
   private void runAfterSync(Runnable action) {

@@ -50,6 +50,7 @@ final class FollowerLink {
   private boolean isReading;
   private boolean isCaughtUp;
   private boolean isReplaying;
+  private boolean lacksMemory;
   private boolean isOutOfSpace;
   private boolean isSpaceCritical;
   private boolean hasDeferredEntries;
@@ -96,6 +97,10 @@ final class FollowerLink {
 
   boolean isCaughtUp() {
     return isCaughtUp && !isReplaying && !hasDeferredEntries;
+  }
+
+  boolean lacksMemory() {
+    return lacksMemory;
   }
 
   boolean hasDeferredEntries() {
@@ -350,11 +355,13 @@ final class FollowerLink {
     if (becomesCaughtUp
         || isOutOfSpace != message.isOutOfSpace()
         || isReplaying != message.isReplaying()
+        || lacksMemory != message.lacksMemory()
         || hasDeferredEntries != message.hasDeferredEntries()
         || !backfillSources.equals(message.backfillSources())) {
       backfillSources = message.backfillSources();
       hasDeferredEntries = message.hasDeferredEntries();
       isReplaying = message.isReplaying();
+      lacksMemory = message.lacksMemory();
       isOutOfSpace = message.isOutOfSpace();
       primary.handleLinkChange();
     }

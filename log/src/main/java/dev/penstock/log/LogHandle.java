@@ -184,6 +184,11 @@ final class LogHandle implements ReplicatedLog {
     replica.setReplaying(isReplaying);
   }
 
+  @Override
+  public void setLacksMemory(boolean lacksMemory) {
+    replica.setLacksMemory(lacksMemory);
+  }
+
   /** Returns the unreleased entries, and keeps them until {@link #unpinEntries}. */
   LogCut pinEntries() {
     pin.pinEntries();

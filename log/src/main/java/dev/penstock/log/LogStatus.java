@@ -17,6 +17,8 @@ import java.util.function.UnaryOperator;
  * @param fullLearners the learners whose copy waits for disk space
  * @param lacksMemory whether the primary cannot load the state that the log holds
  * @param backfills the unfinished backfills of the primary and of the servers in {@code caughtUp}
+ * @param followersWithoutMemory the followers that could not load that state as the primary, and
+ *     have not gained memory since
  */
 public record LogStatus(
     long logId,
@@ -27,7 +29,8 @@ public record LogStatus(
     boolean resigned,
     List<String> fullLearners,
     boolean lacksMemory,
-    List<Backfill> backfills) {
+    List<Backfill> backfills,
+    List<String> followersWithoutMemory) {
   /** {@code source} may hold records within a stated retention which {@code server} lacks. */
   public record Backfill(String server, String source) {}
 
@@ -40,7 +43,16 @@ public record LogStatus(
       boolean resigned,
       List<String> fullLearners) {
     this(
-        logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, false, List.of());
+        logId,
+        generation,
+        serving,
+        caughtUp,
+        waitingFor,
+        resigned,
+        fullLearners,
+        false,
+        List.of(),
+        List.of());
   }
 
   /** Returns a copy in which {@code mapper} has replaced each server's name. */
@@ -59,11 +71,21 @@ public record LogStatus(
         backfills.stream()
             .map(backfill ->
                 new Backfill(mapper.apply(backfill.server), mapper.apply(backfill.source)))
-            .toList());
+            .toList(),
+        followersWithoutMemory.stream().map(mapper).toList());
   }
 
   public LogStatus withMemoryShortage() {
     return new LogStatus(
-        logId, generation, serving, caughtUp, waitingFor, resigned, fullLearners, true, backfills);
+        logId,
+        generation,
+        serving,
+        caughtUp,
+        waitingFor,
+        resigned,
+        fullLearners,
+        true,
+        backfills,
+        followersWithoutMemory);
   }
 }

@@ -312,7 +312,10 @@ final class Primary {
             .filter(server -> testServer(server, false, FollowerLink::isOutOfSpace))
             .toList(),
         false,
-        backfills);
+        backfills,
+        getVoters().stream()
+            .filter(server -> testServer(server, false, FollowerLink::lacksMemory))
+            .toList());
   }
 
   private List<String> listAwaited() {

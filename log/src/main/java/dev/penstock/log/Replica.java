@@ -56,6 +56,7 @@ final class Replica {
   private long notifiedCommitOffset;
   private boolean isAdmitted;
   private boolean isReplaying;
+  private boolean lacksMemory;
   private boolean isTrusted;
   private boolean isRemoved;
   private boolean isUpdateScheduled;
@@ -232,6 +233,15 @@ final class Replica {
 
   boolean isReplaying() {
     return isReplaying;
+  }
+
+  void setLacksMemory(boolean newLacksMemory) {
+    lacksMemory = newLacksMemory;
+    reportToPrimary();
+  }
+
+  boolean lacksMemory() {
+    return lacksMemory;
   }
 
   void handleServing() {

@@ -109,4 +109,7 @@ public interface ReplicatedLog {
    * does not count as caught up, so that it becomes the primary only if no other replica can.
    */
   void setReplaying(boolean isReplaying);
+
+  /** Declares whether this replica's owner could not load its state if it became the primary. */
+  void setLacksMemory(boolean lacksMemory);
 }

@@ -145,7 +145,8 @@ sealed interface ReplicationMessage {
       boolean isReplaying,
       boolean isSpaceCritical,
       boolean hasDeferredEntries,
-      List<String> backfillSources)
+      List<String> backfillSources,
+      boolean lacksMemory)
       implements Response {}
 
   /** Asks whether the follower still has the session, and so no newer seal. */

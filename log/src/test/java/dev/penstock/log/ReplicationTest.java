@@ -3,6 +3,7 @@ package dev.penstock.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.penstock.log.storage.LogPolicy;
 import dev.penstock.simulation.SimulatedDisk;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -50,6 +51,38 @@ class ReplicationTest {
         primary.appendEntry(1, 2000);
       }
       assertThat(primary.serving.get(2L).isFull()).as("step=%d", step).isFalse();
+      shared.simulation.runFor(Duration.ofNanos(200_000));
+    }
+
+    assertThat(refusalCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesOnlyThePipelineWhoseManyLogsOverloadTheDisk(boolean delaysSyncs) {
+    List<String> names = List.of("a", "b", "c");
+    LogCluster shared = new LogCluster(1, LogConfig.createSmall(), names);
+    int busyLogCount = 64;
+    for (long logId = 1; logId <= busyLogCount + 1; logId++) {
+      String pipeline = logId == 1 ? "quiet" : "busy";
+      shared.policies.put(logId, new LogPolicy(pipeline, pipeline + ".in", true, 0));
+      shared.createLog(logId, names);
+      shared.commitEntries(logId, 1, 10);
+    }
+    if (delaysSyncs) {
+      shared.getMachine("a").getDisk().setSyncDelay(Duration.ofMillis(100));
+    }
+    LogServer primary = shared.getServer("a");
+
+    int refusalCount = 0;
+    for (int step = 0; step < 2000; step++) {
+      long logId = 2L + step % busyLogCount;
+      if (primary.serving.get(logId).isFull()) {
+        refusalCount++;
+      } else {
+        primary.appendEntry(logId, 1000);
+      }
+      assertThat(primary.serving.get(1L).isFull()).as("step=%d", step).isFalse();
       shared.simulation.runFor(Duration.ofNanos(200_000));
     }
 

@@ -116,13 +116,16 @@ final class LogStatuses {
   }
 
   /**
-   * Returns whether the server's current incarnation has recently failed to load the log's state.
+   * Returns whether the server's current incarnation has failed to load the log's state, recently
+   * or without gaining memory since.
    */
   boolean hasLackedMemory(Assignment log, String server) {
     Shortage shortage = shortages.getOrDefault(log.id(), Map.of()).get(server);
-    return shortage != null
-        && shortage.incarnation == state.getServer(server).incarnation()
-        && context.getNowNanos() - shortage.reportedNanos < SHORTAGE_EXPIRY_NANOS;
+    LogStatus status = findStatus(log);
+    return (status != null && status.followersWithoutMemory().contains(server))
+        || (shortage != null
+            && shortage.incarnation == state.getServer(server).incarnation()
+            && context.getNowNanos() - shortage.reportedNanos < SHORTAGE_EXPIRY_NANOS);
   }
 
   boolean isServing(Assignment log) {

@@ -60,6 +60,9 @@ final class Standby implements StateAccount {
   /** A cold standby replays nothing, until it becomes the primary or memory is free again. */
   private boolean isCold;
 
+  /** Whether the replay has reached the commit offset since the state was last discarded. */
+  private boolean isWarm;
+
   private long coldSinceNanos;
   private String pipeline = "";
   private boolean isStoreAbandoned;
@@ -70,6 +73,10 @@ final class Standby implements StateAccount {
 
   private long insufficientFreeBytes = Long.MIN_VALUE;
   private long diskRetryNanos;
+
+  /** The free memory of a failed takeover, until there is more or this replica holds the state. */
+  private @Nullable Long failedTakeoverFreeBytes;
+
   private Runnable onShortageChanged = () -> {};
 
   Standby(EventLoop loop, ReplicatedLog log, StateBudget budget, StoreWorker storeWorker) {
@@ -112,6 +119,8 @@ final class Standby implements StateAccount {
     if (takeoverShortage != null) {
       takeoverShortage = null;
       becomeCold();
+      failedTakeoverFreeBytes = budget.getFreeBytes();
+      log.setLacksMemory(true);
     }
     isSuspended = false;
     if (writer != null && writer.getLastWrittenOffset() >= 0) {
@@ -196,6 +205,11 @@ final class Standby implements StateAccount {
   }
 
   private void replayEntries() {
+    if (failedTakeoverFreeBytes != null
+        && (isCold ? budget.hasReleasedMemory(failedTakeoverFreeBytes) : isWarm)) {
+      failedTakeoverFreeBytes = null;
+      log.setLacksMemory(false);
+    }
     if (isCold
         && (isPrimary()
             || (loop.getMonotonicNanos() - coldSinceNanos > MIN_COLD_NANOS
@@ -301,6 +315,7 @@ final class Standby implements StateAccount {
     } else {
       discardState();
     }
+    isWarm |= appliedOffset >= log.getCommitOffset();
     laggingReadCount = isCold || appliedOffset >= log.getCommitOffset() ? 0 : laggingReadCount + 1;
     log.setReplaying(laggingReadCount > MAX_WARM_READ_COUNT);
     if (state.getStoreTasks().waitIfLent(this::finishSpilledReplay)) {
@@ -326,6 +341,7 @@ final class Standby implements StateAccount {
   private void discardState() {
     state.close();
     state = new LogState();
+    isWarm = false;
     appliedOffset = log.getReplayOffset();
     unverifiedGeneration = 0;
     updateUsage();

@@ -88,6 +88,9 @@ class StandbyTest {
     private long releaseOffset;
 
     @Override
+    public void setLacksMemory(boolean lacksMemory) {}
+
+    @Override
     public void setReplaying(boolean isReplaying) {
       replayingReports.add(isReplaying);
     }

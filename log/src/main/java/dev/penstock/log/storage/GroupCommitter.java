@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Object2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class GroupCommitter {
     final List<SegmentWrite> writes = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
     final Long2LongHashMap byteCountsByLogId = new Long2LongHashMap(0);
+    final Object2LongHashMap<String> byteCountsByPipeline = new Object2LongHashMap<>(0);
     long byteCount;
     @Nullable ByteBuffer marks;
   }
@@ -85,6 +87,17 @@ final class GroupCommitter {
   long getUnsyncedBytes(long logId) {
     return open.byteCountsByLogId.get(logId)
         + (writing == null ? 0 : writing.byteCountsByLogId.get(logId));
+  }
+
+  long getUnsyncedBytes(String pipeline) {
+    return open.byteCountsByPipeline.getValue(pipeline)
+        + (writing == null ? 0 : writing.byteCountsByPipeline.getValue(pipeline));
+  }
+
+  /** Attributes a record that has just been added. */
+  void chargePipeline(String pipeline, int sizeBytes) {
+    open.byteCountsByPipeline.put(
+        pipeline, open.byteCountsByPipeline.getValue(pipeline) + sizeBytes);
   }
 
   boolean isOutOfSpace() {

@@ -5,6 +5,9 @@ public final class LogSpace {
   /** A log with less than this fraction of a shared limit continues when others exceed it. */
   private static final int SMALL_WRITER_DIVISOR = 16;
 
+  /** All logs of a pipeline with more than this fraction wait, however small each of them is. */
+  private static final int LARGE_PIPELINE_DIVISOR = 2;
+
   private final LogStore store;
   private final StoredLog log;
   private long spilledBytes;
@@ -19,7 +22,9 @@ public final class LogSpace {
   public boolean isOutOfSpace() {
     return store.isLogAtLimit(log.getRetained().getPolicy(), spilledBytes)
         || (store.wal.isOversized()
-            && countWalBytes() > store.budget.getWalTargetBytes() / SMALL_WRITER_DIVISOR);
+            && (countWalBytes() > store.budget.getWalTargetBytes() / SMALL_WRITER_DIVISOR
+                || store.wal.countPipelineBytes(getPipeline())
+                    > store.budget.getWalTargetBytes() / LARGE_PIPELINE_DIVISOR));
   }
 
   /** Returns whether more of this log's backlog would make the server's other logs full. */
@@ -33,8 +38,13 @@ public final class LogSpace {
     long excessBytes = store.committer.getUnsyncedBytes() - limitBytes;
     return excessBytes > limitBytes / 2
         || (excessBytes > 0
-            && store.committer.getUnsyncedBytes(log.getLogId())
-                > limitBytes / SMALL_WRITER_DIVISOR);
+            && (store.committer.getUnsyncedBytes(log.getLogId()) > limitBytes / SMALL_WRITER_DIVISOR
+                || store.committer.getUnsyncedBytes(getPipeline())
+                    > limitBytes / LARGE_PIPELINE_DIVISOR));
+  }
+
+  private String getPipeline() {
+    return log.getRetained().getPolicy().pipeline();
   }
 
   /** Returns whether the file system can take {@code byteCount} more bytes, and still release. */

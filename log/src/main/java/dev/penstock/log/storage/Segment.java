@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.agrona.collections.Object2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,9 @@ final class Segment {
 
   /** The logs that have a record here. */
   final Set<StoredLog> logs = new LinkedHashSet<>();
+
+  /** The entries that this process has appended. */
+  final Object2LongHashMap<String> byteCountsByPipeline = new Object2LongHashMap<>(0);
 
   int size = HEADER_BYTES;
   int recordCount;

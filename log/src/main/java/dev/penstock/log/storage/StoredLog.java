@@ -175,7 +175,7 @@ public final class StoredLog {
     startGeneration(generation);
     DiskRecord entry =
         new DiskRecord(DiskRecord.ENTRY, logId, generation, endOffset, commitOffset, payload);
-    Segment segment = store.wal.appendRecord(entry);
+    Segment segment = store.wal.appendEntry(entry, retained.getPolicy().pipeline());
     ExtentMap.Extent last = extents.findExtent(endOffset - 1);
     SegmentRun run;
     if (last != null

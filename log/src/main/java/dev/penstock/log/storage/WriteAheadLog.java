@@ -81,6 +81,23 @@ final class WriteAheadLog {
     return segment;
   }
 
+  /** Like {@link #appendRecord}, and charges the entry to {@code pipeline} unless that is empty. */
+  Segment appendEntry(DiskRecord entry, String pipeline) {
+    Segment segment = appendRecord(entry);
+    if (!pipeline.isEmpty()) {
+      segment.byteCountsByPipeline.put(
+          pipeline, segment.byteCountsByPipeline.getValue(pipeline) + entry.getSize());
+      store.committer.chargePipeline(pipeline, entry.getSize());
+    }
+    return segment;
+  }
+
+  long countPipelineBytes(String pipeline) {
+    return segments.stream()
+        .mapToLong(segment -> segment.byteCountsByPipeline.getValue(pipeline))
+        .sum();
+  }
+
   long getDiskBytes() {
     long byteCount = getSegmentBytes();
     for (SegmentFile file : spareFiles) {

@@ -23,6 +23,15 @@ final class OversizedInputTest extends ClusterFixture {
   }
 
   @Test
+  void returnsFreedNativeMemoryToTheSystem() {
+    Waits.waitUntil(
+        "a trim of the native heap",
+        () ->
+            cluster.runDiagnosticCommand("data-1", "VM.info").stream()
+                .anyMatch(line -> line.matches("Trims performed: [1-9].*")));
+  }
+
+  @Test
   void explodesALargeRequestIntoALog() throws IOException {
     String name = allocatePipelineName();
     createChange()

@@ -197,13 +197,19 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns the size of the reachable objects in a server's heap. */
   long measureLiveHeapBytes(String name) throws IOException {
+    String total =
+        runDiagnosticCommand(name, "GC.class_histogram").stream()
+            .filter(line -> line.startsWith("Total"))
+            .findAny()
+            .orElseThrow();
+    return Long.parseLong(total.substring(total.lastIndexOf(' ') + 1));
+  }
+
+  List<String> runDiagnosticCommand(String name, String command) throws IOException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     String pid = Long.toString(findProcess(name).orElseThrow().pid());
-    Process histogram = new ProcessBuilder(jcmd, pid, "GC.class_histogram").start();
-    try (BufferedReader output = histogram.inputReader()) {
-      String total =
-          output.lines().filter(line -> line.startsWith("Total")).findAny().orElseThrow();
-      return Long.parseLong(total.substring(total.lastIndexOf(' ') + 1));
+    try (BufferedReader output = new ProcessBuilder(jcmd, pid, command).start().inputReader()) {
+      return output.lines().toList();
     }
   }
 

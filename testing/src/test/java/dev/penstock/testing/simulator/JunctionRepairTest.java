@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
 import static java.util.stream.LongStream.concat;
@@ -8,6 +9,7 @@ import static java.util.stream.LongStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.CrashReports;
 import dev.penstock.control.api.NodePlacement;
 import dev.penstock.graph.Operation;
@@ -353,6 +355,18 @@ final class JunctionRepairTest {
     cluster.assertDeliveries(1, range(0, 15));
     cluster.runCommand(new AdminCommand.PauseEmitter("p.work", false));
     cluster.assertDeliveries(1, range(0, 20));
+  }
+
+  @Test
+  void pausesAnIngestorAfterItsSecondOutOfMemoryReport() {
+    createPausedPipeline(COUNTER);
+    reportOutOfMemory("p.in");
+    reportOutOfMemory("p.in");
+
+    List<AuditRecord> records =
+        cluster.scripted.members.await(member -> member.control().getAuditRecords(10));
+    expectFailure(
+        "K19", () -> assertThat(records).extracting(AuditRecord::action).contains("pause p.in"));
   }
 
   @Test

@@ -284,17 +284,28 @@ final class StateLimitTest {
   }
 
   @Test
-  void aPrimaryWithoutMemoryForItsStateIsReplacedByAnotherReplica() {
-    startPipelines(List.of("data-1", "data-2"));
-    appendKeys("p0", 0, 14_000);
-    appendKeys("p1", 0, 14_000);
-    cluster.applyChange(
-        List.of(
-            createNode(
-                "p1.count",
-                "data-1",
-                "'kind': 'junction', 'inputs': ['in'], 'steps': " + COUNTER)));
+  void aJunctionReturnsToItsPinnedServerOnlyOnceItFitsThere() {
+    pinJunctionToAFullServer();
+    long generation = cluster.getNode("p1.count").instances().getFirst().generation();
+
+    // A new leader knows of no earlier shortage.
+    for (String server : SimulatedCluster.CONTROL_SERVERS) {
+      cluster.simulation.getServer(server).restart();
+      cluster.simulation.runFor(Duration.ofSeconds(15));
+    }
+    assertThat(cluster.getNode("p1.count").instances().getFirst().generation())
+        .isEqualTo(generation);
+
+    cluster.applyChange(List.of(Operation.delete("p0.out"), Operation.delete("p0.count")));
     cluster.simulation.runFor(Duration.ofSeconds(10));
+    appendKeys("p1", 0, 10);
+    assertThat(cluster.getNode("p1.count").instances().getFirst().primary()).isEqualTo("data-1");
+    assertThat(countDistinctOutputs("p1")).isEqualTo(14_010);
+  }
+
+  @Test
+  void aPrimaryWithoutMemoryForItsStateIsReplacedByAnotherReplica() {
+    pinJunctionToAFullServer();
     appendKeys("p0", 0, 10);
     appendKeys("p1", 0, 10);
 
@@ -390,6 +401,19 @@ final class StateLimitTest {
     assertThat(countDistinctOutputs("p0")).isEqualTo(acceptedCount);
     assertThat(error).contains("share of the disk");
     assertThat(findError("p0")).isNull();
+  }
+
+  private void pinJunctionToAFullServer() {
+    startPipelines(List.of("data-1", "data-2"));
+    appendKeys("p0", 0, 14_000);
+    appendKeys("p1", 0, 14_000);
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p1.count",
+                "data-1",
+                "'kind': 'junction', 'inputs': ['in'], 'steps': " + COUNTER)));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
   }
 
   private void startPipelines(List<String> servers) {
