@@ -23,3 +23,5 @@ A source still stops with its memory when another of its partitions or the disk 
 
 Releasing the reservation of a stopped source was considered, and not built. Its submission is complete only once `ShareOutbox` has delivered the other partitions' shares, so the client
 library still holds the payload, and the pool would bound nothing. A fix has to acknowledge at the commit, and bound the outbox separately.
+
+Moving a stopped source to a second pool, as [io5-8](io5-8-kafka-fetch-over-slow-link.md) does for a slow one, was considered too. It would only double the number of stopped sources that it takes.
