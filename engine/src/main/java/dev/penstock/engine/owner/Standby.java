@@ -306,7 +306,7 @@ final class Standby implements StateAccount {
         sizeBytes += payload.length;
       }
       state.submitDeltas(storeWorker);
-      state.observeIngestTime(loop.getMonotonicNanos());
+      state.observeClocks(loop);
       averageEntryBytes = (averageEntryBytes + sizeBytes / payloads.size()) / 2;
       appliedOffset += payloads.size();
       updateUsage();

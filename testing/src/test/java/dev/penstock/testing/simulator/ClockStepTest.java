@@ -5,6 +5,7 @@ import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,24 @@ final class ClockStepTest {
     assertThat(cluster.members.readDeadLetters("p.step")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 1, data-1", "'', 2, all", "K, 1, data-1"})
+  void replaysAWindowWholeAcrossAStep(String path, int partitionCount, String server) {
+    startGraph(path, partitionCount, "a", SESSION.replace("gap", "size"));
+    cluster.appendTimes("p.a", 0);
+    stepClocks(server);
+    runFor(20);
+    cluster.appendTimes("p.a", 10);
+    runFor(100);
+    // The replay ends at the time of the leader's clock.
+    cluster.simulation.skipTime(STEP.multipliedBy(2));
+
+    ReplayLeaseTest.startReplay(cluster, "replay", ReplayRequest.UNLIMITED, true, false);
+    runFor(20);
+
+    assertThat(listValues("recordCount")).containsExactly(2L, 2L);
+  }
+
   /** The sort has deferred the key {@code other} to a time inside the step. */
   @Test
   void passesAStepOnThroughASortWithADueKey() {
@@ -101,6 +120,20 @@ final class ClockStepTest {
     runFor(20);
     cluster.appendTimes("p.a", 10);
     cluster.setPaused("p.step", false);
+    runFor(90);
+
+    assertThat(listValues("recordCount")).containsExactly(2L);
+  }
+
+  @Test
+  void keepsASessionWholeThroughAFailoverToAClockThatIsAhead() {
+    cluster.simulation.getServer("data-1").stepClock(STEP.negated());
+    startGraph("", 1, "a", SESSION);
+    cluster.appendTimes("p.a", 0);
+    runFor(20);
+    cluster.simulation.getServer("data-1").kill();
+    runFor(20);
+    cluster.appendTimes("p.a", 10);
     runFor(90);
 
     assertThat(listValues("recordCount")).containsExactly(2L);

@@ -158,6 +158,16 @@ final class ReplayLeaseTest {
   }
 
   private void startReplay(String replayId, long recordsPerSecond, boolean installsState) {
+    startReplay(cluster, replayId, recordsPerSecond, installsState, installsState);
+  }
+
+  /** Replays all records to {@code p.out}. */
+  static void startReplay(
+      ScriptedCluster cluster,
+      String replayId,
+      long recordsPerSecond,
+      boolean rebuildsState,
+      boolean installsState) {
     ReplayJob planned =
         cluster.members.awaitAt(
             () -> "data-4",
@@ -177,7 +187,7 @@ final class ReplayLeaseTest {
                               recordsPerSecond,
                               null,
                               Map.of(),
-                              installsState,
+                              rebuildsState,
                               ReplayRequest.UNLIMITED,
                               installsState,
                               List.of());
