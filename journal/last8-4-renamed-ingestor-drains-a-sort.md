@@ -14,4 +14,7 @@
 
 **Why no generator reached it.** The stream runs rename no ingestor.
 
+**An added optional field** drained a sort before a session too. The held records now pass the session's current version, with a null in that field (`JunctionStream.selectForHeldRows`). Their own version would emit a session of the new revision without it.
+Test: `SortBeforeSessionTest`, of which four cases lose that value with only the planner's part.
+
 [Other edits](open-last8-4-edits-that-drain-a-sort.md) still drain the sort.

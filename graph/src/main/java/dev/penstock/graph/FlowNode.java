@@ -4,6 +4,7 @@ import dev.penstock.core.data.KeyFields;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.Schema;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,11 @@ public record FlowNode(
   /** Returns whether the node has a {@code window} or a {@code sort}. */
   public boolean holdsRows() {
     return kind == NodeKind.JUNCTION && getLogic().holdingStep() != null;
+  }
+
+  /** Returns whether the node has a {@code window} with a {@code gap}. */
+  public boolean hasSessions() {
+    return holdsRows() && Objects.requireNonNull(getLogic().holdingStep()).properties().has("gap");
   }
 
   public boolean hasStep(String type) {

@@ -1,5 +1,6 @@
 package dev.penstock.graph;
 
+import dev.penstock.core.data.Field;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,9 @@ final class SortHolds {
 
   /**
    * Returns whether the junction of {@code change} is in scope only for an edit upstream. Its
-   * version of the held records then treats an open window or a sort like the current one.
+   * version of the held records then treats an open window or a sort like the current one. A
+   * session with further optional fields takes them through its current version. A replay would
+   * not, but it repeats no session.
    */
   static boolean hasUnchangedHolder(
       Graph oldGraph, Graph graph, FlowChange change, Renames renames) {
@@ -63,11 +66,25 @@ final class SortHolds {
         && old.holdsRows()
         && node.stateId() == old.stateId()
         && node.nodeId().equals(old.nodeId())
-        && node.logicJson().equals(old.logicJson())
-        && node.inputSchema().equals(old.inputSchema())
-        && node.outputSchema().equals(old.outputSchema())
+        && ((node.logicJson().equals(old.logicJson())
+                && node.inputSchema().equals(old.inputSchema())
+                && node.outputSchema().equals(old.outputSchema()))
+            || (node.hasSessions()
+                && addsOptionalFields(
+                    oldGraph.getNodeByKey(old.nodeKey()), graph.getNodeByKey(node.nodeKey()))))
         && keepsInput(oldGraph, graph, change, renames)
         && !canMoveKeys(oldGraph, graph, old.nodeKey());
+  }
+
+  /** Returns whether {@code node} differs only by further optional input fields. */
+  private static boolean addsOptionalFields(GraphNode old, GraphNode node) {
+    List<Field> oldFields = old.inputSchema().fields();
+    List<Field> fields = node.inputSchema().fields();
+    return node.logicJson().equals(old.logicJson())
+        && node.expressionVersion() == old.expressionVersion()
+        && fields.size() > oldFields.size()
+        && fields.containsAll(oldFields)
+        && fields.stream().allMatch(field -> field.optional() || oldFields.contains(field));
   }
 
   private static boolean keepsInput(

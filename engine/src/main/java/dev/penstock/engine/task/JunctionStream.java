@@ -53,6 +53,7 @@ final class JunctionStream implements Scheduler.Pollable {
   /** By input key, the unretired segments that a forced barrier closes. */
   private final Map<Long, List<SliceItem.Segment>> forcedSegmentsByInputKey = new HashMap<>();
 
+  private boolean awaitsSlice;
   private boolean isDraining;
   private long drainedRevision;
   private long drainStartNanos;
@@ -140,6 +141,10 @@ final class JunctionStream implements Scheduler.Pollable {
     }
     error = null;
     wake();
+    if (awaitsSlice) {
+      awaitsSlice = false;
+      context.loop().execute(wakeTask);
+    }
   }
 
   /**
@@ -186,7 +191,7 @@ final class JunctionStream implements Scheduler.Pollable {
             ? null
             : forcedSegmentsByInputKey.get(FlowNode.getNodeKey(partitionId));
     if (forced == null) {
-      return own;
+      return selectForHeldRows(own, partitionId);
     }
     long passedRevision = state.getStream(partitionId).barrierRevision();
     boolean isLate =
@@ -195,7 +200,26 @@ final class JunctionStream implements Scheduler.Pollable {
                 passedRevision < segment.closeRevision()
                     && segment.closeRevision() <= getRevision());
     String signature = isLate ? findCurrentSignature() : null;
-    return signature == null ? own : programs.find(signature, wakeTask);
+    return signature == null
+        ? selectForHeldRows(own, partitionId)
+        : programs.find(signature, wakeTask);
+  }
+
+  /**
+   * A session is emitted under the current revision, so the rows that a sort has held pass its
+   * current version if that has further fields.
+   */
+  private @Nullable Program selectForHeldRows(Program own, long partitionId) {
+    if (!state.getStream(partitionId).holdsOlderRows() || !own.getNode().hasSessions()) {
+      return own;
+    }
+    String signature = findCurrentSignature();
+    awaitsSlice |= signature == null;
+    Program current = signature == null ? null : programs.find(signature, wakeTask);
+    return current == null
+            || current.getNode().inputSchema().size() > own.getNode().inputSchema().size()
+        ? current
+        : own;
   }
 
   /** Wakes the inputs that wait for another one's rows from before the upgrade. */
