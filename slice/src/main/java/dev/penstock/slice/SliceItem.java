@@ -99,10 +99,9 @@ public sealed interface SliceItem {
    * Asks a partition to record the outages of its ingestor.
    *
    * @param intervalNanos the shortest heartbeat interval of a {@code silence} downstream, or 0
-   * @param maxIntervalNanos the longest such interval, or 0
    */
-  record SilenceWatch(long intervalNanos, int partitionCount, long maxIntervalNanos) {
-    public static final SilenceWatch NONE = new SilenceWatch(0, 0, 0);
+  record SilenceWatch(long intervalNanos, int partitionCount) {
+    public static final SilenceWatch NONE = new SilenceWatch(0, 0);
   }
 
   /** A deleted ingestor whose barrier of {@code revision} an operator has forced. */

@@ -23,7 +23,7 @@ final class SilenceWatches {
     }
     // A removed silence still reads the outages of its backlog.
     return new SilenceWatch(
-        intervalsByIngestorKey.getOrDefault(ingestor.nodeKey(), 0L), ingestor.partitionCount(), 0);
+        intervalsByIngestorKey.getOrDefault(ingestor.nodeKey(), 0L), ingestor.partitionCount());
   }
 
   private void addJunction(GraphNode junction) {

@@ -451,22 +451,30 @@ final class SortedOrderTest {
     checkCounts();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"field", "partitions"})
-  void acceptsAnEditOfTheIngestorBeforeASortAndASession(String edit) {
+  @Test
+  void acceptsAnEditOfPartitionsBeforeASortAndASession() {
     createSortBeforeSession();
 
-    ChangeView.Refusal refusal =
-        submitChange(
-            createNode(
-                "p.a",
-                "data-1",
-                edit.equals("field")
-                    ? INGESTOR.replace("'schema': {", "'schema': {'note': 'string?', ")
-                    : INGESTOR + ", 'partitions': 3"));
+    expectNeedlessRefusal("last8-4", createNode("p.a", "data-1", INGESTOR + ", 'partitions': 3"));
+  }
+
+  @Test
+  void acceptsAnOptionalFieldBeforeTwoSorts() {
+    createSort(SORT);
+    applyChange(createJunction("second", "'sort'", SORT), createEmitter("out", "second"));
+    cluster.appendTimes("p.a", 5);
+
+    expectNeedlessRefusal(
+        "last8-4",
+        createNode(
+            "p.a", "data-1", INGESTOR.replace("'schema': {", "'schema': {'note': 'string?', ")));
+  }
+
+  private void expectNeedlessRefusal(String bugId, Operation... operations) {
+    ChangeView.Refusal refusal = submitChange(operations);
 
     assertThat(refusal == null || refusal.detail().contains("allowReorder=true")).isTrue();
-    expectFailure("last8-4", () -> assertThat(refusal).isNull());
+    expectFailure(bugId, () -> assertThat(refusal).isNull());
   }
 
   @Test
@@ -476,10 +484,8 @@ final class SortedOrderTest {
         createKeyedRelay("sort"), createEmitter("spreadOut", "spread"), Operation.delete("p.out"));
     cluster.appendTimes("p.a", 5);
 
-    ChangeView.Refusal refusal =
-        submitChange(Operation.delete("p.spread"), createEmitter("spreadOut", "sort"));
-
-    expectFailure("edits5-4", () -> assertThat(refusal).isNull());
+    expectNeedlessRefusal(
+        "edits5-4", Operation.delete("p.spread"), createEmitter("spreadOut", "sort"));
   }
 
   @ParameterizedTest
