@@ -12,4 +12,5 @@
 
 **Cost.** Two more reads for each step of a replay. Until the replay reaches a correction of a reading, its row has the earlier value, and keeps that if the replay is cancelled.
 
-**Limit.** Keys without a timestamp, and replays through state, still skip a row of a later record.
+**Keys without a timestamp, and replays through state** still skipped such a row. Applying the rule to all of them would take a table of latest values through its earlier ones. So `SurplusOutputs` compares each record's key with that under its own revision,
+and `UpsertTable` states the end numbers from the first difference on. A record that was skipped before that difference leaves the replay with `exact: false`. Tests: `PostgresReplayTest.replacesTheRowsWhoseKeysABadChangeHasShifted` and `keepsTheLatestValueWhileNoKeyHasMoved`.

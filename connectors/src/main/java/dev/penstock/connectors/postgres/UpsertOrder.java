@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
  * @param hasOrderedIds whether no {@code window}, {@code sort} or keyed relay has changed the order
  *     of their ids
  * @param hasUnsharedFields whether a row can be from an emitter that lacks some of the fields
- * @param replayEndNumbers by partition id; empty unless {@code upsertKey} has a timestamp
+ * @param replayEndNumbers by partition id
  */
 record UpsertOrder(
     boolean hasVersions,
@@ -73,7 +73,7 @@ record UpsertOrder(
         table.columns().containsKey("_revision"),
         !unsharedFields.isEmpty(),
         !unsharedFields.isMissingNode(),
-        hasTimeInKey ? chunk.mapReplayEndNumbers() : Map.of());
+        chunk.mapReplayEndNumbers());
   }
 
   /** Returns the condition under which a record that arrives after its row is older. */
@@ -117,8 +117,7 @@ record UpsertOrder(
 
   /**
    * Returns the condition that the replay will also deliver the row's own record, which a bad
-   * change may have given this key. A key without a time is exempt, because its row would pass
-   * through all of its earlier values.
+   * change may have given this key.
    */
   private String formatPendingRow() {
     return replayEndNumbers.entrySet().stream()

@@ -67,16 +67,24 @@ public record ReplayPart(
   /** A record on which a node has failed. */
   public record FailureSample(String id, String nodeId, String error) {}
 
-  /** {@code warmUpCount} counts the records outside the range, which are read only for state. */
+  /**
+   * The progress of a part.
+   *
+   * @param warmUpCount the records outside the range, which are read only for state
+   * @param surplusCount the outputs that the range had in the live graph, and lacks in the replay
+   * @param surplusIds the ids of a few of those, or of their records
+   */
   public record Counts(
       long recordCount,
       long warmUpCount,
       long remainingCount,
       long outputCount,
       long failureCount,
-      List<FailureSample> samples) {
+      List<FailureSample> samples,
+      long surplusCount,
+      List<String> surplusIds) {
     public static final int MAX_SAMPLE_COUNT = 5;
-    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, List.of());
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, List.of(), 0, List.of());
 
     public Counts addCounts(Counts other) {
       return new Counts(
@@ -85,12 +93,23 @@ public record ReplayPart(
           remainingCount + other.remainingCount,
           outputCount + other.outputCount,
           failureCount + other.failureCount,
-          Stream.concat(samples.stream(), other.samples.stream()).limit(MAX_SAMPLE_COUNT).toList());
+          Stream.concat(samples.stream(), other.samples.stream()).limit(MAX_SAMPLE_COUNT).toList(),
+          surplusCount + other.surplusCount,
+          Stream.concat(surplusIds.stream(), other.surplusIds.stream())
+              .limit(MAX_SAMPLE_COUNT)
+              .toList());
     }
 
     public Counts withRecords(long newRecordCount, long newWarmUpCount, long newRemainingCount) {
       return new Counts(
-          newRecordCount, newWarmUpCount, newRemainingCount, outputCount, failureCount, samples);
+          newRecordCount,
+          newWarmUpCount,
+          newRemainingCount,
+          outputCount,
+          failureCount,
+          samples,
+          surplusCount,
+          surplusIds);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.penstock.core.format;
 
+import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,14 @@ public final class Formats {
               .formatted(FormatException.quote(name), getNames()));
     }
     return format;
+  }
+
+  /**
+   * Returns the index of the event time by which a record in the format {@code name} replaces an
+   * earlier one of its key, or -1.
+   */
+  public static int findPointTimeField(String name, Schema schema) {
+    return findByName(name) instanceof InfluxFormat ? InfluxFormat.findTimeField(schema) : -1;
   }
 
   /** Returns the format for a Content-Type header, whose parameters are ignored, or null. */

@@ -77,14 +77,19 @@ final class ReplayDelivery {
               List.of(), "the emitter has been moved, edited or paused", loop.getMonotonicNanos()));
       return;
     }
-    SinkConnection connection =
-        connectors.openExclusiveSink(task.nodeId(), JsonMapper.shared().readTree(sinkJson));
+    JsonNode sink = JsonMapper.shared().readTree(sinkJson);
+    if (!request.endNumbers().isEmpty()) {
+      // Only this emitter has written rows for the replayed partitions.
+      sink.asObject().remove(SinkConnection.UNSHARED_FIELDS_PROPERTY);
+    }
+    SinkConnection connection = connectors.openExclusiveSink(task.nodeId(), sink);
     ReplayDelivery delivery = new ReplayDelivery(loop, running, connection, request, callback);
     running.add(delivery);
     JsonNode logic = JsonMapper.shared().readTree(request.logicJson());
     for (byte[] records : request.records()) {
       Records decoded = BatchCodec.decodeRecords(records);
       long ingestorKey = FlowNode.getNodeKey(decoded.origin().partitionId());
+      long endNumber = request.endNumbers().getOrDefault(decoded.origin().partitionId(), 0L);
       PendingOriginals originals =
           new PendingOriginals(
               loop,
@@ -101,9 +106,9 @@ final class ReplayDelivery {
                   failures -> loop.execute(() -> delivery.onDelivered(failures)))
               .asReplay(
                   originals,
-                  request.hasRebuiltState()
+                  request.hasRebuiltState() && endNumber == 0
                       ? SinkConnection.Delivery.REBUILT_STATE
-                      : request.endNumbers().getOrDefault(decoded.origin().partitionId(), 0L)));
+                      : endNumber));
     }
     connection.flush();
   }

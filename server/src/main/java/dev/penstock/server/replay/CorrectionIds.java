@@ -251,13 +251,17 @@ final class CorrectionIds implements AutoCloseable {
     reportsOpenWindows = false;
   }
 
-  /** Reports a gap if a delivered part would remain beside the correction of its window. */
-  void verifyParts(long sinceNanos) {
+  /**
+   * Reports a gap if a delivered part would remain beside the correction of its window, and counts
+   * those without any correction in {@code redelivery}.
+   */
+  void verifyParts(long sinceNanos, Redelivery redelivery) {
     if (parts != null) {
       while (readAhead()) {
         memoryCheck.run();
       }
       parts.reportGaps(sinceNanos);
+      parts.listUncorrectedIds().forEach(id -> redelivery.addSurplus(id, 1));
     }
   }
 

@@ -47,6 +47,8 @@ final class FormerFlowPlanner {
   private final IdentityHashMap<PathDefinitions, Optional<Graph>> graphsByPath =
       new IdentityHashMap<>();
 
+  private boolean reachesEmitter;
+
   /** The flows use the tables of the current versions. */
   FormerFlowPlanner(ReplayContext context) {
     this(context, List.of(), context.junctions);
@@ -59,10 +61,17 @@ final class FormerFlowPlanner {
     this.targetJunctions = targetJunctions;
     ignoresLineage = targets.isEmpty() && context.raisesVersions();
     junctions = context.services.createJunctionCache();
+    reachesEmitter = context.listNodes().stream().anyMatch(FlowNode::holdsRows);
     Map<Long, FlowNode> targetsByKey = Maps.uniqueIndex(targets, FlowNode::nodeKey);
     for (FlowNode node : context.listNodes()) {
       targetsById.put(node.nodeId(), targetsByKey.getOrDefault(node.nodeKey(), node));
     }
+  }
+
+  /** Makes all flows end at the emitter. Call it before {@link #planFlow}. */
+  FormerFlowPlanner includeEmitter() {
+    reachesEmitter = true;
+    return this;
   }
 
   /** Returns null if {@code path} is invalid, or has state whose history the replay lacks. */
@@ -91,7 +100,7 @@ final class FormerFlowPlanner {
         .map(FlowNode::nodeId)
         .filter(path::isStateful)
         .forEach(lastIds::add);
-    if (context.listNodes().stream().anyMatch(FlowNode::holdsRows)) {
+    if (reachesEmitter) {
       lastIds.add(emitterId);
     }
     List<Operation> operations = new ArrayList<>();

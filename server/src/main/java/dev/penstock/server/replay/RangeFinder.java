@@ -40,6 +40,21 @@ final class RangeFinder {
     return ranges;
   }
 
+  /** Returns {@link #findRanges}, and then what follows each partition's range if it has an end. */
+  List<Range> findStatelessRanges() {
+    if (!findRanges().isEmpty() && LaterCorrections.isNeeded(context)) {
+      for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
+        LogReader reader = context.createReader(partition.partition());
+        Inspector.EntryPage bounds = reader.readBounds();
+        LogReader.Entry end = reader.searchEntry(bounds, request::hasEnded);
+        if (end != null) {
+          ranges.add(new Range(partition.getId(), end.getOffset(), bounds.endOffset(), 0, 0));
+        }
+      }
+    }
+    return ranges;
+  }
+
   private void findRanges(FlowGraph flow, FlowGraph.Layout layout) {
     for (FlowGraph.Partition partition : layout.partitions()) {
       LogReader reader = context.createReader(partition);

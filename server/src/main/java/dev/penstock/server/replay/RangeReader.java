@@ -55,6 +55,10 @@ final class RangeReader {
     });
   }
 
+  long getEndOffset() {
+    return endOffset;
+  }
+
   /** Returns the next entry, or null at the end of the range. */
   LogReader.@Nullable Entry peekEntry() {
     while (entries.isEmpty() && nextOffset < endOffset) {

@@ -62,6 +62,8 @@ public final class Redelivery {
   private long inputCount;
   private long outputCount;
   private long failureCount;
+  private long surplusCount;
+  private final List<String> surplusIds = new ArrayList<>();
 
   /** Delivers dead letters, which no command revokes. */
   public Redelivery(ClusterServices services) {
@@ -127,7 +129,7 @@ public final class Redelivery {
     return queuedBytes >= MAX_QUEUED_BYTES;
   }
 
-  /** Tells sinks that the partition's records below {@code endNumber} are all delivered again. */
+  /** Sets an entry of {@link Inspector.DeliveryRequest#endNumbers}. */
   void setEndNumber(long partitionId, long endNumber) {
     endNumbers.put(partitionId, endNumber);
   }
@@ -176,6 +178,14 @@ public final class Redelivery {
     failureCount += count;
     if (failureSamples.size() < ReplayPart.Counts.MAX_SAMPLE_COUNT) {
       failureSamples.add(new ReplayPart.FailureSample(recordId, nodeId, error));
+    }
+  }
+
+  /** Counts outputs of the live graph that the replay lacks. {@code id} tells their record. */
+  void addSurplus(String id, long count) {
+    surplusCount += count;
+    if (surplusIds.size() < ReplayPart.Counts.MAX_SAMPLE_COUNT) {
+      surplusIds.add(id);
     }
   }
 
@@ -238,7 +248,14 @@ public final class Redelivery {
 
   ReplayPart.Counts getCounts() {
     return new ReplayPart.Counts(
-        inputCount, 0, 0, outputCount, failureCount, List.copyOf(failureSamples));
+        inputCount,
+        0,
+        0,
+        outputCount,
+        failureCount,
+        List.copyOf(failureSamples),
+        surplusCount,
+        List.copyOf(surplusIds));
   }
 
   public ObjectNode renderCounts() {

@@ -5,6 +5,7 @@ import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.server.response.BlockingRuntime;
@@ -14,6 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -25,13 +29,20 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Replay {
   static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private interface RecordHandler {
+    void handleRecords(FlowGraph flow, FlowEvaluator evaluator, Records records);
+  }
+
   private final BlockingRuntime runtime = BlockingRuntime.getCurrent();
   private final ReplayContext context;
   private final Redelivery redelivery;
   private final DeliveryPacer pacer;
   private final ArrayDeque<Range> ranges;
+  private final UpsertTable table;
+  private final Map<Long, LaterCorrections> correctionsByPartition = new HashMap<>();
+  private @Nullable SurplusOutputs surplus;
   private long startNanos;
-  private long startCount;
+  private boolean hasProgress;
 
   /**
    * Continues after the step that returned {@code next}, or finds the requested records if that is
@@ -40,9 +51,10 @@ public final class Replay {
   public Replay(ReplayContext context, Redelivery redelivery, @Nullable String next) {
     this.context = context;
     this.redelivery = redelivery;
+    table = new UpsertTable(context, redelivery);
     ReplayCursor cursor =
         next == null
-            ? new ReplayCursor(new RangeFinder(context).findRanges(), 0)
+            ? new ReplayCursor(new RangeFinder(context).findStatelessRanges(), 0)
             : ReplayCursor.parse(next);
     ranges = new ArrayDeque<>(cursor.ranges());
     pacer =
@@ -53,7 +65,7 @@ public final class Replay {
   /** Returns once the sink has acknowledged the step's outputs. */
   public void runStep() {
     startNanos = runtime.getMonotonicNanos();
-    startCount = redelivery.getInputCount();
+    hasProgress = false;
     while (!ranges.isEmpty() && !isStepOver()) {
       Range rest = replayRange(ranges.removeFirst());
       if (rest != null) {
@@ -85,24 +97,42 @@ public final class Replay {
     return new ReplayCursor(List.copyOf(ranges), pacer.getDeliveryRecordCount()).format();
   }
 
+  /** Makes the replay count its {@link SurplusOutputs}. */
+  void countSurplus() {
+    surplus = SurplusOutputs.create(context, new StateHistory(context), redelivery, table);
+  }
+
   private boolean isStepOver() {
-    return redelivery.getInputCount() > startCount
-        && runtime.getMonotonicNanos() - startNanos >= STEP_NANOS;
+    return hasProgress && runtime.getMonotonicNanos() - startNanos >= STEP_NANOS;
   }
 
   /** Returns what remains of the range at the end of the step, or null. */
   private @Nullable Range replayRange(Range range) {
     RangeReader reader = new RangeReader(context, range, Integer.MAX_VALUE);
+    LogReader.Entry first = reader.peekEntry();
+    if (first == null || !context.request.hasEnded(first.getOrigin())) {
+      table.addPartition(range.partitionId(), reader::readEndNumber);
+      return readRange(range, reader, this::isStepOver, this::deliverRecords);
+    }
+    if (range.firstNumber() == 0) {
+      // A live correction can precede the replayed output until the sink has that.
+      pacer.flushRecords();
+      reader.extendRange();
+    }
+    return readRange(range, reader, this::isStepOver, this::deliverCorrections);
+  }
+
+  /** Returns what remains of the range once {@code isOver}, or null. */
+  private @Nullable Range readRange(
+      Range range, RangeReader reader, BooleanSupplier isOver, RecordHandler handler) {
     FlowGraph flow = reader.getPartition().flow();
-    redelivery.setEndNumber(range.partitionId(), reader.readEndNumber());
+    long ingestorKey = FlowNode.getNodeKey(range.partitionId());
     long firstCount = redelivery.getInputCount();
     Map<Long, FlowEvaluator> evaluatorsByRevision = new HashMap<>();
     for (LogReader.Entry entry = reader.peekEntry(); entry != null; entry = reader.peekEntry()) {
       Origin origin = entry.getOrigin();
       List<Records> inputs = reader.takeRecords();
-      if (inputs.isEmpty()
-          || !context.request.hasStarted(origin)
-          || context.request.hasEnded(origin)) {
+      if (inputs.isEmpty() || !context.request.hasStarted(origin)) {
         continue;
       }
       FlowEvaluator evaluator =
@@ -111,25 +141,26 @@ public final class Replay {
               revision ->
                   new FlowEvaluator(
                       context.junctions,
-                      context
-                          .getIds(flow)
-                          .restoreSuffixes(FlowNode.getNodeKey(range.partitionId()), revision)));
+                      context.request.hasEnded(origin)
+                          ? context.getIds(flow).findSuffixes(ingestorKey, revision)
+                          : context.getIds(flow).restoreSuffixes(ingestorKey, revision)));
       long number = origin.firstRecordNumber();
       for (Records input : inputs) {
         for (int row = Math.clamp(range.firstNumber() - number, 0, input.getRowCount());
             row < input.getRowCount(); ) {
-          if (isStepOver()) {
+          if (isOver.getAsBoolean()) {
             long remainingCount =
                 Math.max(0, range.recordCount() - (redelivery.getInputCount() - firstCount));
             return new Range(
                 range.partitionId(),
                 entry.getOffset(),
-                range.endOffset(),
+                reader.getEndOffset(),
                 remainingCount,
                 number + row);
           }
           Records part = pacer.selectRows(input, row);
-          evaluateRecords(flow, evaluator, part);
+          handler.handleRecords(flow, evaluator, part);
+          hasProgress = true;
           row += part.getRowCount();
         }
         number += input.getRowCount();
@@ -138,7 +169,10 @@ public final class Replay {
     return null;
   }
 
-  private void evaluateRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {
+  private void deliverRecords(FlowGraph flow, FlowEvaluator evaluator, Records records) {
+    if (context.request.hasEnded(records.origin())) {
+      return;
+    }
     FlowNode ingestor = flow.getIngestor();
     Records projected =
         context.projectRecords(
@@ -148,15 +182,87 @@ public final class Replay {
                 redelivery.addFailures(
                     ingestor.nodeId(), records.getId(0), error, records.getRowCount()));
     if (projected != null) {
+      if (surplus != null) {
+        surplus.startRecords(flow, records, projected);
+      }
       evaluator.evaluateInput(
           ingestor,
           projected,
           outputs -> {
+            if (surplus != null) {
+              surplus.subtractOutputs(outputs);
+            }
             redelivery.addOutputs(flow.nodes(), outputs);
             pacer.addRecords(0);
           });
+      if (surplus != null) {
+        surplus.finishRecords(true);
+      }
     }
     redelivery.addInputCount(records.getRowCount());
     pacer.addRecords(records.getRowCount());
+  }
+
+  /** Delivers the {@link LaterCorrections} among the outputs of records from after the range. */
+  private void deliverCorrections(FlowGraph flow, FlowEvaluator evaluator, Records records) {
+    LaterCorrections corrections =
+        correctionsByPartition.computeIfAbsent(
+            LaterCorrections.spansPartitions(context) ? 0 : records.origin().partitionId(),
+            this::readReplayedTimes);
+    FlowNode emitter = flow.nodes().getLast();
+    evaluateOutputs(
+        flow,
+        evaluator,
+        records,
+        outputs -> {
+          int[] rows =
+              IntStream.range(0, outputs.getRowCount())
+                  .filter(row -> corrections.isCorrection(outputs, row))
+                  .toArray();
+          if (rows.length > 0) {
+            Junction.Output output =
+                new Junction.Output(outputs.selectRows(rows, rows.length), null, List.of());
+            redelivery.addOutputs(List.of(emitter), Map.of(emitter.nodeKey(), output));
+            pacer.addRecords(rows.length);
+          }
+        });
+  }
+
+  /** Evaluates the range of a partition again, or of all if {@code partitionId} is 0. */
+  private LaterCorrections readReplayedTimes(long partitionId) {
+    LaterCorrections corrections = new LaterCorrections(context);
+    Consumer<Records> collector =
+        outputs ->
+            IntStream.range(0, outputs.getRowCount())
+                .forEach(row -> corrections.addOutput(outputs, row));
+    for (Range range : new RangeFinder(context).findRanges()) {
+      if (partitionId == 0 || partitionId == range.partitionId()) {
+        var _ =
+            readRange(
+                range,
+                new RangeReader(context, range, Integer.MAX_VALUE),
+                () -> false,
+                (flow, evaluator, records) -> evaluateOutputs(flow, evaluator, records, collector));
+      }
+    }
+    startNanos = runtime.getMonotonicNanos();
+    return corrections;
+  }
+
+  /** Passes the emitter's outputs to {@code consumer}, and ignores failures. */
+  private void evaluateOutputs(
+      FlowGraph flow, FlowEvaluator evaluator, Records records, Consumer<Records> consumer) {
+    Records projected = context.projectRecords(flow.getIngestor(), records, _ -> {});
+    if (projected != null) {
+      evaluator.evaluateInput(
+          flow.getIngestor(),
+          projected,
+          outputs -> {
+            Junction.Output output = outputs.get(flow.nodes().getLast().nodeKey());
+            if (output != null) {
+              consumer.accept(output.records());
+            }
+          });
+    }
   }
 }

@@ -37,6 +37,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * What the planning and the evaluation of one replay share. Blocks; confined to one thread, unless
@@ -139,6 +140,10 @@ public final class ReplayContext {
     return listNodes(flows.flows());
   }
 
+  FlowNode getEmitter() {
+    return flows.flows().getFirst().nodes().getLast();
+  }
+
   static List<FlowNode> listNodes(Collection<FlowGraph> graphs) {
     Map<Long, FlowNode> nodes = new LinkedHashMap<>();
     graphs.forEach(flow -> flow.nodes().forEach(node -> nodes.putIfAbsent(node.nodeKey(), node)));
@@ -157,14 +162,7 @@ public final class ReplayContext {
   /** Returns whether the emitter delivers several versions of an interval, with their numbers. */
   boolean deliversVersions() {
     return listNodes().stream().anyMatch(ReplayContext::hasCorrections)
-        && flows
-            .flows()
-            .getFirst()
-            .nodes()
-            .getLast()
-            .outputSchema()
-            .fields()
-            .contains(VersionCounts.VERSION_FIELD);
+        && getEmitter().outputSchema().fields().contains(VersionCounts.VERSION_FIELD);
   }
 
   /** Returns whether the replay delivers {@link RaisedVersions}, and installs its window. */
@@ -221,6 +219,12 @@ public final class ReplayContext {
         .filter(other -> other.getIngestor().nodeKey() != flow.getIngestor().nodeKey())
         .flatMap(other -> other.nodes().stream())
         .anyMatch(node -> keys.contains(node.nodeKey()));
+  }
+
+  /** Returns null unless {@code definition} is that of an emitter. */
+  @Nullable String findDestination(JsonNode definition) {
+    JsonNode sink = definition.path("sink");
+    return sink.isObject() ? services.connectors().getDestination(sink) : null;
   }
 
   boolean emitsIntervals() {

@@ -6,6 +6,7 @@ import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.server.response.Documents;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,7 +25,13 @@ public final class ReplayDocuments {
         parts.stream()
             .map(ReplayPart::counts)
             .reduce(ReplayPart.Counts.NONE, ReplayPart.Counts::addCounts);
-    List<String> gaps = parts.stream().flatMap(part -> part.notes().stream()).toList();
+    List<String> gaps = new ArrayList<>();
+    parts.forEach(part -> gaps.addAll(part.notes()));
+    if (counts.surplusCount() > 0) {
+      gaps.add(
+          "The replay is not exact: the former steps gave %d output(s) that the current ones do not, for example of %s. A replay retracts nothing, so delete those that the sink still has"
+              .formatted(counts.surplusCount(), String.join(", ", counts.surplusIds())));
+    }
     ObjectNode document =
         Documents.createObject()
             .put("id", replay.id())
@@ -55,7 +62,8 @@ public final class ReplayDocuments {
     document
         .put("warmUpRecords", counts.warmUpCount())
         .put("remainingRecords", counts.remainingCount())
-        .put("exact", replay.hasNoGaps())
+        .put("surplusOutputs", counts.surplusCount())
+        .put("exact", replay.hasNoGaps() && counts.surplusCount() == 0)
         .put("refused", replay.isRefused());
     Documents.putStrings(
         document,

@@ -30,9 +30,10 @@ public final class ReplayPlanner {
       notes.add(
           "The replay continues beyond beforeRevision, because later intervals and corrections depend on the records of the range");
     }
-    List<Range> ranges = new RangeFinder(context).findRanges();
     HistoryCheck.Plan plan = HistoryCheck.Plan.EMPTY;
     boolean hasState = !context.listStatefulNodes().isEmpty();
+    RangeFinder finder = new RangeFinder(context);
+    List<Range> ranges = hasState ? finder.findRanges() : finder.findStatelessRanges();
     if (hasState && (!ranges.isEmpty() || request.installState() || context.hasWindow())) {
       WarmUpPlanner warmUp = new WarmUpPlanner(context, notes);
       ranges = warmUp.extendRanges(ranges);
@@ -94,6 +95,7 @@ public final class ReplayPlanner {
     boolean needsOnePart =
         context.request.recordsPerSecond() != ReplayRequest.UNLIMITED
             || context.request.installState()
+            || LaterCorrections.spansPartitions(context)
             || (divisor != 0
                 && (context.flows.flows().stream().anyMatch(flow -> flow.layouts().size() > 1)
                     || context.listNodes().stream()

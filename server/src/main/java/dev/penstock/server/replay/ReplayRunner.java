@@ -99,7 +99,7 @@ final class ReplayRunner {
               verifyReplay();
             }
             if (replay.request().installState() && start.installedRevision() == 0) {
-              installState(createContext());
+              installOrAwaitState();
             }
             ReplayContext context = createContext();
             FormerLeases.waitForExpiry(context, replay);
@@ -179,7 +179,7 @@ final class ReplayRunner {
               reported.phase(),
               start.next(),
               start.deliveredCount(),
-              start.counts(),
+              start.counts().addCounts(redelivery.getCounts()),
               List.copyOf(context.gaps),
               0,
               null,
@@ -220,6 +220,7 @@ final class ReplayRunner {
   private void replayWithoutState(ReplayContext context) {
     Redelivery.requireStateless(context.listNodes());
     Replay steps = new Replay(context, redelivery, start.next());
+    steps.countSurplus();
     while (!steps.isFinished()) {
       steps.runStep();
       ReplayPart.Counts counts = start.counts().addCounts(redelivery.getCounts());
@@ -255,6 +256,27 @@ final class ReplayRunner {
   private StatefulReplay createSteps(ReplayContext context, Pass pass) {
     return new StatefulReplay(
         context, redelivery, reported, replay, maxStateBytes, versions, movedParts, pass);
+  }
+
+  /**
+   * After a cancellation, a failure would leave the state incomplete for good. So the installation
+   * then waits for every server that it needs.
+   */
+  private void installOrAwaitState() {
+    while (true) {
+      try {
+        installState(createContext());
+        return;
+      } catch (HttpProblem problem) {
+        if (problem.getStatus() != 503 || !replay.isCancelling()) {
+          throw problem;
+        }
+        LOG.warn(
+            "Repeating a cancelled installation: id={}: {}", replay.id(), problem.getMessage());
+        Futures.awaitDelay(POLL_INTERVAL);
+        reportProgress(reported);
+      }
+    }
   }
 
   /**

@@ -81,6 +81,8 @@ final class StatefulReplay implements AutoCloseable {
 
   private final @Nullable RaisedVersions raisedVersions;
   private final @Nullable StaleIntervals staleIntervals;
+  private final @Nullable LaterCorrections laterCorrections;
+  private @Nullable SurplusOutputs surplus;
 
   private final ArrayDeque<StateHistory.Boundary> boundaries;
   private final long plannedCount;
@@ -165,7 +167,7 @@ final class StatefulReplay implements AutoCloseable {
             () -> hasReachedRange);
     mergesPartitions = scratch.mergesPartitions();
     nodes = context.listNodes();
-    emitter = context.flows.flows().getFirst().nodes().getLast();
+    emitter = context.getEmitter();
     holders = nodes.stream().filter(FlowNode::holdsRows).toList();
     sortsBeforeState =
         nodes.stream()
@@ -200,6 +202,15 @@ final class StatefulReplay implements AutoCloseable {
         raisedVersions != null && pass == Pass.VERIFY
             ? new StaleIntervals(context, history, ranges, endRevision, this::checkMemory)
             : null;
+    laterCorrections = LaterCorrections.isNeeded(context) ? new LaterCorrections(context) : null;
+    if (pass == Pass.DELIVER) {
+      UpsertTable table = new UpsertTable(context, redelivery);
+      merger
+          .getInputs()
+          .forEach(
+              input -> table.addPartition(input.partition.getId(), input.reader::readEndNumber));
+      surplus = SurplusOutputs.create(context, history, redelivery, table);
+    }
   }
 
   /** Evaluates for about a second. Returns false once nothing remains. */
@@ -254,7 +265,7 @@ final class StatefulReplay implements AutoCloseable {
               || nodes.stream()
                   .dropWhile(node -> !node.holdsRows())
                   .anyMatch(node -> node.getLogic().hasLaterState());
-      correctionIds.verifyParts(hasDependentState ? 0 : warmUpEndNanos);
+      correctionIds.verifyParts(hasDependentState ? 0 : warmUpEndNanos, redelivery);
     }
   }
 
@@ -331,6 +342,9 @@ final class StatefulReplay implements AutoCloseable {
   @Override
   public void close() {
     scratch.close();
+    if (surplus != null) {
+      surplus.close();
+    }
     if (correctionIds != null) {
       correctionIds.close();
     }
@@ -352,6 +366,13 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   private void checkMemory() {
+    if (surplus != null && scratch.getMemoryBytes() + surplus.getMemoryBytes() > maxStateBytes) {
+      surplus.close();
+      surplus = null;
+      context.gaps.add(
+          "The former and the rebuilt state exceed maxBytes=%d, so the replay has not counted the outputs that only the former steps gave"
+              .formatted(maxStateBytes));
+    }
     if (scratch.getMemoryBytes()
             + sharedKeys.getMemoryBytes()
             + (duplicates == null ? 0 : duplicates.getMemoryBytes())
@@ -393,7 +414,9 @@ final class StatefulReplay implements AutoCloseable {
   /** Passes one entry or boundary, and returns false if there is none. */
   private boolean passNext() {
     boolean hasRequestedEntries =
-        merger.hasEntry(origin -> origin.revision() < endRevision && !request.hasEnded(origin));
+        merger.hasEntry(origin ->
+            origin.revision() < endRevision
+                && (laterCorrections != null || !request.hasEnded(origin)));
     if (!hasRequestedEntries && unreleasedKeys.isEmpty() && !request.installState()) {
       return false;
     }
@@ -432,6 +455,9 @@ final class StatefulReplay implements AutoCloseable {
     boolean isInTimeRange = boundary.timeNanos() >= request.fromNanos();
     hasReachedRange |= isInTimeRange && boundary.revision() > request.fromRevision();
     warmUp.passBoundary(boundary);
+    if (surplus != null) {
+      surplus.passBoundary(boundary);
+    }
     scratch.passBoundary(
         boundary,
         merger.getInputs().stream()
@@ -511,7 +537,13 @@ final class StatefulReplay implements AutoCloseable {
       }
       verifyRecords(ingestor.nodeKey(), projected);
       sharedKeys.addRecords(ingestorId, projected);
-      warmUp.evaluateRecords(input.partition.flow(), former, entry, projected, hasStarted);
+      if (surplus != null && isRequested) {
+        surplus.startRecords(input.partition.flow(), records, projected);
+      }
+      warmUp.evaluateRecords(input.partition.flow(), former, entry, projected, hasStarted, surplus);
+      if (surplus != null) {
+        surplus.finishRecords(stepCount > skippedStepCount);
+      }
     }
   }
 
@@ -527,7 +559,17 @@ final class StatefulReplay implements AutoCloseable {
 
   private void addOutputs(Map<Long, Junction.Output> outputs) {
     outputs.forEach((nodeKey, output) -> verifyRecords(nodeKey, output.records()));
-
+    if (surplus != null) {
+      surplus.subtractOutputs(outputs);
+    }
+    Junction.Output emitted = outputs.get(emitter.nodeKey());
+    if (laterCorrections != null && hasReachedRange && emitted != null) {
+      for (int row = 0; row < emitted.records().getRowCount(); row++) {
+        if (isRequested(emitted.records(), row)) {
+          laterCorrections.addOutput(emitted.records(), row);
+        }
+      }
+    }
     if (!hasReachedRange || stepCount <= skippedStepCount) {
       return;
     }
@@ -540,9 +582,8 @@ final class StatefulReplay implements AutoCloseable {
         }
       }
     }
-    Junction.Output output = outputs.get(emitter.nodeKey());
-    if (output != null) {
-      Records requested = selectRequestedRows(output.records());
+    if (emitted != null) {
+      Records requested = selectRequestedRows(emitted.records());
       queueRecords(raisedVersions == null ? requested : raisedVersions.raiseVersions(requested));
     }
   }
@@ -565,11 +606,20 @@ final class StatefulReplay implements AutoCloseable {
     int[] rows = new int[records.getRowCount()];
     int count = 0;
     for (int row = 0; row < rows.length; row++) {
-      if (!supersededRows.get(row) && (isRequested(records, row) || isRequested(renamed, row))) {
+      if (!supersededRows.get(row)
+          && (isRequested(records, row)
+              || isRequested(renamed, row)
+              || isLaterCorrection(records, row))) {
         rows[count++] = row;
       }
     }
     return count == rows.length ? renamed : renamed.selectRows(rows, count);
+  }
+
+  private boolean isLaterCorrection(Records records, int row) {
+    return laterCorrections != null
+        && records.getRevision(row) >= request.beforeRevision()
+        && laterCorrections.isCorrection(records, row);
   }
 
   /** A window that began before the range and was still open in it can have requested records. */

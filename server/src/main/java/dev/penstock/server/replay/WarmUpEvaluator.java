@@ -238,14 +238,19 @@ final class WarmUpEvaluator {
       @Nullable FlowGraph former,
       LogReader.Entry entry,
       Records records,
-      boolean hasStarted) {
+      boolean hasStarted,
+      @Nullable SurplusOutputs surplus) {
     long suffixRevision = Math.max(entry.getOrigin().revision(), request.fromRevision());
     (hasStarted ? DiscardedRecords.NONE : discards)
         .divideRecords(
             entry,
             records,
-            (part, omittedKeys) ->
-                scratch.evaluateRecords(flow, former, part, suffixRevision, omittedKeys));
+            (part, omittedKeys) -> {
+              if (surplus != null && !hasStarted) {
+                surplus.warmUp(flow, former, part, omittedKeys);
+              }
+              scratch.evaluateRecords(flow, former, part, suffixRevision, omittedKeys);
+            });
   }
 
   private void checkEncoding(FlowNode holder, Version version) {

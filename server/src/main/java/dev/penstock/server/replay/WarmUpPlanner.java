@@ -167,6 +167,7 @@ final class WarmUpPlanner {
     Inspector.EntryPage bounds = reader.readBounds();
     boolean readsToHead =
         request.beforeRevision() > request.revision()
+            || LaterCorrections.isNeeded(context)
             || context.listNodes().stream().anyMatch(FlowNode::holdsRows);
     LogReader.Entry end = readsToHead ? null : reader.searchEntry(bounds, request::hasEnded);
     long endOffset = end == null ? bounds.endOffset() : end.getOffset();

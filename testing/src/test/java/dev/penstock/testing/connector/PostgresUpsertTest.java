@@ -103,6 +103,7 @@ class PostgresUpsertTest {
           skipping | RETURN CASE TG_OP WHEN 'INSERT' THEN NEW END          | 1 | 1-8 10
           keeping  | RETURN CASE TG_OP WHEN 'INSERT' THEN NEW ELSE OLD END | 1 | 1-8 10
           negating | NEW.wh = -abs(NEW.wh); RETURN NEW                     | 0 | 1-8 -11
+          stamping | NEW.version = random() * 1e15; RETURN NEW | 0 | 1-8 11
           """)
   void failsOnlyTheReplayedRecordsThatATriggerSkips(
       String table, String body, int expectedFailureCount, String expectedRows) throws Exception {

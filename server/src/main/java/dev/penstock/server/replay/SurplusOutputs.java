@@ -1,0 +1,219 @@
+package dev.penstock.server.replay;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.ReplayRequest;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.execution.StepFailedException;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds the outputs that a record had under its own revision and lacks in the replay, which stay at
+ * the sink. No step of the path may hold rows. Blocks; confined to one thread.
+ */
+final class SurplusOutputs implements AutoCloseable {
+  private final ReplayContext context;
+  private final Redelivery redelivery;
+  private final UpsertTable table;
+  private final PathHistory history;
+  private final FormerFlowPlanner planner;
+  private final ScratchJunctions former;
+  private final long emitterKey;
+  private final boolean hasState;
+
+  /** The fields by which the sink identifies a row, instead of its id. */
+  private final List<String> keyNames;
+
+  private final Map<List<Object>, Optional<FlowGraph>> flowsByPeriodAndIngestor = new HashMap<>();
+
+  /** The records being compared, or null. */
+  private @Nullable Records inputs;
+
+  /** For each of {@link #inputs}, its former outputs minus its current ones. */
+  private int[] balances = new int[0];
+
+  /** The former outputs without a current one, each as its record's row and its key values. */
+  private final Multiset<List<@Nullable Object>> unmatchedKeys = LinkedHashMultiset.create();
+
+  private SurplusOutputs(
+      ReplayContext context,
+      StateHistory states,
+      PathHistory history,
+      Redelivery redelivery,
+      UpsertTable table) {
+    this.context = context;
+    this.history = history;
+    this.redelivery = redelivery;
+    this.table = table;
+    FlowNode emitter = context.getEmitter();
+    emitterKey = emitter.nodeKey();
+    hasState = !context.listStatefulNodes().isEmpty();
+    int timeIndex = LaterCorrections.findTimeField(context);
+    keyNames =
+        timeIndex < 0
+            ? UpsertTable.listKeyFields(context)
+            : List.of(emitter.outputSchema().getField(timeIndex).name());
+    planner = new FormerFlowPlanner(context).includeEmitter();
+    former =
+        new ScratchJunctions(
+            context,
+            context.junctions,
+            states,
+            context::getIds,
+            outputs -> countOutputs(outputs, 1),
+            (_, _, _) -> {});
+    former.setFormerVersions(planner.junctions, null);
+  }
+
+  /** Returns null if the range had the current steps, or a step holds rows or emits intervals. */
+  static @Nullable SurplusOutputs create(
+      ReplayContext context, StateHistory states, Redelivery redelivery, UpsertTable table) {
+    if (context.emitsIntervals() || context.listNodes().stream().anyMatch(FlowNode::holdsRows)) {
+      return null;
+    }
+    ReplayRequest request = context.request;
+    PathHistory history =
+        context.listStatefulNodes().isEmpty()
+            ? new PathHistory(context, null, period -> period.startsBefore(request))
+            : states.getPathHistory();
+    boolean hasOtherSteps =
+        history.getPeriods().stream()
+            .filter(period ->
+                period.endRevision() > request.fromRevision()
+                    && period.endNanos() > request.fromNanos())
+            .anyMatch(period -> !period.path().equals(history.getPeriods().getLast().path()));
+    return hasOtherSteps ? new SurplusOutputs(context, states, history, redelivery, table) : null;
+  }
+
+  /** Builds the former state from a record before the range, as {@link ScratchJunctions} does. */
+  void warmUp(FlowGraph flow, @Nullable FlowGraph version, Records records, Set<Long> omittedKeys) {
+    former.evaluateRecords(flow, version, records, context.request.fromRevision(), omittedKeys);
+  }
+
+  void passBoundary(StateHistory.Boundary boundary) {
+    former.passBoundary(boundary, false);
+  }
+
+  /**
+   * Evaluates records of the range under their own revision. Then pass their current outputs to
+   * {@link #subtractOutputs}, and call {@link #finishRecords}.
+   *
+   * @param projected {@code records} in the ingestor's current schema
+   */
+  void startRecords(FlowGraph flow, Records records, Records projected) {
+    FlowGraph version = findVersion(flow, records.origin().revision());
+    if (version != null && version.nodes().isEmpty()) {
+      return;
+    }
+    boolean isFormer =
+        version != null && version.getIngestor().outputSchema().equals(records.batch().schema());
+    if (!isFormer && !hasState) {
+      return;
+    }
+    inputs = records;
+    balances = new int[records.getRowCount()];
+    try {
+      warmUp(flow, isFormer ? version : null, isFormer ? records : projected, Set.of());
+    } catch (StepFailedException _) {
+      finishRecords(false); // The live graph has no output for such a record either.
+    }
+  }
+
+  void subtractOutputs(Map<Long, Junction.Output> outputs) {
+    countOutputs(outputs, -1);
+  }
+
+  /** {@code isCounted} is false if a predecessor of this runner has counted the records. */
+  void finishRecords(boolean isCounted) {
+    Records records = inputs;
+    if (records != null && isCounted) {
+      int[] keyCounts = new int[balances.length];
+      unmatchedKeys.forEach(key -> keyCounts[(Integer) Objects.requireNonNull(key.getFirst())]++);
+      for (int row = 0; row < balances.length; row++) {
+        int count = Math.max(balances[row], keyCounts[row]);
+        if (count > 0) {
+          redelivery.addSurplus(records.getId(row), count);
+        }
+      }
+    }
+    inputs = null;
+    unmatchedKeys.clear();
+  }
+
+  long getMemoryBytes() {
+    return former.getMemoryBytes();
+  }
+
+  @Override
+  public void close() {
+    former.close();
+  }
+
+  private void countOutputs(Map<Long, Junction.Output> outputs, int sign) {
+    Junction.Output output = outputs.get(emitterKey);
+    if (inputs == null || output == null) {
+      return;
+    }
+    long firstNumber = inputs.getRecordNumber(0);
+    Batch batch = output.records().batch();
+    int[] keyIndexes = keyNames.stream().mapToInt(batch.schema()::indexOf).toArray();
+    boolean hasKey =
+        keyIndexes.length > 0 && IntStream.of(keyIndexes).allMatch(index -> index >= 0);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      int inputRow = (int) (output.records().getRecordNumber(row) - firstNumber);
+      balances[inputRow] += sign;
+      if (!hasKey) {
+        continue;
+      }
+      List<@Nullable Object> key = new ArrayList<>(List.of(inputRow));
+      for (int index : keyIndexes) {
+        Object value = batch.getValue(row, index);
+        key.add(value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value);
+      }
+      if (sign > 0) {
+        unmatchedKeys.add(key);
+      } else if (!unmatchedKeys.remove(key)
+          && balances[inputRow] >= 0
+          && !unmatchedKeys.isEmpty()) {
+        table.markKeysMoved();
+      }
+    }
+  }
+
+  /** Returns null for the current steps, and for those that are unknown or had another sink. */
+  private @Nullable FlowGraph findVersion(FlowGraph flow, long revision) {
+    PathHistory.Period period = history.findPeriod(revision);
+    String ingestorId = flow.getIngestor().nodeId();
+    return period == null
+        ? null
+        : flowsByPeriodAndIngestor
+            .computeIfAbsent(
+                List.of(period.revision(), ingestorId),
+                _ -> Optional.ofNullable(planVersion(period.path(), ingestorId)))
+            .orElse(null);
+  }
+
+  private @Nullable FlowGraph planVersion(PathDefinitions path, String ingestorId) {
+    JsonNode emitter = path.nodes().get(context.request.nodeId());
+    boolean hasSameSink =
+        emitter != null
+            && Objects.equals(context.findDestination(emitter), context.getEmitter().destination());
+    return hasSameSink && !path.equals(history.getPeriods().getLast().path())
+        ? planner.planFlow(path, ingestorId)
+        : null;
+  }
+}
