@@ -34,9 +34,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -70,7 +70,7 @@ public final class FlowEvaluator implements AutoCloseable {
   private final Map<Long, Junction> earlierStepsByKey = new HashMap<>();
   private final Map<Long, Junction> laterStepsByKey = new HashMap<>();
   private Set<Long> omittedKeys = Set.of();
-  private LongSupplier pendingNanos = () -> Long.MAX_VALUE;
+  private ToLongFunction<FlowNode> pendingNanos = _ -> Long.MAX_VALUE;
 
   /**
    * Creates an evaluator.
@@ -262,8 +262,8 @@ public final class FlowEvaluator implements AutoCloseable {
     return this;
   }
 
-  /** Lets windows wait for an ingestor whose next record, at {@code timeNanos}, is deferred. */
-  public FlowEvaluator withPendingTime(LongSupplier timeNanos) {
+  /** Lets a node's windows wait for an ingestor that has been read up to {@code timeNanos}. */
+  public FlowEvaluator withPendingTime(ToLongFunction<FlowNode> timeNanos) {
     pendingNanos = timeNanos;
     return this;
   }
@@ -476,7 +476,7 @@ public final class FlowEvaluator implements AutoCloseable {
     // Records come in the order of their ingest times, unless they are deferred.
     long otherIngestorsNanos =
         hasOtherIngestors.test(node)
-            ? Math.min(input.origin().ingestTimeNanos(), pendingNanos.getAsLong())
+            ? Math.min(input.origin().ingestTimeNanos(), pendingNanos.applyAsLong(node))
             : Long.MAX_VALUE;
     Junction.StateContext state =
         new Junction.StateContext(

@@ -4,12 +4,12 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.Futures;
 import dev.penstock.slice.Report;
+import dev.penstock.slice.Report.WindowsSplit.KeptWindows;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -39,29 +39,18 @@ final class BarrierReports {
     return reports;
   }
 
-  /**
-   * Returns how many windows that opened from {@code firstRevision} on were open at {@code
-   * boundary}, or nothing unless each log of the junction has reported.
-   */
-  static OptionalLong countKeptWindows(
-      ReplayContext context, StateHistory.Boundary boundary, long firstRevision) {
-    return sumCounts(
-        awaitReports(context, boundary, reports -> sumCounts(reports, firstRevision).isPresent()),
-        firstRevision);
+  /** Returns the report of each log of the junction, or nothing if one is missing. */
+  static List<KeptWindows> readKeptWindows(ReplayContext context, StateHistory.Boundary boundary) {
+    return selectKeptWindows(
+        awaitReports(context, boundary, reports -> !selectKeptWindows(reports).isEmpty()));
   }
 
-  private static OptionalLong sumCounts(List<Report.WindowsSplit> reports, long firstRevision) {
-    Map<Long, Report.WindowsSplit.KeptWindows> keptByLogId = new HashMap<>();
+  private static List<KeptWindows> selectKeptWindows(List<Report.WindowsSplit> reports) {
+    Map<Long, KeptWindows> keptByLogId = new HashMap<>();
     reports.forEach(report -> keptByLogId.compute(report.logId(), (_, _) -> report.kept()));
-    if (keptByLogId.values().stream().noneMatch(kept -> kept.logCount() == keptByLogId.size())) {
-      return OptionalLong.empty();
-    }
-    return OptionalLong.of(
-        keptByLogId.values().stream()
-            .flatMap(kept -> kept.countsByRevision().entrySet().stream())
-            .filter(count -> count.getKey() >= firstRevision)
-            .mapToLong(Map.Entry::getValue)
-            .sum());
+    return keptByLogId.values().stream()
+        .filter(kept -> kept.logCount() == keptByLogId.size())
+        .toList();
   }
 
   private static List<Report.WindowsSplit> readReports(

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -30,6 +31,11 @@ final class ExpiryCheck {
     final Map<Long, Long> lastNanosByKeyHash = new HashMap<>();
     boolean isNearExpiry;
 
+    /** For a key whose last row a change has released, how much earlier its live time can be. */
+    final Map<Long, Long> advanceNanosByKeyHash = new HashMap<>();
+
+    boolean dependsOnRelease;
+
     Arrivals(FlowNode node, Set<Long> nodeKeys, IdleRowEmitter idleRows) {
       this.node = node;
       this.nodeKeys = nodeKeys;
@@ -40,10 +46,15 @@ final class ExpiryCheck {
   }
 
   private final ReplayContext context;
+  private final IdleRowEmitter idleRows;
   private final List<Arrivals> junctionArrivals = new ArrayList<>();
+
+  /** How much earlier the live time of the current rows can be. */
+  private long advanceNanos;
 
   ExpiryCheck(ReplayContext context, IdleRowEmitter idleRows) {
     this.context = context;
+    this.idleRows = idleRows;
     for (FlowNode node : context.listStatefulNodes()) {
       if (!listDurationNanos(node, "expireAfter").isEmpty()
           && !idleRows.listHoldersBefore(node).isEmpty()) {
@@ -90,6 +101,17 @@ final class ExpiryCheck {
         .collect(Collectors.toSet());
   }
 
+  /** A row that a change releases has a live time from the last entry before it up to its own. */
+  void startBoundary(StateHistory.Boundary boundary) {
+    if (ScratchJunctions.releasesRows(boundary.stream())) {
+      advanceNanos = Math.max(0, boundary.timeNanos() - idleRows.getSlowestEntryNanos());
+    }
+  }
+
+  void finishBoundary() {
+    advanceNanos = 0;
+  }
+
   /** Registers the outputs of the node {@code nodeKey}. */
   void addRecords(long nodeKey, Records records) {
     for (Arrivals arrivals : junctionArrivals) {
@@ -97,13 +119,23 @@ final class ExpiryCheck {
         continue;
       }
       long nowNanos = records.getLatestIngestTimeNanos();
-      for (int row = 0; row < records.getRowCount() && !arrivals.isNearExpiry; row++) {
-        Long lastNanos =
-            arrivals.lastNanosByKeyHash.put(IdleKeyCheck.hashKey(records, row), nowNanos);
+      for (int row = 0; row < records.getRowCount(); row++) {
+        long keyHash = IdleKeyCheck.hashKey(records, row);
+        Long lastNanos = arrivals.lastNanosByKeyHash.put(keyHash, nowNanos);
+        long lastAdvanceNanos =
+            Objects.requireNonNullElse(arrivals.advanceNanosByKeyHash.remove(keyHash), 0L);
+        if (advanceNanos > 0) {
+          arrivals.advanceNanosByKeyHash.put(keyHash, advanceNanos);
+        }
         if (lastNanos != null) {
           for (long expiryNanos : arrivals.expiryNanos) {
             arrivals.isNearExpiry |=
                 Math.abs(nowNanos - lastNanos - expiryNanos) <= arrivals.toleranceNanos;
+            long excessNanos = nowNanos - lastNanos - expiryNanos;
+            arrivals.dependsOnRelease |=
+                nowNanos > lastNanos
+                    && -lastAdvanceNanos < excessNanos
+                    && excessNanos < advanceNanos;
           }
         }
       }
@@ -112,14 +144,20 @@ final class ExpiryCheck {
 
   long getMemoryBytes() {
     return junctionArrivals.stream()
-        .mapToLong(
-            arrivals -> (long) IdleKeyCheck.BYTES_PER_KEY * arrivals.lastNanosByKeyHash.size())
+        .mapToLong(arrivals ->
+            (long) IdleKeyCheck.BYTES_PER_KEY
+                * (arrivals.lastNanosByKeyHash.size() + arrivals.advanceNanosByKeyHash.size()))
         .sum();
   }
 
   /** {@code isTimed} tests whether a junction has emitted a row other than at a record. */
   void reportExpiries(Predicate<FlowNode> isTimed) {
     for (Arrivals arrivals : junctionArrivals) {
+      if (arrivals.dependsOnRelease) {
+        context.reportGap(
+            "A change released a row to %s, and its exact time, which no log stores, decides whether the key's expireAfter had passed"
+                .formatted(arrivals.node.nodeId()));
+      }
       if (arrivals.isNearExpiry && arrivals.holders.stream().anyMatch(isTimed)) {
         context.reportGap(
             "A row reached %s within toleranceMillis=%d of its key's expireAfter, and the exact time at which %s emitted it is unknown"

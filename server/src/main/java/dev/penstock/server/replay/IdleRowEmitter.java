@@ -165,6 +165,14 @@ final class IdleRowEmitter {
     return endNanos;
   }
 
+  /** Returns the earliest among the times of the latest entries of the partitions. */
+  long getSlowestEntryNanos() {
+    return context.flows.flows().stream()
+        .flatMap(flow -> flow.layouts().getLast().partitions().stream())
+        .flatMap(partition -> Stream.ofNullable(entryNanosByPartition.get(partition.log().logId())))
+        .reduce(entryNanos, Math::min);
+  }
+
   /** Emits the rows before state that expires, up to the next entry or boundary. */
   void advanceTime(long timeNanos) {
     if (sweptHolders.isEmpty()) {

@@ -6,7 +6,9 @@ import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.StateHistory.Boundary;
+import dev.penstock.slice.Report.WindowsSplit.KeptWindows;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,6 +29,7 @@ final class KeptWindowCheck {
   private final StateHistory history;
   private final Set<Long> waitingKeys;
   private final Set<Long> readPartitionIds = new HashSet<>();
+  private final Map<Boundary, List<KeptWindows>> reportsByBoundary = new IdentityHashMap<>();
   private long firstEntryNanos = Long.MAX_VALUE;
 
   /** Whether the first entry of a partition follows records that the state may have. */
@@ -50,6 +53,35 @@ final class KeptWindowCheck {
       omitsRecords |=
           entry.getPrecedingRecordCount() > 0 && EntryFormat.readBarrier(entry.payload()) == null;
     }
+  }
+
+  /**
+   * Lets no window leave before its next barrier if it still waited there in the live junction.
+   * Call it at the start with 0, and after the last boundary of each {@code revision}.
+   */
+  void limitProgress(long revision) {
+    for (long nodeKey : waitingKeys) {
+      scratch.setProgressLimit(
+          nodeKey,
+          history.getBoundaries().stream()
+              .filter(next -> next.revision() > revision && next.node().nodeKey() == nodeKey)
+              .findFirst()
+              .filter(next -> next.precedesRange(context.request) && isKept(next))
+              .filter(next -> editsLaterSteps(next) || resetsState(next.revision()))
+              .stream()
+              .flatMap(next ->
+                  readReports(next).stream()
+                      .filter(report -> report.dueNanos() <= next.timeNanos()))
+              .mapToLong(report -> report.dueNanos() - 1)
+              .min()
+              .orElse(Long.MAX_VALUE));
+    }
+  }
+
+  private boolean resetsState(long revision) {
+    return history.getBoundaries().stream()
+        .anyMatch(
+            boundary -> boundary.revision() == revision && !boundary.startedNames().isEmpty());
   }
 
   /**
@@ -98,18 +130,40 @@ final class KeptWindowCheck {
   }
 
   private OptionalLong readLiveCount(Boundary kept) {
-    return BarrierReports.countKeptWindows(context, kept, scratch.getSplitRevision(kept.node()));
+    List<KeptWindows> reports = readReports(kept);
+    // The parts of a split have left in the replay, and can follow later barriers in the live
+    // graph.
+    long splitRevision = scratch.getSplitRevision(kept.node());
+    return reports.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            reports.stream()
+                .flatMap(report -> report.countsByRevision().entrySet().stream())
+                .filter(count -> count.getKey() >= splitRevision)
+                .mapToLong(Map.Entry::getValue)
+                .sum());
+  }
+
+  private List<KeptWindows> readReports(Boundary kept) {
+    return reportsByBoundary.computeIfAbsent(
+        kept, _ -> BarrierReports.readKeptWindows(context, kept));
   }
 
   /** Returns null unless the live junction kept windows of the same records as the replay has. */
   private @Nullable Boundary findKeptBoundary(FlowNode holder, long revision) {
     return history.getBoundaries().stream()
         .filter(kept -> kept.revision() == revision && kept.node().nodeKey() == holder.nodeKey())
-        .filter(kept -> kept.stream() != null && !ScratchJunctions.releasesRows(kept.stream()))
-        .filter(kept -> holder.getLogic().hasWindow() && !context.raisesVersions())
-        .filter(kept -> hasAllRecords(kept) && !isReplayed(kept))
+        .filter(kept -> isKept(kept) && hasAllRecords(kept))
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean isKept(Boundary boundary) {
+    return boundary.stream() != null
+        && !ScratchJunctions.releasesRows(boundary.stream())
+        && boundary.node().getLogic().hasWindow()
+        && !context.raisesVersions()
+        && !isReplayed(boundary);
   }
 
   /** A warm-up that omits records has the open windows after their horizon. */

@@ -58,6 +58,7 @@ final class ScratchJunctions implements AutoCloseable {
   /** By node key, the revision that has last split the junction's windows. */
   private final Map<Long, Long> splitRevisions = new HashMap<>();
 
+  private final Map<Long, Long> progressLimits = new HashMap<>();
   private Set<Long> mergingKeys;
   private long pendingNanos = Long.MAX_VALUE;
   private Function<FlowNode, Junction> formerJunctions;
@@ -147,6 +148,15 @@ final class ScratchJunctions implements AutoCloseable {
   /** Sets {@link PartitionMerger.Next#pendingNanos} for the next records. */
   void setPendingNanos(long timeNanos) {
     pendingNanos = timeNanos;
+  }
+
+  /** The windows of {@code nodeKey} that are complete or idle after {@code timeNanos} stay open. */
+  void setProgressLimit(long nodeKey, long timeNanos) {
+    progressLimits.put(nodeKey, timeNanos);
+  }
+
+  private long getProgressLimit(FlowNode node) {
+    return progressLimits.getOrDefault(node.nodeKey(), Long.MAX_VALUE);
   }
 
   long getPendingNanos() {
@@ -275,10 +285,15 @@ final class ScratchJunctions implements AutoCloseable {
 
   private FlowEvaluator createEvaluator(
       Function<FlowNode, Junction> compiled, List<FlowNode> nodes) {
-    return new FlowEvaluator(compiled, nodes, stores, node -> mergingKeys.contains(node.nodeKey()))
+    return new FlowEvaluator(
+            compiled,
+            nodes,
+            stores,
+            node ->
+                mergingKeys.contains(node.nodeKey()) || getProgressLimit(node) != Long.MAX_VALUE)
         .withStreams(streams, lineage)
         .withHeldRowListener(heldRowListener)
-        .withPendingTime(() -> pendingNanos)
+        .withPendingTime(node -> Math.min(pendingNanos, getProgressLimit(node)))
         .withIntervalListener(
             (node, intervals) -> listener.addIntervals(node, getSplitRevision(node), intervals));
   }
@@ -410,7 +425,10 @@ final class ScratchJunctions implements AutoCloseable {
       boolean hasEmitted =
           evaluator.sweepJunction(
               evaluator.getNode(node.nodeKey()),
-              new Holder.SweepRequest(new Origin(0, 0, 0, nowNanos), SWEEP_KEY_COUNT, false),
+              new Holder.SweepRequest(
+                  new Origin(0, 0, 0, Math.min(nowNanos, getProgressLimit(node))),
+                  SWEEP_KEY_COUNT,
+                  false),
               consumer);
       examinedCount = hasEmitted ? 0 : examinedCount + SWEEP_KEY_COUNT;
     }

@@ -56,6 +56,7 @@ final class StatefulReplay implements AutoCloseable {
   private final SharedKeyCheck sharedKeys;
   private final List<String> omittedIngestorIds;
   private final WarmUpEvaluator warmUp;
+  private final KeptWindowCheck keptWindows;
   private final List<FlowNode> nodes;
   private final FlowNode emitter;
   private final List<FlowNode> holders;
@@ -151,6 +152,8 @@ final class StatefulReplay implements AutoCloseable {
             this::addOutputs,
             this::addIntervals);
     IdleRowEmitter idleRows = new IdleRowEmitter(context, scratch, history, () -> hasReachedRange);
+    keptWindows = new KeptWindowCheck(context, scratch, idleRows, history);
+    keptWindows.limitProgress(0);
     expiries = pass == Pass.VERIFY ? new ExpiryCheck(context, idleRows) : null;
     idleKeys = expiries == null ? null : new IdleKeyCheck(context, expiries.getHolderKeys());
     warmUp =
@@ -158,7 +161,7 @@ final class StatefulReplay implements AutoCloseable {
             context,
             scratch,
             idleRows,
-            new KeptWindowCheck(context, scratch, idleRows, history),
+            keptWindows,
             new FormerFlows(context, history, replay.warmUpLogic(), new FormerFlowPlanner(context)),
             new DiscardedRecords(
                 context,
@@ -458,6 +461,9 @@ final class StatefulReplay implements AutoCloseable {
     if (surplus != null) {
       surplus.passBoundary(boundary);
     }
+    if (expiries != null) {
+      expiries.startBoundary(boundary);
+    }
     scratch.passBoundary(
         boundary,
         merger.getInputs().stream()
@@ -466,6 +472,9 @@ final class StatefulReplay implements AutoCloseable {
               LogReader.Entry next = input.reader.peekEntry();
               return input.hadRecords || (next != null && next.getPrecedingRecordCount() > 0);
             }));
+    if (expiries != null) {
+      expiries.finishBoundary();
+    }
     if (boundary.revision() >= request.beforeRevision()
         && ScratchJunctions.releasesRows(boundary.stream())) {
       unreleasedKeys.remove(boundary.node().nodeKey());
@@ -483,6 +492,9 @@ final class StatefulReplay implements AutoCloseable {
     hasReachedRange |=
         isLastOfChange && isInTimeRange && boundary.revision() == request.fromRevision();
 
+    if (isLastOfChange) {
+      keptWindows.limitProgress(boundary.revision());
+    }
     if (isLastOfChange && !unreleasedKeys.isEmpty()) {
       // A junction that still holds requested records can pass them to the others.
       holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));

@@ -487,6 +487,46 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertTotals(100L, 600L);
   }
 
+  /** The live part has the time of the record 1, or that of the change. */
+  @Test
+  void keepsTheTotalBehindASplitPartWhoseTimeDecidesAnExpiry() throws Exception {
+    Graph graph = new Graph("expiredPart", TOTAL.replace("value}", "value, expireAfter: 6s}"));
+    graph.stepInputs = "priced";
+    graph.furtherNodes = PRICED_WINDOW.formatted(multiplyValue(1));
+    graph.applySteps("{filter: value > 0}");
+    graph.sendValues("source", 1);
+    Thread.sleep(6100);
+    String revision = graph.applySteps(PASS);
+    graph.sendValues("source", 10, 200);
+    waitUntil(() -> assertThat(getLatestById(graph.name)).hasSize(2));
+    Map<String, JsonNode> rows = getLatestById(graph.name);
+
+    Pipeline.Result result =
+        graph.pipeline.runCommand(
+            "replay", "expiredPart.out", "--from-revision", revision, "--rebuild-state", "--yes");
+
+    assertThat(getLatestById(graph.name)).isEqualTo(rows);
+    assertThat(result.exitCode() == 0 || result.err().contains("expireAfter"))
+        .as(result.toString())
+        .isTrue();
+  }
+
+  /** A junction reports no positions of an ingestor whose records pass a keyed relay. */
+  @Test
+  void refusesASplitWithoutTheBarrierOfAnIngestor() throws IOException {
+    Graph graph = new Graph("unreported", WINDOW);
+    graph.stepInputs = "clean, keyed";
+    graph.furtherNodes = "keyed: {kind: relay, inputs: [other], key: key}";
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps("{filter: value != 1}");
+    graph.sendValues("source", 1, 2);
+    graph.sendValues("other", 40);
+    graph.applySteps(PASS);
+    graph.waitForFirstTotal();
+
+    assertRefused(graph.pipeline, graph.name, badRevision, "without a barrier in unreported.other");
+  }
+
   /** The tolerance of two heartbeat intervals includes every distance of up to 3 s. */
   @Test
   void refusesAnIdleRowNearTheExpiryOfItsKey() throws Exception {
@@ -588,7 +628,7 @@ class ReplayHistoryTest extends ReplayFixture {
 
   /** The paused input usually delays the first window until after the edit of its price. */
   @Test
-  void refusesAWindowThatWaitedThroughAnEditOfItsPrice() throws Exception {
+  void repricesAWindowThatWaitedThroughAnEditOfItsPrice() throws Exception {
     Graph graph = new Graph("waitingPrice", TOTAL);
     repriceWaitingWindow(graph, 20);
     long firstTotal = graph.waitForFirstTotal();
@@ -597,28 +637,21 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.applySteps(PASS);
     graph.waitForTotals(firstTotal, firstTotal + 3000);
 
-    if (firstTotal == 20) {
-      graph.assertUntouched(badRevision, "became idle or complete");
-    } else {
-      graph.replayExactly(badRevision);
-      graph.assertTotals(10L, 3010L, 9010L);
-    }
+    graph.replayExactly(badRevision);
+    graph.assertTotals(firstTotal, firstTotal + 3000, firstTotal + 9000);
   }
 
   @Test
   void correctsAWindowThatWaitedUntilTheBadChange() throws Exception {
     Graph graph = new Graph("waitingStart", TOTAL);
-    long badRevision = Long.parseLong(repriceWaitingWindow(graph, 1000));
+    String badRevision = repriceWaitingWindow(graph, 1000);
     long firstTotal = graph.waitForFirstTotal();
     graph.furtherNodes = graph.furtherNodes.replace(multiplyValue(1000), multiplyValue(10));
     graph.applySteps(PASS);
     graph.sendValues("source", 300);
     graph.waitForTotals(firstTotal, firstTotal + 1500);
 
-    if (firstTotal == 1000) {
-      graph.assertUntouched(Long.toString(badRevision), "Start earlier");
-    }
-    graph.replayExactly(Long.toString(badRevision - 1));
+    graph.replayExactly(badRevision);
     graph.assertTotals(10L, 1510L);
   }
 
