@@ -14,7 +14,7 @@ At the first change of the range, a window that left too early would stay uncorr
 
 Failed attempt: Equal numbers before the sweep prove nothing, because each batch also sweeps other keys.
 
-Tests: `ReplayHistoryTest.repricesAWindowThatWaitedThroughAnEditOfItsPrice`, `correctsAWindowThatWaitedUntilTheBadChange`, `refusesTheWindowOfAPausedJunctionWithSeveralInstances`.
+Tests: `ReplayHistoryTest.repricesAWindowThatWaitedThroughAnEditOfItsPrice`, `correctsAWindowThatWaitedUntilTheBadChange`, `keepsThePriceOfAPausedWindowWithSeveralInstances`.
 
 Cost: One report for each log of a window in a change, up to 1,024, in the entry that stores the change's progress. A replay is refused if the numbers differ, as when two instances had another progress, and so is one whose report a failover has lost.
 

@@ -94,6 +94,12 @@ final class WarmUpPlanner {
                   + readNanos(step, "correctFor", 0)
                   + readNanos(step, "maxClockSkew", TimeUnit.MINUTES.toNanos(10))
                   + readNanos(step, "maxHoldTime", 0);
+      case "resample" ->
+          LongMath.saturatedAdd(
+              readNanos(step, "expireAfter", UNBOUNDED),
+              readNanos(step, "every", 0)
+                  + readNanos(step, "correctFor", 0)
+                  + readNanos(step, "maxClockSkew", TimeUnit.MINUTES.toNanos(10)));
       default -> UNBOUNDED;
     };
   }

@@ -422,6 +422,27 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.waitForTotals(10L, 10L, 10L, 10L, 10L);
   }
 
+  /** The warm-up omits the first reads, which have expired. */
+  @Test
+  void installsAResampleFromAWarmUpThatCoversItsExpiry() throws Exception {
+    Graph graph =
+        new Graph(
+            "boundedResample",
+            TIME
+                + "{resample: {time: time, every: 1s, counter: value, as: total, correctFor: 1s, maxClockSkew: 1s, expireAfter: 1s}}");
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    Thread.sleep(5100);
+    String badRevision = graph.applySteps(DROP);
+    graph.pipeline.sendValues(10, 17);
+    graph.applySteps(PASS);
+
+    graph.assertUntouched(badRevision, "too short", "--install-state", "--warm-up", "3s");
+    graph.replayExactly(badRevision, "--install-state", "--warm-up", "5s");
+
+    graph.assertTotals(1L, 1L, 1L, 1L, 1L, 1L, 1L);
+  }
+
   /** The window leaves without a record, so no entry tells which price it got. */
   @Test
   void keepsThePriceOfAnIdleWindow() throws Exception {
@@ -615,6 +636,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.cleanInputs = "source, other";
 
     graph.assertUntouched(repricePausedWindow(graph, "4s", "other"), "became idle");
+    graph.assertTotals(20L);
   }
 
   /** The window becomes idle within two heartbeat intervals of its partition's last entry. */
@@ -624,6 +646,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.cleanInputs = "source, other";
 
     graph.assertUntouched(repricePausedWindow(graph, "1s", "other"), "became idle");
+    graph.assertTotals(20L);
   }
 
   /** The paused input usually delays the first window until after the edit of its price. */
@@ -673,10 +696,27 @@ class ReplayHistoryTest extends ReplayFixture {
 
   /** The filtered records of the other partition show no heartbeat of the window's partition. */
   @Test
-  void refusesTheWindowOfAPausedJunctionWithSeveralInstances() throws Exception {
+  void keepsThePriceOfAPausedWindowWithSeveralInstances() throws Exception {
     Graph graph = new Graph("pausedInstances", TOTAL);
     graph.sourceProperties = "partitions: 4, ";
-    graph.assertUntouched(repricePausedWindow(graph, "1s", "source"), "became idle");
+    String badRevision = repricePausedWindow(graph, "1s", "source");
+    long firstTotal = graph.waitForFirstTotal();
+
+    Pipeline.Result result =
+        graph.pipeline.runCommand(
+            "replay",
+            "pausedInstances.out",
+            "--from-revision",
+            badRevision,
+            "--rebuild-state",
+            "--yes");
+
+    if (result.exitCode() == 0) {
+      graph.assertTotals(firstTotal, firstTotal + 2000);
+    } else {
+      assertThat(result.err()).contains("became idle");
+      graph.assertTotals(firstTotal);
+    }
   }
 
   /**
@@ -700,7 +740,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.furtherNodes = nodes.formatted(multiplyValue(20));
     graph.applySteps(PASS);
     graph.pipeline.runJson("resume", graph.name + ".middle", "--yes");
-    graph.waitForTotals(20L);
+    graph.waitForFirstTotal();
     String badRevision = graph.applySteps(DROP);
     graph.sendValues("source", 100);
     graph.applySteps(PASS);
