@@ -18,6 +18,6 @@ Tests: `ReplayHistoryTest.repricesAWindowThatWaitedThroughAnEditOfItsPrice`, `co
 
 Cost: One report for each log of a window in a change, up to 1,024, in the entry that stores the change's progress. A replay is refused if the numbers differ, as when two instances had another progress, and so is one whose report a failover has lost.
 
-Not proven: At the first change of the range, a window that left early and another that is about to become idle cancel out in the number.
+Not proven: If a failover has lost the awaited time, then at the first change of the range a window that left early and another that is about to become idle cancel out in the number.
 
 Generator: `ReplayGraph` edits no step between a kept window and a state within the lag of a partition. That gap is open.

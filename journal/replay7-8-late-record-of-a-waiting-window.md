@@ -12,6 +12,6 @@ Test: `ReplayHistoryTest.refusesALateRecordOfAWindowThatWaitedForAnotherInput`, 
 
 Cost: The refusal also applies if the record was late in the live graph too. `--allow-partial` runs the replay.
 
-Still open, from reading the code: The check omits sessions, windows with `correctFor`, and a record that is too old for a `sort`.
+Still open, from reading the code: The check omits sessions and windows with `correctFor`.
 
 Generator: The `replays` run did not find it, because it needs an out-of-order record within the lag of another partition. That gap is open.

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     has acknowledged
  * @param installedRevision the revision from which the rebuilt state is in use, or 0
  * @param error why the part has failed
+ * @param verification null in a part that release 0.4.0 has stored
  */
 public record ReplayPart(
     String server,
@@ -22,7 +23,7 @@ public record ReplayPart(
     List<String> notes,
     long installedRevision,
     @Nullable String error,
-    Verification verification) {
+    @Nullable Verification verification) {
   /** Creates a part whose verification is pending. */
   public ReplayPart(
       String server,

@@ -7,21 +7,25 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import dev.penstock.operator.state.KeyIndex;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Finds duplicates with different keys in different partitions. No log stores which of them reached
- * the live {@code deduplicate} first, and so passed. Confined to one thread.
+ * Finds duplicates with different keys in different partitions, or among rows that a junction has
+ * released by time. No log stores which of them reached the live {@code deduplicate} first, and so
+ * passed. Confined to one thread.
  */
 final class DuplicateOrderCheck {
   private record Occurrence(long keyHash, long partitionId, long timeNanos) {}
@@ -36,9 +40,17 @@ final class DuplicateOrderCheck {
 
   private final ReplayContext context;
   private final List<Comparison> comparisons = new ArrayList<>();
+  private final boolean hasPartitions;
+
+  /** By the id of a junction with a comparison, the earlier junctions that hold rows. */
+  private final Map<String, List<FlowNode>> holdersByNodeId = new HashMap<>();
+
+  /** The junctions that have duplicates with different keys. */
+  private final Set<String> duplicatedIds = new TreeSet<>();
 
   DuplicateOrderCheck(ReplayContext context) {
     this.context = context;
+    hasPartitions = ReplayedPartition.listPartitions(context.flows).size() > 1;
     // Raised versions have new ids, so no order matters.
     if (!context.raisesVersions()) {
       findUnkeyedJunctions(context).forEach(this::addComparisons);
@@ -51,7 +63,8 @@ final class DuplicateOrderCheck {
    */
   static Map<FlowNode, Set<Long>> findUnkeyedJunctions(ReplayContext context) {
     Map<FlowNode, Set<Long>> inputKeysByNode = new LinkedHashMap<>();
-    if (ReplayedPartition.listPartitions(context.flows).size() < 2) {
+    if (ReplayedPartition.listPartitions(context.flows).size() < 2
+        && context.listNodes().stream().noneMatch(FlowNode::holdsRows)) {
       return inputKeysByNode;
     }
     for (FlowGraph flow : context.flows.flows()) {
@@ -98,6 +111,12 @@ final class DuplicateOrderCheck {
   }
 
   private void addComparisons(FlowNode node, Set<Long> inputKeys) {
+    holdersByNodeId.put(
+        node.nodeId(),
+        context.listNodes().stream()
+            .takeWhile(other -> other.nodeKey() != node.nodeKey())
+            .filter(FlowNode::holdsRows)
+            .toList());
     long withinNanos =
         WarmUpPlanner.computeHorizonNanos(context, List.of(node), "deduplicate"::equals);
     Map<String, Function<Records, @Nullable KeyIndex>> readers =
@@ -133,7 +152,7 @@ final class DuplicateOrderCheck {
     }
     // It is null if the junction computes a compared field, whose values are then unknown here.
     KeyIndex values = comparison.valueReader.apply(records);
-    boolean isUnordered = values == null;
+    boolean isUnordered = values == null && hasPartitions;
     for (int row = 0; values != null && !isUnordered && row < records.getRowCount(); row++) {
       long valueHash =
           Hashing.farmHashFingerprint64().hashBytes(values.copyKey(values.getGroup(row))).asLong();
@@ -141,17 +160,38 @@ final class DuplicateOrderCheck {
           new Occurrence(
               IdleKeyCheck.hashKey(records, row), records.origin().partitionId(), nowNanos);
       Occurrence previous = occurrences.putLast(valueHash, current);
-      isUnordered =
-          previous != null
-              && previous.keyHash != current.keyHash
-              && previous.partitionId != current.partitionId;
+      if (previous != null && previous.keyHash != current.keyHash) {
+        duplicatedIds.add(comparison.nodeId);
+        // The rows of a split, a drain or a sweep have no partition.
+        isUnordered = previous.partitionId != current.partitionId || current.partitionId == 0;
+      }
     }
     if (isUnordered) {
-      context.reportGap(
-          "The step 'deduplicate' of %s can have duplicates in different partitions, and no log stores which one passed, so an output can differ or get a second id"
-              .formatted(comparison.nodeId));
+      reportDuplicates(comparison.nodeId);
     }
     return isUnordered;
+  }
+
+  /** Returns the keys of the junctions whose idle keys {@link #reportHeldDuplicates} asks for. */
+  Set<Long> getHolderKeys() {
+    return holdersByNodeId.values().stream()
+        .flatMap(List::stream)
+        .map(FlowNode::nodeKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** {@code isTimed} tests whether a junction has emitted a row other than at a record. */
+  void reportHeldDuplicates(Predicate<FlowNode> isTimed) {
+    duplicatedIds.stream()
+        .filter(
+            nodeId -> holdersByNodeId.getOrDefault(nodeId, List.of()).stream().anyMatch(isTimed))
+        .forEach(this::reportDuplicates);
+  }
+
+  private void reportDuplicates(String nodeId) {
+    context.reportGap(
+        "The step 'deduplicate' of %s can have duplicates in different partitions, or among rows that were released by time, and no log stores which one passed, so an output can differ or get a second id"
+            .formatted(nodeId));
   }
 
   long getMemoryBytes() {

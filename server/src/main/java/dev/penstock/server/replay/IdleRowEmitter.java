@@ -1,7 +1,6 @@
 package dev.penstock.server.replay;
 
 import dev.penstock.control.api.FlowGraph;
-import dev.penstock.control.api.RepairEvent;
 import dev.penstock.engine.entry.EntryFormat;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
@@ -36,8 +35,8 @@ final class IdleRowEmitter {
 
   private final long sweepIntervalNanos;
 
-  /** From this revision on, an earlier replay can have added rows that caused no heartbeats. */
-  private final long replayedRevision;
+  /** The earlier replays of the path, which can have added rows that caused no heartbeats. */
+  private final List<PathHistory.Repair> replays;
 
   private boolean hasReplayedEntries;
 
@@ -77,15 +76,14 @@ final class IdleRowEmitter {
                     .min()
                     .orElse(0)
                 / MAX_SWEEP_COUNT_PER_EXPIRY);
-    replayedRevision =
+    replays =
         holders.isEmpty()
-            ? 0
+            ? List.of()
             : history.getPathHistory().getRepairs().stream()
-                .map(PathHistory.Repair::event)
-                .filter(event -> event.kind() == RepairEvent.Kind.REPLAY_APPLIED)
-                .mapToLong(RepairEvent::fromRevision)
-                .min()
-                .orElse(Long.MAX_VALUE);
+                .filter(repair ->
+                    holders.stream()
+                        .anyMatch(holder -> repair.isAppliedTo(holder, context.request.nodeId())))
+                .toList();
   }
 
   private static Stream<Long> streamExpiryNanos(FlowNode node) {
@@ -120,7 +118,9 @@ final class IdleRowEmitter {
 
   /** Call it for each entry, after {@link #advanceTime}. */
   void passEntry(LogReader.Entry entry) {
-    hasReplayedEntries |= entry.getOrigin().revision() >= replayedRevision;
+    hasReplayedEntries =
+        hasReplayedEntries
+            || replays.stream().anyMatch(replay -> replay.containsRecord(entry.getOrigin()));
     if (!holders.isEmpty()
         && (entry.getRecordCount() > 0 || EntryFormat.readBarrier(entry.payload()) == null)) {
       entryNanos = Math.max(entryNanos, entry.getOrigin().ingestTimeNanos());

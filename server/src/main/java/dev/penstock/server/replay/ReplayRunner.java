@@ -154,7 +154,12 @@ final class ReplayRunner {
     if (start.phase() == Phase.INSTALLING || start.installedRevision() != 0) {
       return;
     }
-    if (start.verification() == Verification.PENDING) {
+    if (start.verification() == null) {
+      // Release 0.4.0 has stored the part, and has counted its steps in another way.
+      reportVerified(
+          List.of(
+              "The replay was started before release 0.5.0, so it has delivered its range again, and has not checked the history of its state"));
+    } else if (start.verification() == Verification.PENDING) {
       ReplayContext context = createContext();
       OriginalOutputs originals = new OriginalOutputs(context, () -> reportProgress(reported));
       originals.waitForDelivery();
@@ -173,22 +178,26 @@ final class ReplayRunner {
         }
         throw problem;
       }
-      reportProgress(
-          new ReplayPart(
-              start.server(),
-              reported.phase(),
-              start.next(),
-              start.deliveredCount(),
-              start.counts().addCounts(redelivery.getCounts()),
-              List.copyOf(context.gaps),
-              0,
-              null,
-              Verification.PASSED));
+      reportVerified(List.copyOf(context.gaps));
     }
     while (!callLeader(services, job, null).isVerified()) {
       Futures.awaitDelay(POLL_INTERVAL);
       reportNanos = runtime.getMonotonicNanos();
     }
+  }
+
+  private void reportVerified(List<String> gaps) {
+    reportProgress(
+        new ReplayPart(
+            start.server(),
+            reported.phase(),
+            start.next(),
+            0,
+            start.counts().addCounts(redelivery.getCounts()),
+            gaps,
+            0,
+            null,
+            Verification.PASSED));
   }
 
   private void runSilentPass(ReplayContext context, Pass pass) {

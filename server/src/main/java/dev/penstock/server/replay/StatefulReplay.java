@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.ReplayJob;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,7 @@ final class StatefulReplay implements AutoCloseable {
   private final @Nullable IdleKeyCheck idleKeys;
   private final @Nullable DuplicateOrderCheck duplicates;
   private final @Nullable ExpiryCheck expiries;
+  private final @Nullable SortOrderCheck sortOrder;
 
   private final SharedKeyCheck sharedKeys;
   private final List<String> omittedIngestorIds;
@@ -131,6 +134,7 @@ final class StatefulReplay implements AutoCloseable {
     request = context.request;
     pacer = new DeliveryPacer(redelivery, request.recordsPerSecond(), 0);
     duplicates = pass == Pass.VERIFY ? new DuplicateOrderCheck(context) : null;
+    sortOrder = pass == Pass.VERIFY ? new SortOrderCheck(context) : null;
 
     omittedIngestorIds = replay.omittedIngestorIds();
     sharedKeys = new SharedKeyCheck(context, pass == Pass.VERIFY ? omittedIngestorIds : List.of());
@@ -155,7 +159,11 @@ final class StatefulReplay implements AutoCloseable {
     keptWindows = new KeptWindowCheck(context, scratch, idleRows, history);
     keptWindows.limitProgress(0);
     expiries = pass == Pass.VERIFY ? new ExpiryCheck(context, idleRows) : null;
-    idleKeys = expiries == null ? null : new IdleKeyCheck(context, expiries.getHolderKeys());
+    idleKeys =
+        expiries == null || duplicates == null
+            ? null
+            : new IdleKeyCheck(
+                context, Sets.union(expiries.getHolderKeys(), duplicates.getHolderKeys()));
     warmUp =
         new WarmUpEvaluator(
             context,
@@ -250,8 +258,10 @@ final class StatefulReplay implements AutoCloseable {
     finishHolders();
     IdleKeyCheck keys = Objects.requireNonNull(idleKeys);
     keys.reportIdleKeys(latestNanos);
-    Objects.requireNonNull(expiries)
-        .reportExpiries(holder -> mergesPartitions || keys.hasIdleKey(holder, latestNanos));
+    Predicate<FlowNode> isTimed =
+        holder -> mergesPartitions || keys.hasIdleKey(holder, latestNanos);
+    Objects.requireNonNull(expiries).reportExpiries(isTimed);
+    Objects.requireNonNull(duplicates).reportHeldDuplicates(isTimed);
     if (!hasUnreadEntries()) {
       reportHeldRows();
     }
@@ -571,6 +581,9 @@ final class StatefulReplay implements AutoCloseable {
 
   private void addOutputs(Map<Long, Junction.Output> outputs) {
     outputs.forEach((nodeKey, output) -> verifyRecords(nodeKey, output.records()));
+    if (sortOrder != null) {
+      sortOrder.checkOutputs(outputs, hasReachedRange);
+    }
     if (surplus != null) {
       surplus.subtractOutputs(outputs);
     }

@@ -604,6 +604,37 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertUntouched(revision, "idleTimeout divides a window of lagging.step");
   }
 
+  /** The live sort accepts the record 5, because its release of 10 waits for the paused input. */
+  @Test
+  void refusesARecordThatIsTooOldForASortThatWaitedForAnotherInput() throws IOException {
+    Graph graph = new Graph("laggingSort", SORT + ", " + TOTAL);
+    graph.stepInputs = "clean, middle";
+    graph.furtherNodes =
+        "middle: {kind: junction, inputs: [other], steps: [{deduplicate: {fields: [value], within: 1h}}]}";
+    String revision = graph.applySteps(PASS);
+    graph.pipeline.runJson("pause", "laggingSort.middle", "--yes");
+    graph.sendValues("source", 10, 100, 5);
+    graph.pipeline.runJson("resume", "laggingSort.middle", "--yes");
+    graph.waitForFirstTotal();
+
+    assertRefused(graph.pipeline, graph.name, revision, "too old for the sort of laggingSort.step");
+  }
+
+  @Test
+  void refusesDuplicatesAmongTheWindowsOfASplit() throws IOException {
+    Graph graph =
+        new Graph("splitDuplicates", "{deduplicate: {fields: [windowStart], within: 1h}}");
+    graph.stepInputs = "priced";
+    graph.furtherNodes = PRICED_WINDOW.formatted(PASS);
+    graph.sourceProperties = "partitions: 1, ";
+    String revision = graph.applySteps(PASS);
+    graph.pipeline.sendValues(1, 2);
+    graph.applySteps("{filter: value > 0}");
+    graph.waitForFirstTotal();
+
+    graph.assertUntouched(revision, "released by time");
+  }
+
   /** The record 2 is late in ingest order, but its live window still waits for the paused input. */
   @Test
   void refusesALateRecordOfAWindowThatWaitedForAnotherInput() throws Exception {
@@ -623,9 +654,15 @@ class ReplayHistoryTest extends ReplayFixture {
 
   @Test
   void repricesAWindowThatBecameIdleWhileItsJunctionWasPaused() throws Exception {
+    Graph unrelated = new Graph("pausedUnrelated", TOTAL);
+    String revision = unrelated.applySteps(PASS);
+    unrelated.sendValues("source", 1);
     Graph graph = new Graph("pausedWindow", TOTAL);
 
-    graph.replayExactly(repricePausedWindow(graph, "4s", null));
+    String badRevision = repricePausedWindow(graph, "4s", null);
+    unrelated.replayExactly(revision);
+
+    graph.replayExactly(badRevision);
 
     graph.assertTotals(20L, 2020L);
   }

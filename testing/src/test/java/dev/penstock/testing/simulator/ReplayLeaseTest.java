@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayJob;
+import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.Operation;
 import dev.penstock.server.replay.ReplayContext;
@@ -95,8 +96,33 @@ final class ReplayLeaseTest {
     assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 
-  /** Returns the servers with the junction's state, except that of the ingestor. */
-  private List<String> startInstallation(boolean awaitsReset) {
+  @Test
+  void finishesAReplayThatWasStoredWithoutAVerification() {
+    createCounter();
+    ReplayJob planned = planReplay(cluster, "former", ReplayRequest.UNLIMITED, true, false);
+    ReplayPart part = planned.parts().getFirst();
+
+    submitReplay(cluster,
+        planned.withParts(
+            planned.request().revision(),
+            List.of(
+                new ReplayPart(
+                    part.server(),
+                    part.phase(),
+                    part.next(),
+                    1,
+                    part.counts(),
+                    List.of(),
+                    0,
+                    null,
+                    null))));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getReplay("former").state()).isEqualTo(ReplayJob.State.DONE);
+    assertThat(getReplay("former").parts().getFirst().counts().outputCount()).isEqualTo(2);
+  }
+
+  private void createCounter() {
     cluster.applyChange(
         List.of(
             createNode("p.in", "data-1", INGESTOR),
@@ -107,6 +133,11 @@ final class ReplayLeaseTest {
             SequencedCluster.createEmitter("p.out", "data-1", "step", 0)));
     cluster.appendRecords("p.in", List.of("k", "k"));
     cluster.simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Returns the servers with the junction's state, except that of the ingestor. */
+  private List<String> startInstallation(boolean awaitsReset) {
+    createCounter();
     List<String> stateServers =
         cluster.getNode("p.step").instances().getFirst().replicas().stream()
             .filter(name -> !name.equals("data-1"))
@@ -166,34 +197,41 @@ final class ReplayLeaseTest {
       long recordsPerSecond,
       boolean rebuildsState,
       boolean installsState) {
-    ReplayJob planned =
-        cluster.members.awaitAt(
-            () -> "data-4",
-            member ->
-                member
-                    .threads()
-                    .startTask(() -> {
-                      NodeFlows flows = awaitResult(member.control().getNodeFlows("p.out"));
-                      ReplayRequest request =
-                          new ReplayRequest(
-                              "p.out",
-                              flows.revision(),
-                              1,
-                              0,
-                              Long.MAX_VALUE,
-                              false,
-                              recordsPerSecond,
-                              null,
-                              Map.of(),
-                              rebuildsState,
-                              ReplayRequest.UNLIMITED,
-                              installsState,
-                              List.of());
-                      return ReplayPlanner.planReplay(
-                          replayId,
-                          "operator",
-                          new ReplayContext(member.services(), flows, request, Duration.ZERO));
-                    }));
+    submitReplay(cluster, planReplay(cluster, replayId, recordsPerSecond, rebuildsState, installsState));
+  }
+
+  private static ReplayJob planReplay(ScriptedCluster cluster,
+      String replayId, long recordsPerSecond, boolean rebuildsState, boolean installsState) {
+    return cluster.members.awaitAt(
+        () -> "data-4",
+        member ->
+            member
+                .threads()
+                .startTask(() -> {
+                  NodeFlows flows = awaitResult(member.control().getNodeFlows("p.out"));
+                  ReplayRequest request =
+                      new ReplayRequest(
+                          "p.out",
+                          flows.revision(),
+                          1,
+                          0,
+                          Long.MAX_VALUE,
+                          false,
+                          recordsPerSecond,
+                          null,
+                          Map.of(),
+                          rebuildsState,
+                          ReplayRequest.UNLIMITED,
+                          installsState,
+                          List.of());
+                  return ReplayPlanner.planReplay(
+                      replayId,
+                      "operator",
+                      new ReplayContext(member.services(), flows, request, Duration.ZERO));
+                }));
+  }
+
+  private static void submitReplay(ScriptedCluster cluster, ReplayJob planned) {
     cluster.members.awaitAt(
         () -> "data-4", member -> member.control().getJobs().startReplay(planned));
   }
