@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
  * another emitter of that table does not write. A backlog can be of any earlier revision, so no
  * such column is forgotten.
  */
-final class SharedRows {
+public final class SharedRows {
   private SharedRows() {}
 
   /** Returns the emitters of {@code graph} whose sinks need an update after {@code delta}. */
@@ -35,7 +35,9 @@ final class SharedRows {
       List<GraphNode> others =
           emitters.stream()
               .filter(other -> other.nodeKey() != emitter.nodeKey())
-              .filter(other -> mayShareTable(emitter, other))
+              .filter(other ->
+                  mayShareTable(
+                      Objects.requireNonNull(emitter.sink()), Objects.requireNonNull(other.sink())))
               .toList();
       GraphNode.Sink sink = Objects.requireNonNull(emitter.sink());
       ObjectNode stored = readSink(emitter).asObject();
@@ -71,10 +73,10 @@ final class SharedRows {
   }
 
   /** An address can have aliases, and the search path can lead to any schema. */
-  private static boolean mayShareTable(GraphNode emitter, GraphNode other) {
-    JsonNode schema = readSink(emitter).get("schema");
-    JsonNode otherSchema = readSink(other).get("schema");
-    return getIdScope(emitter).equals(getIdScope(other))
+  public static boolean mayShareTable(GraphNode.Sink sink, GraphNode.Sink other) {
+    JsonNode schema = GraphJson.MAPPER.readTree(sink.sinkJson()).get("schema");
+    JsonNode otherSchema = GraphJson.MAPPER.readTree(other.sinkJson()).get("schema");
+    return IdSuffixes.getScope(sink.destination()).equals(IdSuffixes.getScope(other.destination()))
         && (schema == null || otherSchema == null || schema.equals(otherSchema));
   }
 

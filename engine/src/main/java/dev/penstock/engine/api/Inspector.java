@@ -323,7 +323,8 @@ public interface Inspector {
    *     any, the request only extends the running deliveries that have {@code leaseId}
    * @param leaseStartNanos the {@code monotonicNanos} of an earlier result, after which the sender
    *     has confirmed that it may deliver
-   * @param endNumbers by partition id, the record number at which a replay without state ends
+   * @param endNumbers by partition id, the record number at which the replay ends if keys may have
+   *     moved, or else 0. Empty unless only this emitter has written the rows of those partitions
    */
   record DeliveryRequest(
       long taskId,

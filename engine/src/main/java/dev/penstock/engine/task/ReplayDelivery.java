@@ -80,7 +80,11 @@ final class ReplayDelivery {
     JsonNode sink = JsonMapper.shared().readTree(sinkJson);
     if (!request.endNumbers().isEmpty()) {
       // Only this emitter has written rows for the replayed partitions.
-      sink.asObject().remove(SinkConnection.UNSHARED_FIELDS_PROPERTY);
+      sink.asObject()
+          .remove(
+              List.of(
+                  SinkConnection.UNSHARED_FIELDS_PROPERTY,
+                  SinkConnection.FORMER_UNSHARED_PROPERTY));
     }
     SinkConnection connection = connectors.openExclusiveSink(task.nodeId(), sink);
     ReplayDelivery delivery = new ReplayDelivery(loop, running, connection, request, callback);

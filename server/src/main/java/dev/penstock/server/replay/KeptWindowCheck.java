@@ -29,7 +29,8 @@ final class KeptWindowCheck {
   private final StateHistory history;
   private final Set<Long> waitingKeys;
   private final Set<Long> readPartitionIds = new HashSet<>();
-  private final IdentityHashMap<Boundary, List<KeptWindows>> reportsByBoundary = new IdentityHashMap<>();
+  private final IdentityHashMap<Boundary, List<KeptWindows>> reportsByBoundary =
+      new IdentityHashMap<>();
   private long firstEntryNanos = Long.MAX_VALUE;
 
   /** Whether the first entry of a partition follows records that the state may have. */

@@ -5,10 +5,11 @@ import static dev.penstock.server.response.Futures.awaitResult;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayRequest;
-import dev.penstock.core.connector.SinkAddress;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.graph.GraphJson;
+import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.PlanSummary;
+import dev.penstock.graph.SharedRows;
 import dev.penstock.server.response.Futures;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ final class UpsertTable {
 
   private final ReplayContext context;
   private final Redelivery redelivery;
-  private final List<String> sinkKeys;
+  private final GraphNode.Sink sink;
   private final Set<String> ingestorIds;
 
   /** Whether no other emitter can have written a row for a record of the range. */
@@ -43,7 +44,7 @@ final class UpsertTable {
   UpsertTable(ReplayContext context, Redelivery redelivery) {
     this.context = context;
     this.redelivery = redelivery;
-    sinkKeys = listSinkKeys(Objects.requireNonNull(context.flows.node().sink()).destination());
+    sink = Objects.requireNonNull(context.flows.node().sink());
     ingestorIds = listIngestorIds(context.flows);
     List<String> key = listKeyFields(context);
     ownsRows = !key.isEmpty() && !hasOtherEmitter() && !hadOtherEmitter();
@@ -86,11 +87,13 @@ final class UpsertTable {
   private boolean hasOtherEmitter() {
     return context.callWithRetries(() ->
         awaitResult(context.services.control().listNodes()).stream()
-            .filter(node -> !node.removed() && isSameTable(node.destination()))
+            .filter(node -> !node.removed() && isSameTable(node.destination(), "{}"))
             .filter(node -> !node.nodeId().equals(context.request.nodeId()))
             .flatMap(node ->
                 Futures.awaitIfFound(context.services.control().getNodeFlows(node.nodeId()))
                     .stream())
+            .filter(flows ->
+                SharedRows.mayShareTable(sink, Objects.requireNonNull(flows.node().sink())))
             .anyMatch(flows -> !Collections.disjoint(listIngestorIds(flows), ingestorIds)));
   }
 
@@ -120,18 +123,18 @@ final class UpsertTable {
   private boolean editsOtherEmitter(PlanSummary plan, String emitterId) {
     return plan.diff().stream()
         .filter(diff -> diff.beforeJson() != null && !diff.node().equals(emitterId))
-        .filter(diff ->
-            isSameTable(context.findDestination(GraphJson.MAPPER.readTree(diff.beforeJson()))))
+        .filter(diff -> hasSameTable(GraphJson.MAPPER.readTree(diff.beforeJson())))
         .flatMap(diff -> plan.gates().stream().filter(gate -> gate.node().equals(diff.node())))
         .anyMatch(gate -> !Collections.disjoint(gate.ingestors(), ingestorIds));
   }
 
-  private boolean isSameTable(@Nullable String destination) {
-    return destination != null && !Collections.disjoint(listSinkKeys(destination), sinkKeys);
+  private boolean hasSameTable(JsonNode definition) {
+    return isSameTable(context.findDestination(definition), definition.path("sink").toString());
   }
 
-  private static List<String> listSinkKeys(String destination) {
-    return SinkAddress.parseDestination(destination).listSinkKeys();
+  private boolean isSameTable(@Nullable String destination, String sinkJson) {
+    return destination != null
+        && SharedRows.mayShareTable(sink, new GraphNode.Sink(sinkJson, destination, List.of()));
   }
 
   private static Set<String> listIngestorIds(NodeFlows flows) {
