@@ -9,7 +9,7 @@ Fix: Before the range, `IdleRowEmitter.getProgressNanos` takes the time from the
 An entry of another partition during the pause would hide it. So `findHeartbeatEndNanos` also finds a partition without heartbeats, and the replay is refused if a window became idle after those ended.
 A first version allowed two further heartbeat intervals, and so missed a window that became idle just after the pause began. The bound is now the last entry itself.
 
-Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`, `refusesTheWindowOfAPausedJunctionIfAnotherIngestorSent`, `refusesAWindowThatBecameIdleJustAfterAPause`.
+Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`, `keepsThePriceOfAPausedWindowIfAnotherIngestorSent`, `keepsThePriceOfAWindowThatBecameIdleJustAfterAPause`.
 
 Cost: That refusal, which an unavailable or disconnected partition can cause too.
 

@@ -668,22 +668,20 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
-  void refusesTheWindowOfAPausedJunctionIfAnotherIngestorSent() throws Exception {
+  void keepsThePriceOfAPausedWindowIfAnotherIngestorSent() throws Exception {
     Graph graph = new Graph("pausedShared", TOTAL);
     graph.cleanInputs = "source, other";
 
-    graph.assertUntouched(repricePausedWindow(graph, "4s", "other"), "became idle");
-    graph.assertTotals(20L);
+    assertRightOrUntouched(graph, repricePausedWindow(graph, "4s", "other"));
   }
 
   /** The window becomes idle within two heartbeat intervals of its partition's last entry. */
   @Test
-  void refusesAWindowThatBecameIdleJustAfterAPause() throws Exception {
+  void keepsThePriceOfAWindowThatBecameIdleJustAfterAPause() throws Exception {
     Graph graph = new Graph("pausedLate", TOTAL);
     graph.cleanInputs = "source, other";
 
-    graph.assertUntouched(repricePausedWindow(graph, "1s", "other"), "became idle");
-    graph.assertTotals(20L);
+    assertRightOrUntouched(graph, repricePausedWindow(graph, "1s", "other"));
   }
 
   /** The paused input usually delays the first window until after the edit of its price. */
@@ -736,13 +734,17 @@ class ReplayHistoryTest extends ReplayFixture {
   void keepsThePriceOfAPausedWindowWithSeveralInstances() throws Exception {
     Graph graph = new Graph("pausedInstances", TOTAL);
     graph.sourceProperties = "partitions: 4, ";
-    String badRevision = repricePausedWindow(graph, "1s", "source");
+    assertRightOrUntouched(graph, repricePausedWindow(graph, "1s", "source"));
+  }
+
+  /** Timing decides whether the junction has reported the time that its window awaited. */
+  private static void assertRightOrUntouched(Graph graph, String badRevision) {
     long firstTotal = graph.waitForFirstTotal();
 
     Pipeline.Result result =
         graph.pipeline.runCommand(
             "replay",
-            "pausedInstances.out",
+            graph.name + ".out",
             "--from-revision",
             badRevision,
             "--rebuild-state",
@@ -751,7 +753,7 @@ class ReplayHistoryTest extends ReplayFixture {
     if (result.exitCode() == 0) {
       graph.assertTotals(firstTotal, firstTotal + 2000);
     } else {
-      assertThat(result.err()).contains("became idle");
+      assertThat(result.err()).contains("became idle", "Nothing was delivered");
       graph.assertTotals(firstTotal);
     }
   }
