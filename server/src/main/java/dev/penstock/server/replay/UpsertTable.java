@@ -30,7 +30,6 @@ final class UpsertTable {
 
   private final ReplayContext context;
   private final Redelivery redelivery;
-  private final GraphNode.Sink sink;
   private final Set<String> ingestorIds;
 
   /** Whether no other emitter can have written a row for a record of the range. */
@@ -44,7 +43,6 @@ final class UpsertTable {
   UpsertTable(ReplayContext context, Redelivery redelivery) {
     this.context = context;
     this.redelivery = redelivery;
-    sink = Objects.requireNonNull(context.flows.node().sink());
     ingestorIds = listIngestorIds(context.flows);
     List<String> key = listKeyFields(context);
     ownsRows = !key.isEmpty() && !hasOtherEmitter() && !hadOtherEmitter();
@@ -58,8 +56,9 @@ final class UpsertTable {
 
   /** Returns the sink's {@code upsertKey}, which is empty for any other sink. */
   static List<String> listKeyFields(ReplayContext context) {
+    GraphNode.Sink sink = context.flows.node().sink();
     return GraphJson.MAPPER
-        .readTree(Objects.requireNonNull(context.flows.node().sink()).sinkJson())
+        .readTree(sink == null ? "{}" : sink.sinkJson())
         .path("upsertKey")
         .valueStream()
         .map(JsonNode::asString)
@@ -93,7 +92,7 @@ final class UpsertTable {
                 Futures.awaitIfFound(context.services.control().getNodeFlows(node.nodeId()))
                     .stream())
             .filter(flows ->
-                SharedRows.mayShareTable(sink, Objects.requireNonNull(flows.node().sink())))
+                SharedRows.mayShareTable(getSink(), Objects.requireNonNull(flows.node().sink())))
             .anyMatch(flows -> !Collections.disjoint(listIngestorIds(flows), ingestorIds)));
   }
 
@@ -128,13 +127,18 @@ final class UpsertTable {
         .anyMatch(gate -> !Collections.disjoint(gate.ingestors(), ingestorIds));
   }
 
+  private GraphNode.Sink getSink() {
+    return Objects.requireNonNull(context.flows.node().sink());
+  }
+
   private boolean hasSameTable(JsonNode definition) {
     return isSameTable(context.findDestination(definition), definition.path("sink").toString());
   }
 
   private boolean isSameTable(@Nullable String destination, String sinkJson) {
     return destination != null
-        && SharedRows.mayShareTable(sink, new GraphNode.Sink(sinkJson, destination, List.of()));
+        && SharedRows.mayShareTable(
+            getSink(), new GraphNode.Sink(sinkJson, destination, List.of()));
   }
 
   private static Set<String> listIngestorIds(NodeFlows flows) {
