@@ -102,7 +102,8 @@ final class ReplayLeaseTest {
     ReplayJob planned = planReplay(cluster, "former", ReplayRequest.UNLIMITED, true, false);
     ReplayPart part = planned.parts().getFirst();
 
-    submitReplay(cluster,
+    submitReplay(
+        cluster,
         planned.withParts(
             planned.request().revision(),
             List.of(
@@ -197,11 +198,16 @@ final class ReplayLeaseTest {
       long recordsPerSecond,
       boolean rebuildsState,
       boolean installsState) {
-    submitReplay(cluster, planReplay(cluster, replayId, recordsPerSecond, rebuildsState, installsState));
+    submitReplay(
+        cluster, planReplay(cluster, replayId, recordsPerSecond, rebuildsState, installsState));
   }
 
-  private static ReplayJob planReplay(ScriptedCluster cluster,
-      String replayId, long recordsPerSecond, boolean rebuildsState, boolean installsState) {
+  private static ReplayJob planReplay(
+      ScriptedCluster cluster,
+      String replayId,
+      long recordsPerSecond,
+      boolean rebuildsState,
+      boolean installsState) {
     return cluster.members.awaitAt(
         () -> "data-4",
         member ->
