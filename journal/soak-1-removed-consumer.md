@@ -7,4 +7,4 @@ The removed emitter lacks the records of up to 90 s before the change, and a sib
 
 It is not known whether the planner or the checker is wrong. A destination that leaves a window should split it, unless the windows are kept. The next step is to run the same change sequence on `bench21` alone and read the plan.
 
-The run also had three change stalls of 9 to 13 s. The longest was a gate of `bench6`, outside any fault, and is not explained.
+The run also had three change stalls of 9 to 13 s. [J46](J46-third-stall-of-the-soak.md) has what is known of them.
