@@ -8,6 +8,8 @@
 
 **Fix.** The cluster directory keeps every revoked fingerprint, and `finish-rotation` repeats those that the cluster lacks.
 
-**Test.** `RotationTest.repeatsTheRevocationsThatTheClusterHasLost`.
+An independent test of that fix (ops10-2) showed that it cut off a server that had been restored with its former certificate. It now checks the servers first, as a first revocation does.
+
+**Test.** `RotationTest.repeatsTheRevocationsThatTheClusterHasLost` and `repeatsNoRevocationWhileAServerPresentsItsFormerCertificate`.
 
 **Remains.** `token revoke` needs no cluster directory, so nothing outside the restored data knows a revoked token. Nor does anything know a revocation by 0.4.0.

@@ -1,13 +1,15 @@
-# io9-5: `timeFormat` was applied to typed times
+# io9-5, ops10-1: `timeFormat` was applied to typed times
 
 **Found by** an independent test of the connectors.
 
 **Symptom.** With a literal `Z` in the pattern and a `timeZone`, an instant moved by the zone's offset. Local times and dates became dead letters.
 
-**Cause.** The parser tried the pattern before RFC 3339, against the manual, and a typed local time had no exempt form.
+**Cause.** A transcoder writes a time as text, and the parser tries the pattern first.
 
-**Fix.** RFC 3339 comes first. Avro's local times are written with nine fraction digits, which is exempt too.
+**Fix.** For an ingestor with `timeFormat`, typed times get nine fraction digits, which such patterns do not match. The parser reads that form after the pattern has failed.
 
-**Test.** `RegistryDecodingTest.ignoresTheTimeFormatForATypedTime`.
+**Test.** `RegistryDecodingTest.ignoresTheTimeFormatForATypedTime` and `appliesTheTimeFormatToProtobufTextOnly`.
 
-**Cost.** A pattern can no longer read complete RFC 3339 text as a local time.
+**Failed attempt.** Reading RFC 3339 text before the pattern, as the manual said. An independent test of that fix (ops10-1) showed that it silently moved the times of stored ingestors whose devices put a `Z` on local times.
+
+**Remains.** A pattern with nine fraction digits still matches, and a `google.type.Date` that fails the pattern is a dead letter.

@@ -343,6 +343,28 @@ class RegistryDecodingTest {
     assertThat(decodeRows(decoder, null, message)).isEqualTo("{'time':'" + expected + "'}");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "google.protobuf.Timestamp, 0a00, 1970-01-01T00:00:00Z",
+    "string, 0a14313937302d30312d30315430303a30303a30305a, 1969-12-31T23:00:00Z"
+  })
+  void appliesTheTimeFormatToProtobufTextOnly(String type, String hex, String expected) {
+    int id =
+        registerSchema(
+            "PROTOBUF",
+            "syntax = 'proto3'; import 'google/protobuf/timestamp.proto'; message M { %s time = 1; }"
+                .formatted(type));
+    String pattern = "yyyy-MM-dd`T`HH:mm:ss`Z`".replace("`", "\\u0027");
+    MessageDecoder decoder =
+        createDecoder(
+            "protobuf",
+            "time:timestamp",
+            ",'options':{'timeZone':'Europe/Paris','timeFormat':'" + pattern + "'}");
+
+    assertThat(decodeRows(decoder, null, frameHex(id, "00" + hex)))
+        .isEqualTo("{'time':'" + expected + "'}");
+  }
+
   @Test
   void resolvesTheAliasesOfOneAvroTypeSeparatelyAtEachPath() throws IOException {
     byte[] message =

@@ -161,7 +161,8 @@ final class Rotation {
               .collect(Collectors.toSet()));
     }
     if (!missing.isEmpty()) {
-      commitRevocation(selectMembers(cluster), missing);
+      List<ClusterFile.Server> ready = waitForCertificates(cluster);
+      commitRevocation(new ClusterFile(cluster.token(), cluster.caCertificate(), ready), missing);
     }
     return missing.size();
   }
@@ -179,38 +180,45 @@ final class Rotation {
   private int revokeCertificates() throws IOException {
     ClusterFile cluster = readCluster();
     List<String> retired = setup.listRetiredFingerprints(_ -> true);
-    Map<String, String> fingerprints = new HashMap<>();
     X509Certificate authority = setup.readAuthority().certificate();
     if (retired.contains(TlsIdentity.computeFingerprint(authority))) {
       throw new IOException("A rotation was interrupted; run 'cluster rotate-authority'");
     }
     for (ClusterFile.Server server : cluster.servers()) {
       X509Certificate certificate = setup.readCertificate(server.name());
-      fingerprints.put(server.name(), TlsIdentity.computeFingerprint(certificate));
-      if (retired.contains(fingerprints.get(server.name()))
+      if (retired.contains(TlsIdentity.computeFingerprint(certificate))
           || !TlsIdentity.isIssuedBy(certificate, authority)) {
         throw new IOException(
             "A rotation was interrupted; run 'cluster rotate-certificate " + server.name() + "'");
       }
     }
-    List<ClusterFile.Server> ready =
-        waitForServers(
-            selectMembers(cluster),
-            (name, status) ->
-                status.path("fingerprint").asString().equals(fingerprints.get(name))
-                    ? null
-                    : status
-                        .path("error")
-                        .asString(
-                            "it has its old certificate; copy "
-                                + setup.getServerDirectory(name)
-                                + " to its host"));
+    List<ClusterFile.Server> ready = waitForCertificates(cluster);
     commitRevocation(new ClusterFile(cluster.token(), cluster.caCertificate(), ready), retired);
     String certificate = Pem.formatCertificate(authority);
     writeAuthorities(certificate);
     writeToServers(Credentials.AUTHORITY_FILE, certificate);
     Files.delete(setup.getRetiredFile());
     return retired.size();
+  }
+
+  /** Returns the servers that present the certificate of their directory. */
+  private List<ClusterFile.Server> waitForCertificates(ClusterFile cluster) throws IOException {
+    Map<String, String> fingerprints = new HashMap<>();
+    for (ClusterFile.Server server : cluster.servers()) {
+      fingerprints.put(
+          server.name(), TlsIdentity.computeFingerprint(setup.readCertificate(server.name())));
+    }
+    return waitForServers(
+        selectMembers(cluster),
+        (name, status) ->
+            status.path("fingerprint").asString().equals(fingerprints.get(name))
+                ? null
+                : status
+                    .path("error")
+                    .asString(
+                        "it has its old certificate; copy "
+                            + setup.getServerDirectory(name)
+                            + " to its host"));
   }
 
   private void commitRevocation(ClusterFile cluster, List<String> fingerprints) throws IOException {

@@ -14,12 +14,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -38,10 +36,6 @@ final class AvroTranscoder implements Transcoder {
           "timestamp-millis", ChronoUnit.MILLIS,
           "timestamp-micros", ChronoUnit.MICROS,
           "timestamp-nanos", ChronoUnit.NANOS);
-
-  /** The form of a local time to which an ingestor's {@code timeFormat} does not apply. */
-  private static final DateTimeFormatter LOCAL_TIME_FORMAT =
-      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS", Locale.ROOT);
 
   private interface ValueCopier {
     void copyValue(BinaryDecoder input, JsonWriter output) throws IOException;
@@ -100,7 +94,7 @@ final class AvroTranscoder implements Transcoder {
   /** The only field of a key is parsed as text, whatever its name is. */
   private static IngestorPaths selectKeyPaths(Schema key, IngestorPaths paths) {
     Map<String, Target> types = new HashMap<>(paths.typesByPath());
-    types.replaceAll((_, target) -> new Target(target.type(), false));
+    types.replaceAll((_, target) -> new Target(target.type(), false, target.hasTimeFormat()));
     for (Schema branch : key.isUnion() ? key.getTypes() : List.of(key)) {
       if (branch.getType() == Schema.Type.RECORD && branch.getFields().size() == 1) {
         types.put(branch.getFields().getFirst().name(), Target.TEXT);
@@ -248,22 +242,21 @@ final class AvroTranscoder implements Transcoder {
   }
 
   private static ValueCopier createIntegerCopier(String logicalType, @Nullable Target target) {
-    boolean fillsTimestamp = target != null && target.type() == FieldType.TIMESTAMP;
-    ChronoUnit unit = TIMESTAMP_UNITS.get(logicalType.replaceFirst("^local-", ""));
-    if (logicalType.equals("date")) {
-      return (input, output) -> {
-        LocalDate date = LocalDate.ofEpochDay(input.readLong());
-        output.writeString(
-            fillsTimestamp ? LOCAL_TIME_FORMAT.format(date.atStartOfDay()) : date.toString());
-      };
-    } else if (unit == null) {
+    boolean isDate = logicalType.equals("date");
+    boolean isLocal = isDate || logicalType.startsWith("local-");
+    ChronoUnit unit =
+        isDate ? ChronoUnit.DAYS : TIMESTAMP_UNITS.get(logicalType.replaceFirst("^local-", ""));
+    LocalDateTime epoch = LocalDateTime.ofInstant(Instant.EPOCH, ZoneOffset.UTC);
+    if (unit == null) {
       return (input, output) -> output.writeInt(input.readLong());
-    } else if (logicalType.startsWith("local-")) {
-      LocalDateTime epoch = LocalDateTime.ofInstant(Instant.EPOCH, ZoneOffset.UTC);
-      return (input, output) -> {
-        LocalDateTime time = epoch.plus(input.readLong(), unit);
-        output.writeString(fillsTimestamp ? LOCAL_TIME_FORMAT.format(time) : time.toString());
-      };
+    } else if (target != null && target.hasTimeFormat()) {
+      return (input, output) ->
+          Transcoder.writeTypedTime(epoch.plus(input.readLong(), unit), !isLocal, output);
+    } else if (isDate) {
+      return (input, output) ->
+          output.writeString(LocalDate.ofEpochDay(input.readLong()).toString());
+    } else if (isLocal) {
+      return (input, output) -> output.writeString(epoch.plus(input.readLong(), unit).toString());
     }
     return (input, output) ->
         Transcoder.writeInstant(Instant.EPOCH.plus(input.readLong(), unit), output);

@@ -28,8 +28,13 @@ public record IngestorPaths(
    * The field that a path fills.
    *
    * @param isFallback whether the path is read only in a record that lacks the field's column
+   * @param hasTimeFormat whether it is a timestamp whose text the ingestor reads with a pattern
    */
-  public record Target(FieldType type, boolean isFallback) {
+  public record Target(FieldType type, boolean isFallback, boolean hasTimeFormat) {
+    public Target(FieldType type, boolean isFallback) {
+      this(type, isFallback, false);
+    }
+
     static final Target TEXT = new Target(FieldType.STRING, false);
   }
 
@@ -45,16 +50,29 @@ public record IngestorPaths(
         .forEach(field ->
             types.put(
                 field.name(),
-                new Target(field.type(), options.containsKey("column." + field.name()))));
+                createTarget(field, options.containsKey("column." + field.name()), options)));
     for (Field field : schema.fields()) {
       String column = options.get("column." + field.name());
       if (column != null) {
-        types.put(column, new Target(field.type(), false));
+        types.put(column, createTarget(field, false, options));
       }
     }
     Map<String, Target> rootTypes = Map.copyOf(types);
     types.put("", Target.TEXT); // A key that is a single value is parsed as text.
     return new IngestorPaths(types, rootTypes, options.get("recordsPath"));
+  }
+
+  private static Target createTarget(Field field, boolean isFallback, Map<String, String> options) {
+    return new Target(
+        field.type(),
+        isFallback,
+        field.type() == FieldType.TIMESTAMP && options.containsKey("timeFormat"));
+  }
+
+  /** Returns whether a path that ends with {@code name} has a target with a time format. */
+  boolean hasTimeFormat(String name) {
+    return rootTypesByPath.entrySet().stream()
+        .anyMatch(path -> path.getKey().endsWith(name) && path.getValue().hasTimeFormat());
   }
 
   /** Returns the field that the value fills, or null. */

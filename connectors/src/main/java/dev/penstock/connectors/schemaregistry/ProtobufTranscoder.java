@@ -10,11 +10,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /** Reads Protobuf messages, each preceded by the indexes that locate its type in the file. */
 final class ProtobufTranscoder implements Transcoder {
@@ -33,10 +36,10 @@ final class ProtobufTranscoder implements Transcoder {
   private final List<MessageType> types;
 
   private final String messageIndexes;
-  private final String recordsPath;
+  private final IngestorPaths paths;
 
-  ProtobufTranscoder(RegisteredSchema schema, String messageIndexes, String recordsPath) {
-    this.recordsPath = recordsPath;
+  ProtobufTranscoder(RegisteredSchema schema, String messageIndexes, IngestorPaths paths) {
+    this.paths = paths;
     this.messageIndexes = messageIndexes;
     types = createTypes(ProtoFiles.parseSchema(schema).getMessageTypes());
   }
@@ -162,6 +165,19 @@ final class ProtobufTranscoder implements Transcoder {
     };
   }
 
+  private MessageWriter createTypedTimeWriter(Descriptor type) {
+    List<FieldDescriptor> fields = type.getFields();
+    if (!type.getFullName().equals("google.protobuf.Timestamp")) {
+      return createMessageWriter(type);
+    }
+    return (message, output) ->
+        Transcoder.writeTypedTime(
+            LocalDateTime.ofEpochSecond((Long) message.readField(fields.get(0)), 0, ZoneOffset.UTC)
+                .plusNanos((Integer) message.readField(fields.get(1))),
+            true,
+            output);
+  }
+
   private MessageWriter createObjectWriter(Descriptor type) {
     List<MessageWriter> members = new ArrayList<>();
     MessageWriter writer =
@@ -200,7 +216,7 @@ final class ProtobufTranscoder implements Transcoder {
     // decide.
     boolean isNullIfEmpty =
         !isMap
-            && recordsPath.endsWith(field.getName())
+            && Objects.requireNonNullElse(paths.recordsPath(), "").endsWith(field.getName())
             && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
             && field.getMessageType().getFields().stream()
                 .anyMatch(
@@ -256,7 +272,10 @@ final class ProtobufTranscoder implements Transcoder {
             output.writeString(constant == null ? value.toString() : constant.getName());
           };
       case MESSAGE, GROUP -> {
-        MessageWriter nested = createMessageWriter(field.getMessageType());
+        MessageWriter nested =
+            paths.hasTimeFormat(field.getName())
+                ? createTypedTimeWriter(field.getMessageType())
+                : createMessageWriter(field.getMessageType());
         yield (value, output) -> nested.accept((ProtoMessage) value, output);
       }
     };

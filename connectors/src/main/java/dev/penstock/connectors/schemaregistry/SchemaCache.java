@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -129,11 +128,7 @@ public final class SchemaCache {
   private Transcoder createTranscoder(RegisteredSchema schema, boolean isKey) {
     return switch (schema.format()) {
       case "avro" -> new AvroTranscoder(schema, paths, isKey);
-      case "protobuf" ->
-          new ProtobufTranscoder(
-              schema,
-              settings.messageIndexes(),
-              Objects.requireNonNullElse(paths.recordsPath(), ""));
+      case "protobuf" -> new ProtobufTranscoder(schema, settings.messageIndexes(), paths);
       case "json" ->
           (message, output) ->
               output.writeLiteral(

@@ -5,6 +5,9 @@ import dev.penstock.core.format.JsonWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 
 /**
  * Converts the messages of one registered schema to JSON, so that the JSON decoder's rules for
@@ -13,6 +16,9 @@ import java.time.Instant;
 public interface Transcoder {
   /** The length of the magic byte and the schema id. */
   int HEADER_LENGTH = 5;
+
+  DateTimeFormatter TYPED_TIME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSSSS", Locale.ROOT);
 
   /** Throws {@link FormatException} if {@code message}, which has its header, is invalid. */
   void writeJson(byte[] message, JsonWriter output);
@@ -30,6 +36,14 @@ public interface Transcoder {
     }
     BigInteger digits = unscaled.length == 0 ? BigInteger.ZERO : new BigInteger(unscaled);
     output.writeString(new BigDecimal(digits, scale).toPlainString());
+  }
+
+  /**
+   * Writes a time for a {@code timestamp} field with nine fraction digits, so that the ingestor's
+   * {@code timeFormat} for texts does not match it.
+   */
+  static void writeTypedTime(LocalDateTime time, boolean isUtc, JsonWriter output) {
+    output.writeString(TYPED_TIME_FORMAT.format(time) + (isUtc ? "Z" : ""));
   }
 
   /** A time beyond 64 bits of nanoseconds, such as 9999-12-31, is valid in a discarded field. */

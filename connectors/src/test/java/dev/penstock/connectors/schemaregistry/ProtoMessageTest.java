@@ -75,7 +75,7 @@ class ProtoMessageTest {
     for (int offset = Transcoder.HEADER_LENGTH + 1; offset < message.length; offset += 2) {
       message[offset] = 15 << 3 | 2;
     }
-    Transcoder transcoder = new ProtobufTranscoder(createSchema("proto3"), "", "");
+    Transcoder transcoder = new ProtobufTranscoder(createSchema("proto3"), "", IngestorPaths.NONE);
     Decoder decoder =
         (_, _, _) -> {
           transcoder.writeJson(message, new JsonWriter(new OutputBuffer()));
@@ -93,7 +93,7 @@ class ProtoMessageTest {
 
   private static String transcode(byte[] body) {
     OutputBuffer output = new OutputBuffer();
-    new ProtobufTranscoder(createSchema("proto2"), "", "")
+    new ProtobufTranscoder(createSchema("proto2"), "", IngestorPaths.NONE)
         .writeJson(
             concatenateBytes(new byte[Transcoder.HEADER_LENGTH + 1], body), new JsonWriter(output));
     return new String(output.toByteArray(), StandardCharsets.UTF_8);

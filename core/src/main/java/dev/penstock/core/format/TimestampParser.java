@@ -35,11 +35,13 @@ final class TimestampParser {
   private static final long NANOS_PER_MICROSECOND = 1000;
   private static final String OUT_OF_RANGE =
       "expected whole nanoseconds between 1677-09-22 and 2262-04-11";
-
-  /** The text of a typed time: complete RFC 3339, or a local time with nine fraction digits. */
-  private static final Pattern TYPED_TIME =
+  private static final Pattern RFC_3339 =
       Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d((\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)|\\.\\d{9})");
+          "\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)");
+
+  /** The form in which a typed time of a schema registry's message arrives. */
+  private static final Pattern TYPED_TIME =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d\\.\\d{9}Z?");
 
   private static final Pattern EPOCH = Pattern.compile("-?\\d{1,19}([.,]\\d{1,9})?");
   private static final Pattern BASIC =
@@ -218,13 +220,19 @@ final class TimestampParser {
         || CompactTimes.hasShortYearReading(digits);
   }
 
+  /** Complete RFC 3339 text, which the clients write for a typed time, needs no pattern. */
   private static long parseWithPattern(
       String text, String pattern, DecodeOptions options, @Nullable SeriesClock clock)
       throws InvalidValueException {
-    if (TYPED_TIME.matcher(text).matches()) {
-      return parseDateTime(text, options, clock);
+    TimePatterns.ParsedTime time;
+    try {
+      time = TimePatterns.parseTime(text, pattern);
+    } catch (DateTimeException e) {
+      if (RFC_3339.matcher(text).matches() || TYPED_TIME.matcher(text).matches()) {
+        return parseDateTime(text, options, clock);
+      }
+      throw e;
     }
-    TimePatterns.ParsedTime time = TimePatterns.parseTime(text, pattern);
     ZoneId zone =
         time.zone() == null || (options.usesInitialRules() && !(time.zone() instanceof ZoneOffset))
             ? options.timeZone()

@@ -291,6 +291,27 @@ final class RotationTest {
     }
   }
 
+  /** The server keeps its certificate, because the new one does not match its key. */
+  @Test
+  void repeatsNoRevocationWhileAServerPresentsItsFormerCertificate() throws Exception {
+    Path revokedFile = setup.directory().resolve("revoked-certificates");
+    Path certificateFile = getServerDirectory("s3").resolve("server.crt");
+    String formerText = Files.readString(certificateFile);
+    X509Certificate former = Credentials.read(getServerDirectory("s3")).identity().getCertificate();
+    Files.writeString(revokedFile, TlsIdentity.computeFingerprint(former));
+    Files.writeString(
+        certificateFile,
+        Pem.formatCertificate(readAuthority().issueIdentity("s3", HOST).getCertificate()));
+
+    try {
+      assertThatThrownBy(() -> runStep("finish-rotation"))
+          .hasMessageContaining("Server s3 is not ready");
+    } finally {
+      Files.writeString(certificateFile, formerText);
+      Files.delete(revokedFile);
+    }
+  }
+
   private JsonNode getClusterStatus() throws IOException {
     try (ApiClient api = new ApiClient(readCluster(), Waits.TIMEOUT)) {
       return api.get("/v1/cluster");
