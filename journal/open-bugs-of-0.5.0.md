@@ -12,4 +12,4 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 
 ## A test that failed once
 
-`ClientCertificateTest.presentsAnEdDsaKeyToAnMqttBroker` failed its first handshake once, and `getSession` hid the cause. A stray client at that port is a guess. The test now skips one failed handshake, and shows the cause of a second.
+`ClientCertificateTest.presentsAnEdDsaKeyToAnMqttBroker` failed its first handshake once, and `getSession` hid the cause. A stray client at that port is a guess. 700 further runs passed. The test now skips only the handshakes of other clients, and shows the cause of its sink's failure.

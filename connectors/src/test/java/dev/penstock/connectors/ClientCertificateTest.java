@@ -140,20 +140,29 @@ class ClientCertificateTest {
                       readFile("root.crt").replace("\n", "\\n"),
                       IDENTITY));
       var _ = fixture.sendRecords(sink, 1, "json", false);
-      assertThat(acceptClientName(broker)).isEqualTo("CN=first");
+      assertThat(acceptClientName(broker, sink)).isEqualTo("CN=first");
       sink.close();
     }
   }
 
-  /** A client of another test can still retry this port, so one failed handshake is skipped. */
-  private static String acceptClientName(SSLServerSocket broker) throws IOException {
-    for (int attemptIndex = 0; ; attemptIndex++) {
+  /**
+   * Skips the failed handshakes of other clients, which can retry a former server's port. A failed
+   * handshake of {@code sink} is its error before it connects again.
+   */
+  private static String acceptClientName(SSLServerSocket broker, SinkConnection sink)
+      throws IOException {
+    IOException handshakeFailure = null;
+    while (true) {
       try (SSLSocket client = (SSLSocket) broker.accept()) {
-        client.startHandshake();
-        return client.getSession().getPeerPrincipal().getName();
-      } catch (IOException e) {
-        if (attemptIndex > 0) {
-          throw e;
+        String error = sink.getError();
+        if (error != null && !error.startsWith("No answer for")) {
+          throw new AssertionError("The sink has failed: " + error, handshakeFailure);
+        }
+        try {
+          client.startHandshake();
+          return client.getSession().getPeerPrincipal().getName();
+        } catch (IOException e) {
+          handshakeFailure = e;
         }
       }
     }

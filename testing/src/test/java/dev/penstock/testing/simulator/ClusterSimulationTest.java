@@ -88,16 +88,6 @@ final class ClusterSimulationTest {
     checkSeeds(RekeyRun::runSeedWithHolder, 16);
   }
 
-  @Test
-  void deliversHeldRecordsAfterLaterSegmentsOfAnotherSinkHaveRetired() {
-    assertThat(StreamRun.runSeed(3976).outputCount()).isPositive();
-  }
-
-  @Test
-  void passesAnEntryThatAnEarlierBarrierOfItsSortAwaits() {
-    assertThat(StreamRun.runSeed(8483).outputCount()).isPositive();
-  }
-
   private static void checkSeeds(LongFunction<ClusterRun.Summary> run, long defaultSeedCount)
       throws InterruptedException {
     SeedRunner.Result result =

@@ -23,28 +23,35 @@ final class IdleIngestorsTest {
   /** A request, its response, and a confirmation by two followers. */
   private static final int MESSAGES_PER_CUT = 6;
 
+  private final Simulation simulation = new Simulation(1);
+  private final Topology topology = simulation.getTopology();
+  private final ScriptedCluster cluster = startCluster();
+
+  @Test
+  void sendsNoMessageForEachIdlePipeline() {
+    List<Operation> operations = new ArrayList<>();
+    for (int i = 0; i < INGESTOR_COUNT; i++) {
+      operations.add(createNode("p.in" + i, "data-1", ScriptedCluster.INGESTOR));
+      operations.add(createWindow("p.window" + i, List.of("'in" + i + "'")));
+      operations.add(createEmitter("p.out" + i, "data-2", "window" + i, i + 1));
+    }
+    cluster.applyChange(operations);
+
+    // The servers' own heartbeats are 48 messages in each second.
+    assertThat(countMessages(Duration.ofSeconds(15))).isLessThan(15 * 48 + INGESTOR_COUNT);
+  }
+
   @Test
   void emitsFrequentWindowsWithoutAHeartbeatOfEveryIngestorForEach() {
-    Simulation simulation = new Simulation(1);
-    SimulatedCluster members = new SimulatedCluster(simulation, 3, EngineLimits.DEFAULT);
-    // A write-ahead log of 64 KiB would spill a file for each ingestor after every round.
-    members.logConfig = LogConfig.createDefault();
-    ScriptedCluster cluster = new ScriptedCluster(members);
     List<Operation> operations = new ArrayList<>();
     List<String> inputs = new ArrayList<>();
     for (int i = 0; i < INGESTOR_COUNT; i++) {
       operations.add(createNode("p.in" + i, "data-1", ScriptedCluster.INGESTOR));
       inputs.add("'in" + i + "'");
     }
-    operations.add(
-        createNode(
-            "p.window",
-            "data-2",
-            "'kind': 'junction', 'inputs': %s, 'steps': [{'window': {'time': 'time', 'size': '1s'}}]"
-                .formatted(inputs)));
+    operations.add(createWindow("p.window", inputs));
     operations.add(createEmitter("p.out", "data-2", "window", 1));
     cluster.applyChange(operations);
-    Topology topology = simulation.getTopology();
     long initialMessageCount = topology.getMessageCount();
     long initialCutCount = topology.getMessageCount(LogRequest.ReadHead.class);
 
@@ -57,6 +64,29 @@ final class IdleIngestorsTest {
     long otherMessageCount =
         topology.getMessageCount() - initialMessageCount - cutCount * MESSAGES_PER_CUT;
     assertThat(cutCount).isBetween(1L, 5L * INGESTOR_COUNT);
-    assertThat(otherMessageCount / INGESTOR_COUNT).isLessThan(28);
+    assertThat(otherMessageCount / INGESTOR_COUNT).isLessThan(26);
+    // The last window is open, so each ingestor is asked for a heartbeat every 7.5 s.
+    assertThat(countMessages(Duration.ofSeconds(30)) / INGESTOR_COUNT).isLessThan(130);
+  }
+
+  private long countMessages(Duration duration) {
+    long initialCount = topology.getMessageCount();
+    simulation.runFor(duration);
+    return topology.getMessageCount() - initialCount;
+  }
+
+  private ScriptedCluster startCluster() {
+    SimulatedCluster members = new SimulatedCluster(simulation, 3, EngineLimits.DEFAULT);
+    // A write-ahead log of 64 KiB would spill a file for each ingestor after every round.
+    members.logConfig = LogConfig.createDefault();
+    return new ScriptedCluster(members);
+  }
+
+  private static Operation createWindow(String nodeId, List<String> inputs) {
+    return createNode(
+        nodeId,
+        "data-2",
+        "'kind': 'junction', 'inputs': %s, 'steps': [{'window': {'time': 'time', 'size': '1s'}}]"
+            .formatted(inputs));
   }
 }

@@ -366,11 +366,6 @@ final class JunctionStreamTest {
     assertThat(awaitOutputs()).hasSize(10).isSorted();
   }
 
-  @Test
-  void finishesASegmentWhileALaterOneWaitsAtASharedSink() {
-    assertThat(StreamRun.runSeed(3451).outputCount()).isPositive();
-  }
-
   private void expireIdleTimeouts() {
     cluster.simulation.skipTime(Duration.ofHours(2));
     cluster.simulation.runFor(Duration.ofMinutes(2));

@@ -23,11 +23,12 @@ final class ReprocessCheckerTest {
   @ValueSource(booleans = {false, true})
   void acceptsOneIdAtTwoEmittersOnlyAfterAnAcceptedMix(boolean mixesRevisions) {
     commitChange(
+        cluster,
         new NodeSpec(0, Template.INGESTOR, List.of(), 0, 0, ""),
         createJunction(0),
         createEmitter(2, NodeSpec.SELECTED_ROUTE),
         createEmitter(3, NodeSpec.DEFAULT_ROUTE));
-    commitChange(createJunction(1));
+    commitChange(cluster, createJunction(1));
     RunHistory.Reading reading = new RunHistory.Reading(0, "k", 0, 1, 0);
     reading.revision = 1;
     Revisions revisions = new Revisions(cluster.history);
@@ -44,7 +45,7 @@ final class ReprocessCheckerTest {
         .isEqualTo(mixesRevisions);
   }
 
-  private void commitChange(NodeSpec... nodes) {
+  static void commitChange(SimulatedCluster cluster, NodeSpec... nodes) {
     Map<Integer, NodeSpec> edits = new TreeMap<>();
     List.of(nodes).forEach(node -> edits.put(node.index(), node));
     ChangeSpec spec =

@@ -124,16 +124,52 @@ final class Revisions {
   }
 
   /**
-   * Returns whether the change of the arrival's revision certainly gates its path. A gate can be
-   * for only some of the paths through and around windows.
+   * Returns whether the arrival shows its sink the logic of its revision, which P6 then requires
+   * for all later records. The plan has one gate for all streams from an ingestor to a node, so a
+   * record of an unchanged stream can have the revision without any of its logic.
    */
   boolean hasNewLogic(Arrival arrival) {
     Entry entry = arrival.entry();
-    int nodeIndex = entry.windowIndex() == 0 ? arrival.node().index() : entry.windowIndex();
+    return hasGate(entry, entry.getStreamIndex(), arrival.node().index())
+        || (entry.windowIndex() != 0
+            && hasGate(entry, entry.getIngestorIndex(), entry.windowIndex()));
+  }
+
+  /** Returns whether the revision of {@code entry} gates one stream at a node. */
+  private boolean hasGate(Entry entry, int streamIndex, int nodeIndex) {
+    Map<Integer, NodeSpec> before = getGraph(entry.revision() - 1);
+    Map<Integer, NodeSpec> after = getGraph(entry.revision());
     return getBarriers(entry.getIngestorIndex(), nodeIndex).contains(entry.revision())
-        && Stream.of(getGraph(entry.revision() - 1), getGraph(entry.revision()))
-            .noneMatch(
-                graph -> graph.containsKey(nodeIndex) && readsWindow(graph, graph.get(nodeIndex)));
+        && (Stream.of(before, after)
+                .noneMatch(graph ->
+                    graph.containsKey(nodeIndex) && readsWindow(graph, graph.get(nodeIndex)))
+            || !listPaths(before, streamIndex, nodeIndex)
+                .equals(listPaths(after, streamIndex, nodeIndex)));
+  }
+
+  /** Describes the logic on each path from a stream to a node that passes no other window. */
+  private static List<String> listPaths(
+      Map<Integer, NodeSpec> graph, int streamIndex, int nodeIndex) {
+    NodeSpec node = graph.get(nodeIndex);
+    if (node == null) {
+      return List.of();
+    }
+    String logic =
+        node.isEmitter()
+            ? ">" + node.destination() + node.getFormat()
+            : node.isJunction() ? node.getTag() : "";
+    List<String> paths = new ArrayList<>();
+    for (NodeSpec.Input input : node.inputs()) {
+      NodeSpec source = graph.get(input.index());
+      String edge = input.route().isEmpty() ? "" : ":" + input.route() + source.variant();
+      if (input.index() == streamIndex) {
+        paths.add(edge + logic);
+      } else if (source.template() != NodeSpec.Template.WINDOW) {
+        listPaths(graph, streamIndex, input.index())
+            .forEach(path -> paths.add(path + edge + logic));
+      }
+    }
+    return paths;
   }
 
   private static boolean readsWindow(Map<Integer, NodeSpec> graph, NodeSpec node) {

@@ -49,8 +49,11 @@ final class StreamCluster {
           new Field("path", FieldType.STRING, false),
           new Field("isPartial", FieldType.BOOL, false));
 
-  /** The longest time without an output. A new primary needs 2 min to find a partition idle. */
-  private static final Duration RELEASE_TIMEOUT = Duration.ofMinutes(5);
+  /** The longest interval between the heartbeats that a junction requests. */
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMinutes(1);
+
+  /** The time for the last outputs' delivery and the retirement of the changes. */
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(15);
 
   final StreamHistory history;
 
@@ -276,15 +279,14 @@ final class StreamCluster {
     List<RunHistory.Output> outputs = cluster.history.outputs;
     Map<String, String> violations = new HashMap<>();
     int checkedCount = -1;
-    long deadlineNanos = 0;
     simulation.runFor(Duration.ofSeconds(2));
     history.idleStartNanos = simulation.getNowNanos();
+    long deadlineNanos = history.idleStartNanos + computeReleaseTimeout().toNanos();
     do {
       simulation.skipTime(Duration.ofHours(25));
       simulation.runFor(Duration.ofSeconds(5));
       if (outputs.size() > checkedCount) {
         checkedCount = outputs.size();
-        deadlineNanos = simulation.getNowNanos() + RELEASE_TIMEOUT.toNanos();
         violations = StreamChecker.findViolations(history, outputs);
       }
     } while ((!violations.isEmpty() || !listUnretiredRevisions().isEmpty())
@@ -304,6 +306,21 @@ final class StreamCluster {
               .map(String::valueOf)
               .collect(Collectors.joining("\n")));
     }
+  }
+
+  /**
+   * Each {@code window} or {@code sort} in a row may emit one heartbeat interval after its {@code
+   * idleTimeout} (docs/windows.md). The skipped time omits the interval in which a junction first
+   * finds a partition idle, and a failover repeats that interval.
+   */
+  private Duration computeReleaseTimeout() {
+    int holderCount =
+        history.graphs.stream()
+            .flatMapToInt(graph -> graph.nodes.values().stream().mapToInt(graph::countHoldersInRow))
+            .max()
+            .orElseThrow();
+    int idleIntervalCount = history.features.contains(StreamFeature.FAULTS) ? 2 : 1;
+    return HEARTBEAT_INTERVAL.multipliedBy(holderCount + idleIntervalCount).plus(DELIVERY_TIMEOUT);
   }
 
   private List<Long> listUnretiredRevisions() {

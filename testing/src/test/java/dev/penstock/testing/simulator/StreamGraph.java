@@ -115,6 +115,15 @@ final class StreamGraph {
             input.index() == sourceIndex || isUpstream(sourceIndex, nodes.get(input.index())));
   }
 
+  /** Returns the most holding steps on a path that ends with {@code node}. */
+  int countHoldersInRow(StreamNode node) {
+    return (node.hasHolder() ? 1 : 0)
+        + node.inputs().stream()
+            .mapToInt(input -> countHoldersInRow(nodes.get(input.index())))
+            .max()
+            .orElse(0);
+  }
+
   boolean hasCycle() {
     MutableGraph<Integer> edges = GraphBuilder.directed().allowsSelfLoops(true).build();
     nodes.forEach(
