@@ -6,6 +6,8 @@
 
 **Cause.** Protobuf does not distinguish an absent list from an empty one, and the transcoder wrote `[]`.
 
-**Fix.** If the message has a field of the list's elements, the list is null, and the decoder's rule for null decides.
+**Fix.** If the message has every field that the ingestor reads from the list's elements, the list is null, and the decoder's rule for null decides.
 
-**Test.** `RegistryDecodingTest.readsAProtobufMessageWithoutItsRecordsAsARecordIfItHasTheirFields`.
+At first one shared name sufficed, and an independent test of that fix (ops10-3) got a record from an empty batch.
+
+**Test.** `RegistryDecodingTest.readsNoRecordFromAnEmptyProtobufBatchThatSharesOnlySomeFields` and `RegistryDecodingTest.readsAProtobufMessageWithoutItsRecordsAsARecordIfItHasTheirFields`.

@@ -259,6 +259,18 @@ class RegistryDecodingTest {
   }
 
   @Test
+  void readsNoRecordFromAnEmptyProtobufBatchThatSharesOnlySomeFields() {
+    int id =
+        registerSchema(
+            "PROTOBUF",
+            "syntax = 'proto3'; message M { int32 id = 1; repeated R readings = 2; } message R { int32 id = 1; int32 wh = 2; }");
+    MessageDecoder decoder =
+        createDecoder("protobuf", "id:int wh:int?", ",'options':{'recordsPath':'readings'}");
+
+    assertThat(decodeRows(decoder, null, frameHex(id, "00 0807"))).isEmpty();
+  }
+
+  @Test
   void readsEveryVersionOfAnEvolvingSchema() throws IOException {
     MessageDecoder decoder = createDecoder("avro", "wh:double phase:string?", "");
     String start = "{'type':'record','name':'R','fields':[";

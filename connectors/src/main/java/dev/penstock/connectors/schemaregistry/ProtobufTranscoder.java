@@ -218,9 +218,7 @@ final class ProtobufTranscoder implements Transcoder {
         !isMap
             && Objects.requireNonNullElse(paths.recordsPath(), "").endsWith(field.getName())
             && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-            && field.getMessageType().getFields().stream()
-                .anyMatch(
-                    member -> field.getContainingType().findFieldByName(member.getName()) != null);
+            && hasReadFieldsOfElements(field);
     return (message, output) -> {
       if (isNullIfEmpty && !message.hasField(field)) {
         output.writeNull();
@@ -230,6 +228,21 @@ final class ProtobufTranscoder implements Transcoder {
       message.visitElements(field, next -> item.accept(next, output));
       output.endContainer(isMap ? '}' : ']');
     };
+  }
+
+  /**
+   * Returns whether the message of {@code list} has each field that the ingestor reads from an
+   * element.
+   */
+  private boolean hasReadFieldsOfElements(FieldDescriptor list) {
+    IngestorPaths root = new IngestorPaths(paths.rootTypesByPath(), Map.of(), null);
+    List<String> names =
+        list.getMessageType().getFields().stream()
+            .map(FieldDescriptor::getName)
+            .filter(root.listMemberNames()::contains)
+            .toList();
+    return !names.isEmpty()
+        && names.stream().allMatch(name -> list.getContainingType().findFieldByName(name) != null);
   }
 
   private ValueWriter createEntryWriter(Descriptor type) {
