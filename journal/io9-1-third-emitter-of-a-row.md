@@ -10,4 +10,4 @@
 
 **Test.** `EmitterDeclarationsTest.marksTheFieldsThatAnotherEmitterOfAnUpsertedTableLacks`, whose last assertion had required the bug, and `marksTheEmittersOfATableWithAnotherSpelling`.
 
-**Cost.** Equally named tables on two servers count as shared, so with different fields a replay can count right rows as failures. io7-8 stays open for the same reason: a removed emitter may have written the row, and a false failure is better than a silent loss.
+**Cost.** Equally named tables on two servers count as shared, so with different fields a replay can count right rows as failures.

@@ -3,12 +3,11 @@
 From independent tests of the fixes of 0.5.0, not reduced or not run:
 
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
-- The Java client's `send` refuses large longs after an edit of a field's type. Edits of a source overshoot `maxBacklog`.
-- InfluxDB series may multiply behind `resample`, and Protobuf `bytes` may fill a `string` as base64.
+- A wide `resample` read after a long gap may exceed 16 MiB on every later read, and an edit of its `counter` may keep the former reads.
+- `send` may skip a file for an ingestor that takes the name of another which had received it.
+- A replay's warm-up may give a junction of 0.4.0 the corrected functions, and may skip a renamed ingestor's released middle layout.
 
-## Checks that reviews found loose
-
-`ReplayHistoryTest` lost the refusal of a split without a barrier.
+Shown, but against no stated promise: a gap behind `resample` makes one InfluxDB series for each interval, and Protobuf `bytes` fill a `string` as base64.
 
 ## A test that failed once
 
